@@ -1,0 +1,338 @@
+//! Log entries. An entry is immutable and has the same encoding on the wire and on disk: a
+//! 96-byte header, then the body. Each header holds the checksum of its body and of the previous
+//! header, so the checksum of one entry identifies the whole log up to it.
+
+use std::fmt;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
+
+use crate::message::DecodeError;
+use crate::types::{Checksum, Epoch, OpNumber, RequestNumber, SessionId, Timestamp, View};
+
+/// The size of an encoded [`EntryHeader`] in bytes.
+pub const ENTRY_HEADER_SIZE: usize = 96;
+const _: () = assert!(size_of::<EntryHeader>() == ENTRY_HEADER_SIZE);
+
+/// The largest request, query or reply that the formats allow, in bytes.
+pub const MAX_PAYLOAD_SIZE: usize = 8 << 20;
+
+/// Bytes together with their checksum, which is computed once and travels with them.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Body {
+    bytes: Bytes,
+    checksum: Checksum,
+}
+
+impl Body {
+    /// Computes the checksum of `bytes`.
+    pub fn new(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { checksum: Checksum::compute(&bytes), bytes }
+    }
+
+    pub(crate) fn verify(bytes: Bytes, expected: Checksum) -> Result<Self, DecodeError> {
+        let body = Self::new(bytes);
+        if body.checksum == expected { Ok(body) } else { Err(DecodeError::BodyChecksum) }
+    }
+
+    /// Returns the bytes.
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the checksum of the bytes.
+    pub fn get_checksum(&self) -> Checksum {
+        self.checksum
+    }
+}
+
+impl fmt::Debug for Body {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Body({} bytes)", self.bytes.len())
+    }
+}
+
+/// What an entry does when it is applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(u8)]
+pub enum EntryKind {
+    /// The first entry of every view. It has no body.
+    ViewStart = 1,
+    /// Creates a session. The body is a [`Registration`](crate::session::Registration).
+    Register = 2,
+    /// A client's request. The body is passed to the state machine.
+    Request = 3,
+    /// Ends the session in the header. It has no body.
+    Expire = 4,
+}
+
+/// The header of a log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct EntryHeader {
+    /// The checksum of the remaining 80 bytes of this header.
+    pub checksum: Checksum,
+    /// The `checksum` of the previous entry; zero for op 1.
+    pub parent_checksum: Checksum,
+    /// The checksum of the body, as computed by the client.
+    pub body_checksum: Checksum,
+    /// The position in the log.
+    pub op: OpNumber,
+    /// The primary's time; never lower than the previous entry's.
+    pub timestamp: Timestamp,
+    /// The session of a `Request` or `Expire` entry; otherwise zero.
+    pub session: SessionId,
+    /// The number of a `Request` entry in its session; otherwise zero.
+    pub request_number: RequestNumber,
+    /// The epoch in which the entry was created.
+    pub epoch: Epoch,
+    /// The view in which the entry was created.
+    pub view: View,
+    /// The size of the body in bytes.
+    pub body_size: u32,
+    /// The client has every reply up to `request_number - unacknowledged_count`.
+    pub unacknowledged_count: u16,
+    /// What the entry does.
+    pub kind: EntryKind,
+    /// Zero.
+    pub reserved: u8,
+}
+
+impl EntryHeader {
+    fn compute_checksum(&self) -> Checksum {
+        Checksum::compute(&self.as_bytes()[size_of::<Checksum>()..])
+    }
+
+    /// Returns the head of a log that ends with this entry.
+    pub fn to_head(&self) -> LogHead {
+        let Self { checksum, op, timestamp, epoch, view, .. } = *self;
+        LogHead { checksum, op, timestamp, epoch, view }
+    }
+}
+
+/// The last entry of a log. The default value is the head of an empty log.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[repr(C)]
+pub struct LogHead {
+    /// The entry's checksum.
+    pub checksum: Checksum,
+    /// The entry's op number.
+    pub op: OpNumber,
+    /// The entry's timestamp.
+    pub timestamp: Timestamp,
+    /// The epoch in which the entry was created.
+    pub epoch: Epoch,
+    /// The view in which the entry was created.
+    pub view: View,
+}
+
+impl LogHead {
+    /// Returns the viewstamp, by which a view change orders logs.
+    pub fn get_viewstamp(&self) -> (View, OpNumber) {
+        (self.view, self.op)
+    }
+}
+
+/// The part of an entry that does not depend on its position in the log.
+#[derive(Clone, Debug)]
+pub struct EntryContent {
+    /// See [`EntryHeader::kind`].
+    pub kind: EntryKind,
+    /// See [`EntryHeader::session`].
+    pub session: SessionId,
+    /// See [`EntryHeader::request_number`].
+    pub request_number: RequestNumber,
+    /// See [`EntryHeader::unacknowledged_count`].
+    pub unacknowledged_count: u16,
+    /// The body.
+    pub body: Body,
+}
+
+impl EntryContent {
+    /// Creates content whose session fields are zero.
+    pub fn new(kind: EntryKind, body: Body) -> Self {
+        let (session, request_number) = Default::default();
+        Self { kind, session, request_number, unacknowledged_count: 0, body }
+    }
+}
+
+/// A log entry whose checksums are valid.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Entry {
+    header: EntryHeader,
+    body: Bytes,
+}
+
+impl Entry {
+    /// Creates the entry that follows `parent`.
+    pub fn new(
+        parent: &LogHead,
+        epoch: Epoch,
+        view: View,
+        timestamp: Timestamp,
+        content: EntryContent,
+    ) -> Self {
+        assert!(content.body.bytes.len() <= MAX_PAYLOAD_SIZE);
+        let mut header = EntryHeader {
+            checksum: Checksum::default(),
+            parent_checksum: parent.checksum,
+            body_checksum: content.body.checksum,
+            op: parent.op + 1,
+            timestamp: timestamp.max(parent.timestamp),
+            session: content.session,
+            request_number: content.request_number,
+            epoch,
+            view,
+            body_size: content.body.bytes.len() as u32,
+            unacknowledged_count: content.unacknowledged_count,
+            kind: content.kind,
+            reserved: 0,
+        };
+        header.checksum = header.compute_checksum();
+        Self { header, body: content.body.bytes }
+    }
+
+    /// Removes one entry from the front of `bytes` and verifies both of its checksums.
+    pub fn decode(bytes: &mut Bytes) -> Result<Self, DecodeError> {
+        let (header, _) = EntryHeader::try_read_from_prefix(bytes)
+            .map_err(|_| DecodeError::InvalidField("entry header"))?;
+        if header.checksum != header.compute_checksum() {
+            return Err(DecodeError::EntryChecksum);
+        }
+        if header.reserved != 0 {
+            return Err(DecodeError::ReservedBytes);
+        }
+        bytes.advance(ENTRY_HEADER_SIZE);
+        let body_size = header.body_size as usize;
+        if body_size > bytes.len().min(MAX_PAYLOAD_SIZE) || header.op == OpNumber(0) {
+            return Err(DecodeError::InvalidField("entry body_size or op"));
+        }
+        let body = Body::verify(bytes.split_to(body_size), header.body_checksum)?;
+        Ok(Self { header, body: body.bytes })
+    }
+
+    /// Returns the header. `header.as_bytes()` followed by the body is the entry's encoding.
+    pub fn get_header(&self) -> &EntryHeader {
+        &self.header
+    }
+
+    /// Returns the body.
+    pub fn get_body(&self) -> &Bytes {
+        &self.body
+    }
+
+    /// Returns the size of the entry's encoding in bytes.
+    pub fn get_encoded_size(&self) -> usize {
+        ENTRY_HEADER_SIZE + self.body.len()
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let EntryHeader { view, op, kind, .. } = self.header;
+        write!(formatter, "{kind:?}@{view}.{op}")
+    }
+}
+
+/// One or more consecutive, hash-chained entries. Cloning and slicing copy no entry.
+#[derive(Clone)]
+pub struct EntryRange {
+    entries: Arc<[Entry]>,
+    indexes: Range<usize>,
+}
+
+impl EntryRange {
+    /// Creates a range. Fails if `entries` is empty or is not a chain.
+    pub fn new(entries: Vec<Entry>) -> Result<Self, DecodeError> {
+        let is_chain = entries.windows(2).all(|pair| {
+            let (parent, child) = (&pair[0].header, &pair[1].header);
+            child.parent_checksum == parent.checksum
+                && child.op.count_since(parent.op) == 1
+                && child.view >= parent.view
+        });
+        if entries.is_empty() || !is_chain {
+            return Err(DecodeError::BrokenChain);
+        }
+        Ok(Self { indexes: 0..entries.len(), entries: entries.into() })
+    }
+
+    /// Decodes and verifies concatenated entries. The bodies share the memory of `bytes`.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            entries.push(Entry::decode(&mut bytes)?);
+        }
+        Self::new(entries)
+    }
+
+    /// Returns the op number of the first entry.
+    pub fn get_first_op(&self) -> OpNumber {
+        self[0].header.op
+    }
+
+    /// Returns the op number of the last entry.
+    pub fn get_last_op(&self) -> OpNumber {
+        self[self.len() - 1].header.op
+    }
+
+    /// Returns the head of a log that ends with this range.
+    pub fn get_head(&self) -> LogHead {
+        self[self.len() - 1].header.to_head()
+    }
+
+    /// Returns the size of the range's encoding in bytes.
+    pub fn compute_encoded_size(&self) -> usize {
+        self.iter().map(Entry::get_encoded_size).sum()
+    }
+
+    /// Returns the entries from `first_op` to `last_op` inclusive, if the range has any of them.
+    pub fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
+        let first_op = first_op.max(self.get_first_op());
+        let last_op = last_op.min(self.get_last_op());
+        let to_index =
+            |op: OpNumber| self.indexes.start + op.count_since(self.get_first_op()) as usize;
+        (first_op <= last_op).then(|| Self {
+            entries: Arc::clone(&self.entries),
+            indexes: to_index(first_op)..to_index(last_op) + 1,
+        })
+    }
+}
+
+impl Deref for EntryRange {
+    type Target = [Entry];
+    fn deref(&self) -> &[Entry] {
+        &self.entries[self.indexes.clone()]
+    }
+}
+
+impl PartialEq for EntryRange {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for EntryRange {}
+
+impl fmt::Debug for EntryRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[{:?}..={:?}]", self[0], self[self.len() - 1])
+    }
+}

@@ -1,0 +1,17 @@
+//! The Viewstamped Replication protocol of vsrlog, without I/O, clocks or threads.
+//!
+//! Each state machine here takes events through `handle_*` methods and yields actions through
+//! `poll_*` methods, so the server and the simulator run the same logic.
+
+#![forbid(unsafe_code)]
+
+#[cfg(target_endian = "big")]
+compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
+
+pub mod entry;
+pub mod history;
+pub mod message;
+pub mod quorum;
+pub mod state_machine;
+pub mod storage;
+pub mod types;

@@ -1,0 +1,133 @@
+//! The fields of messages between a client and a replica.
+
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+use super::define_wire_struct;
+use crate::types::{OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
+
+define_wire_struct! {
+    /// Asks the primary for a new session.
+    Register {
+        /// The same in every retry, and different for every session.
+        nonce: RegistrationNonce,
+    }
+}
+
+define_wire_struct! {
+    /// The answer to [`Register`], sent when the registration is committed.
+    Registered {
+        /// The nonce of the registration.
+        nonce: RegistrationNonce,
+        /// The new session.
+        session: SessionId,
+        /// The session expires after this many milliseconds without a request.
+        session_timeout_ms: u64,
+        /// The largest request that the primary admits, in bytes.
+        max_request_bytes: u32,
+        /// The largest allowed value of `number - acknowledged` in a [`Request`].
+        max_requests_in_flight: u32,
+    }
+}
+
+define_wire_struct! {
+    /// Asks the primary to append the body to the log. The primary ignores a request whose
+    /// predecessor it has not admitted, and answers a repeated one with the original reply.
+    Request {
+        /// The session.
+        session: SessionId,
+        /// The position in the session.
+        number: RequestNumber,
+        /// The client needs no reply up to this number again. Lower than `number`.
+        acknowledged: RequestNumber,
+    }
+}
+
+define_wire_struct! {
+    /// The result of a committed and applied [`Request`].
+    Reply {
+        /// The session.
+        session: SessionId,
+        /// The request.
+        number: RequestNumber,
+        /// The request's position in the log.
+        op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Asks the primary to end a session. It has no answer.
+    CloseSession {
+        /// The session.
+        session: SessionId,
+    }
+}
+
+define_wire_struct! {
+    /// Asks any verified replica for a linearizable read. It needs no session and may be repeated.
+    Read {
+        /// Chosen by the client.
+        read_id: u64,
+    }
+}
+
+define_wire_struct! {
+    /// The result of a [`Read`].
+    ReadReply {
+        /// The read.
+        read_id: u64,
+        /// The last op that was applied before the read.
+        op: OpNumber,
+    }
+}
+
+/// Why a replica refuses a message, and which message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u64)]
+pub enum RejectionReason {
+    /// [`Register`]: the session table is full.
+    TooManySessions = 1,
+    /// [`Request`]: the session does not exist or has another owner. An earlier attempt may have
+    /// executed.
+    SessionExpired = 2,
+    /// [`Register`] or [`Request`]: the primary's queue is full. Retry after a delay.
+    Overloaded = 3,
+    /// [`Register`] or [`Request`]: the primary's log has no room. Retry after a delay.
+    LogFull = 4,
+    /// [`Request`]: it exceeds a limit in [`Registered`]. An earlier attempt may have executed.
+    LimitExceeded = 5,
+    /// [`Request`]: it executed, but its reply was too large to send or is no longer retained.
+    ReplyUnavailable = 6,
+    /// [`Read`]: this replica cannot answer now. Retry, here or at another replica.
+    ReadUnavailable = 7,
+    /// [`Read`]: the query or its result is too large.
+    ReadTooLarge = 8,
+}
+
+define_wire_struct! {
+    /// Refuses a message.
+    Rejection {
+        /// The cause.
+        reason: RejectionReason,
+        /// The session of a refused [`Request`]; otherwise zero.
+        session: SessionId,
+        /// The `number` of a refused [`Request`], the `read_id` of a refused [`Read`], or zero.
+        id: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Says that the message's view has started. A replica sends it to a client that connects or
+    /// addresses a backup as the primary, and a new primary sends it to all of its clients.
+    ViewNotice {
+        /// The primary of the view.
+        primary: ReplicaId,
+    }
+}
+
+define_wire_struct! {
+    /// Asks for (`RequestStatus`) or carries (`StatusReply`) a replica's status as JSON.
+    StatusQuery {
+        /// Chosen by the client.
+        query_id: u64,
+    }
+}

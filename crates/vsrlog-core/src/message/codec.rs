@@ -1,0 +1,258 @@
+//! Conversion between [`Message`] and bytes.
+
+use bytes::{Buf, Bytes, BytesMut};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+use super::header::{DecodeError, FIELDS_SIZE, HEADER_SIZE, Header, PROTOCOL_VERSION};
+use super::{Message, Payload};
+use crate::entry::{Body, EntryRange};
+use crate::history::ViewHistory;
+use crate::types::{Checksum, ClusterId};
+
+/// A body of at least this many bytes is shared with the output instead of copied into it.
+const MIN_SHARED_BODY_SIZE: usize = 4096;
+
+/// The encoding of consecutive messages, as a list of buffers for a vectored write.
+#[derive(Debug, Default)]
+pub struct EncodedMessages {
+    chunks: Vec<Bytes>,
+    tail: BytesMut,
+}
+
+impl EncodedMessages {
+    /// Appends the encoding of `message`.
+    pub fn push_message(&mut self, message: &Message, cluster_id: ClusterId) {
+        let (command, fields, body) = split_payload(&message.payload);
+        let (body_checksum, body_size) = match &body {
+            BodySource::Owned(body) => (body.get_checksum(), body.get_bytes().len()),
+            BodySource::Entries(entries) => {
+                (entries.get_head().checksum, entries.compute_encoded_size())
+            }
+        };
+        let mut header = Header {
+            header_checksum: Checksum::default(),
+            body_checksum,
+            cluster_id,
+            body_size: u32::try_from(body_size).expect("body size is below 4 GiB"),
+            epoch: message.epoch,
+            view: message.view,
+            protocol_version: PROTOCOL_VERSION,
+            command,
+            sender: message.sender,
+            receiver: message.receiver,
+            reserved: [0; 7],
+            fields: [0; FIELDS_SIZE],
+        };
+        header.fields[..fields.len()].copy_from_slice(fields);
+        header.header_checksum = header.compute_checksum();
+        self.tail.extend_from_slice(header.as_bytes());
+        match body {
+            BodySource::Owned(body) => self.push_body(body.get_bytes()),
+            BodySource::Entries(entries) => {
+                for entry in entries.iter() {
+                    self.tail.extend_from_slice(entry.get_header().as_bytes());
+                    self.push_body(entry.get_body());
+                }
+            }
+        }
+    }
+
+    /// Removes and returns the buffers, none of which is empty.
+    pub fn take_chunks(&mut self) -> Vec<Bytes> {
+        self.finish_tail();
+        std::mem::take(&mut self.chunks)
+    }
+
+    fn push_body(&mut self, body: &Bytes) {
+        if body.len() < MIN_SHARED_BODY_SIZE {
+            self.tail.extend_from_slice(body);
+        } else {
+            self.finish_tail();
+            self.chunks.push(body.clone());
+        }
+    }
+
+    fn finish_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.chunks.push(self.tail.split().freeze());
+        }
+    }
+}
+
+impl Message {
+    /// Encodes the message into one buffer.
+    pub fn encode(&self, cluster_id: ClusterId) -> Bytes {
+        let mut encoded = EncodedMessages::default();
+        encoded.push_message(self, cluster_id);
+        encoded.take_chunks().concat().into()
+    }
+
+    /// Decodes and verifies a buffer that holds exactly one message.
+    pub fn decode(mut bytes: Bytes, cluster_id: ClusterId) -> Result<Self, DecodeError> {
+        let too_short = DecodeError::WrongSize { expected: HEADER_SIZE, actual: bytes.len() };
+        let header = Header::decode(bytes.first_chunk().ok_or(too_short)?, cluster_id)?;
+        bytes.advance(HEADER_SIZE);
+        Self::decode_body(&header, bytes)
+    }
+
+    /// Decodes and verifies the body that follows `header`. The message shares its memory.
+    pub fn decode_body(header: &Header, body: Bytes) -> Result<Self, DecodeError> {
+        let (expected, actual) = (header.get_body_size(), body.len());
+        if expected != actual {
+            return Err(DecodeError::WrongSize { expected, actual });
+        }
+        let Header { epoch, view, sender, receiver, .. } = *header;
+        let payload = join_payload(header, body)?;
+        let has_zero_reserved_bytes = match &payload {
+            Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
+            Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
+            _ => true,
+        };
+        if !has_zero_reserved_bytes {
+            return Err(DecodeError::ReservedBytes);
+        }
+        Ok(Self { epoch, view, sender, receiver, payload })
+    }
+
+    /// Returns approximately the size of the encoding in bytes, for the accounting of queues.
+    pub fn estimate_size(&self) -> usize {
+        HEADER_SIZE
+            + match &self.payload {
+                Payload::Prepare(_, entries) => entries.compute_encoded_size(),
+                Payload::Request(_, body)
+                | Payload::Read(_, body)
+                | Payload::Reply(_, body)
+                | Payload::ReadReply(_, body)
+                | Payload::StatusReply(_, body) => body.get_bytes().len(),
+                _ => 0,
+            }
+    }
+}
+
+enum BodySource<'a> {
+    Owned(Body),
+    Entries(&'a EntryRange),
+}
+
+/// Generates both directions of the conversion from one table of command numbers.
+macro_rules! define_commands {
+    (
+        header_only { $($plain:ident = $plain_command:literal,)* }
+        with_body { $($opaque:ident = $opaque_command:literal,)* }
+        with_history { $($history:ident = $history_command:literal,)* }
+        Heartbeat = $heartbeat_command:literal,
+        Prepare = $prepare_command:literal,
+    ) => {
+        fn split_payload(payload: &Payload) -> (u8, &[u8], BodySource<'_>) {
+            let concatenate = |parts: &[&[u8]]| BodySource::Owned(Body::new(parts.concat()));
+            match payload {
+                $(Payload::$plain(fields) => ($plain_command, encode_fields(fields), concatenate(&[])),)*
+                $(Payload::$opaque(fields, body) => {
+                    ($opaque_command, encode_fields(fields), BodySource::Owned(body.clone()))
+                })*
+                $(Payload::$history(fields, history) => {
+                    ($history_command, &[], concatenate(&[fields.as_bytes(), history.as_bytes()]))
+                })*
+                Payload::Heartbeat(fields) => ($heartbeat_command, &[], concatenate(&[fields.as_bytes()])),
+                Payload::Prepare(fields, entries) => {
+                    ($prepare_command, encode_fields(fields), BodySource::Entries(entries))
+                }
+            }
+        }
+
+        fn join_payload(header: &Header, body: Bytes) -> Result<Payload, DecodeError> {
+            if header.command == $prepare_command {
+                let entries = EntryRange::decode(body)?;
+                if entries.get_head().checksum != header.body_checksum {
+                    return Err(DecodeError::BodyChecksum);
+                }
+                return Ok(Payload::Prepare(decode_fields(header)?, entries));
+            }
+            let body = Body::verify(body, header.body_checksum)?;
+            let bytes = body.get_bytes();
+            match header.command {
+                $($plain_command => {
+                    require_empty(bytes)?;
+                    Ok(Payload::$plain(decode_fields(header)?))
+                })*
+                $($opaque_command => Ok(Payload::$opaque(decode_fields(header)?, body)),)*
+                $($history_command => {
+                    let (fields, history) = decode_body_fields(header, bytes)?;
+                    Ok(Payload::$history(fields, ViewHistory::decode(history)?))
+                })*
+                $heartbeat_command => {
+                    let (fields, remainder) = decode_body_fields(header, bytes)?;
+                    require_empty(remainder)?;
+                    Ok(Payload::Heartbeat(fields))
+                }
+                command => Err(DecodeError::UnknownCommand(command)),
+            }
+        }
+    };
+}
+
+define_commands! {
+    header_only {
+        PrepareOk = 3,
+        ConfirmVote = 5,
+        ConfirmVoteOk = 6,
+        Recovery = 8,
+        RecoveryResponse = 9,
+        RequestRange = 10,
+        RangeUnavailable = 11,
+        ConfirmView = 12,
+        ConfirmViewOk = 13,
+        RequestReadIndex = 14,
+        ReadIndex = 15,
+        Register = 64,
+        CloseSession = 66,
+        RequestStatus = 68,
+        Registered = 128,
+        Rejection = 131,
+        ViewNotice = 132,
+    }
+    with_body {
+        Request = 65,
+        Read = 67,
+        Reply = 129,
+        ReadReply = 130,
+        StatusReply = 133,
+    }
+    with_history {
+        DoViewChange = 4,
+        StartView = 7,
+    }
+    Heartbeat = 1,
+    Prepare = 2,
+}
+
+fn encode_fields<T: IntoBytes + Immutable>(fields: &T) -> &[u8] {
+    const { assert!(size_of::<T>() <= FIELDS_SIZE) };
+    fields.as_bytes()
+}
+
+fn decode_prefix<T: TryFromBytes>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    T::try_read_from_prefix(bytes).map_err(|_| DecodeError::InvalidField("command fields"))
+}
+
+fn decode_fields<T: TryFromBytes>(header: &Header) -> Result<T, DecodeError> {
+    let (fields, padding) = decode_prefix(&header.fields)?;
+    if is_zero(padding) { Ok(fields) } else { Err(DecodeError::ReservedBytes) }
+}
+
+/// Decodes fields that are too large for the header from the start of the body.
+fn decode_body_fields<'a, T: TryFromBytes>(
+    header: &Header,
+    body: &'a [u8],
+) -> Result<(Box<T>, &'a [u8]), DecodeError> {
+    decode_fields::<()>(header)?;
+    decode_prefix(body).map(|(fields, remainder)| (Box::new(fields), remainder))
+}
+
+fn require_empty(bytes: &[u8]) -> Result<(), DecodeError> {
+    if bytes.is_empty() { Ok(()) } else { Err(DecodeError::InvalidField("body size")) }
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}

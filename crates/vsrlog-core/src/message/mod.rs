@@ -1,0 +1,137 @@
+//! The messages of the protocol and their encoding.
+//!
+//! A message is a fixed 128-byte [`Header`] and a body. The header holds the fields of most
+//! commands, a checksum of itself and a checksum of the body. The protocol tolerates the loss,
+//! duplication, delay and reordering of any message.
+
+mod client;
+mod codec;
+mod header;
+mod replica;
+
+pub use client::*;
+pub use codec::EncodedMessages;
+pub use header::{DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION};
+pub use replica::*;
+
+use crate::entry::{Body, EntryRange};
+use crate::history::ViewHistory;
+use crate::types::{Epoch, ReplicaId, View};
+
+/// The `sender` or `receiver` that stands for a client.
+pub const CLIENT: ReplicaId = ReplicaId(u8::MAX);
+
+/// A decoded message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    /// The sender's view. A client sends the highest view that it knows.
+    pub view: View,
+    /// The replica that created the message, or [`CLIENT`].
+    pub sender: ReplicaId,
+    /// The replica for which the message is meant, or [`CLIENT`]. Another replica relays it.
+    pub receiver: ReplicaId,
+    /// The command and its arguments.
+    pub payload: Payload,
+}
+
+/// A command and its arguments. Each is described at its type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant is documented at the type of its fields")]
+pub enum Payload {
+    // Between replicas.
+    Heartbeat(Box<Heartbeat>),
+    Prepare(Prepare, EntryRange),
+    PrepareOk(PrepareOk),
+    DoViewChange(Box<DoViewChange>, ViewHistory),
+    ConfirmVote(VoteConfirmation),
+    ConfirmVoteOk(VoteConfirmation),
+    StartView(Box<StartView>, ViewHistory),
+    Recovery(Recovery),
+    RecoveryResponse(RecoveryResponse),
+    RequestRange(RequestRange),
+    RangeUnavailable(RangeUnavailable),
+    ConfirmView(ViewConfirmation),
+    ConfirmViewOk(ViewConfirmation),
+    RequestReadIndex(RequestReadIndex),
+    ReadIndex(ReadIndex),
+    // From a client.
+    Register(Register),
+    Request(Request, Body),
+    CloseSession(CloseSession),
+    Read(Read, Body),
+    RequestStatus(StatusQuery),
+    // To a client.
+    Registered(Registered),
+    Reply(Reply, Body),
+    ReadReply(ReadReply, Body),
+    Rejection(Rejection),
+    ViewNotice(ViewNotice),
+    StatusReply(StatusQuery, Body),
+}
+
+/// A class of traffic. Messages of different lanes must not queue behind one another. Within a
+/// lane, delivery in order is expected for speed, not for safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Small periodic messages, which are never retransmitted.
+    Heartbeat,
+    /// Small messages between replicas on which latency depends.
+    Control,
+    /// New entries from the primary.
+    Replication,
+    /// Ranges of entries for a replica that is catching up.
+    Bulk,
+    /// Messages from a client to a replica.
+    FromClient,
+    /// Messages from a replica to a client.
+    ToClient,
+}
+
+impl Payload {
+    /// Returns the lane on which the message travels.
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Heartbeat(_) => Lane::Heartbeat,
+            Self::Prepare(Prepare { transfer_id: 0, .. }, _) => Lane::Replication,
+            Self::Prepare(..) => Lane::Bulk,
+            Self::PrepareOk(_)
+            | Self::DoViewChange(..)
+            | Self::ConfirmVote(_)
+            | Self::ConfirmVoteOk(_)
+            | Self::StartView(..)
+            | Self::Recovery(_)
+            | Self::RecoveryResponse(_)
+            | Self::RequestRange(_)
+            | Self::RangeUnavailable(_)
+            | Self::ConfirmView(_)
+            | Self::ConfirmViewOk(_)
+            | Self::RequestReadIndex(_)
+            | Self::ReadIndex(_) => Lane::Control,
+            Self::Register(_)
+            | Self::Request(..)
+            | Self::CloseSession(_)
+            | Self::Read(..)
+            | Self::RequestStatus(_) => Lane::FromClient,
+            Self::Registered(_)
+            | Self::Reply(..)
+            | Self::ReadReply(..)
+            | Self::Rejection(_)
+            | Self::ViewNotice(_)
+            | Self::StatusReply(..) => Lane::ToClient,
+        }
+    }
+}
+
+/// Defines a structure whose memory layout is its encoding.
+macro_rules! define_wire_struct {
+    ($(#[$attribute:meta])* $name:ident { $($(#[$field_attribute:meta])* $field:ident: $type:ty,)* }) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(zerocopy::TryFromBytes, zerocopy::IntoBytes, zerocopy::Immutable)]
+        #[repr(C)]
+        pub struct $name { $($(#[$field_attribute])* pub $field: $type,)* }
+    };
+}
+pub(crate) use define_wire_struct;

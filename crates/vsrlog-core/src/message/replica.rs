@@ -1,0 +1,215 @@
+//! The fields of messages between replicas.
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+use super::define_wire_struct;
+use crate::entry::LogHead;
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
+
+/// How far a replica's state can be relied on.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TryFromBytes, IntoBytes, Immutable,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Standing {
+    /// The replica holds everything that it has ever acknowledged or promised.
+    Verified = 1,
+    /// The replica restarted with a valid disk, which may be an old copy.
+    Unverified = 2,
+    /// The replica is unverified, and an operator vouched for its disk for this boot.
+    Trusted = 3,
+    /// The replica has lost synced data.
+    Empty = 4,
+}
+
+/// What a replica does in its view.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TryFromBytes, IntoBytes, Immutable,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Role {
+    /// It started the view.
+    Primary = 1,
+    /// It follows the log of the started view.
+    Backup = 2,
+    /// It votes for the view, and has not seen it start.
+    Voter = 3,
+    /// It may not vote for the view, and has not seen it start.
+    Observer = 4,
+}
+
+define_wire_struct! {
+    /// Sent periodically by every replica to every other.
+    Heartbeat {
+        /// The sender's boot.
+        boot_id: BootId,
+        /// The sender's monotonic time; increases strictly within a boot.
+        sent_at: Instant,
+        /// The `sent_at` of the receiver's last heartbeat, plus the time since it arrived.
+        echo: Instant,
+        /// The boot whose heartbeat `echo` refers to, or zero.
+        echo_boot_id: BootId,
+        /// The sender's wall clock.
+        wall_time: Timestamp,
+        /// The last op in the sender's log.
+        head_op: OpNumber,
+        /// The highest op that the sender holds and knows to be committed.
+        commit: OpNumber,
+        /// The highest op that the sender acknowledges in its view, or zero.
+        acknowledged_op: OpNumber,
+        /// The highest op that the sender has both synced and applied.
+        processed_op: OpNumber,
+        /// The view of the entry at `head_op`.
+        head_view: View,
+        /// The replicas that the sender has recently heard.
+        heard: ReplicaSet,
+        /// The replicas that the sender has recently heard and that hear it.
+        linked: ReplicaSet,
+        /// The sender's round-trip time to a replication quorum, in microseconds.
+        quorum_round_trip_us: u32,
+        /// The sender's standing.
+        standing: Standing,
+        /// The sender's role.
+        role: Role,
+        /// Whether the sender wants the view replaced. From a primary, an offer to resign.
+        is_complaining: bool,
+        /// Whether the sender is linked to the voters that it would need to start a view.
+        can_lead: bool,
+        /// Whether the sender's log has room for more requests.
+        has_space: bool,
+        /// Whether the sender's disk or state machine stays behind those of its peers.
+        is_lagging: bool,
+        /// Zero.
+        reserved: [u8; 2],
+    }
+}
+
+define_wire_struct! {
+    /// Carries a range of entries: new ones from the primary, or requested ones from any replica.
+    Prepare {
+        /// Those of the carried entries up to this op are committed, as is the op itself.
+        commit: OpNumber,
+        /// The [`RequestRange::transfer_id`] that this answers, or zero for new entries.
+        transfer_id: u64,
+    }
+}
+
+define_wire_struct! {
+    /// A cumulative acknowledgement.
+    PrepareOk {
+        /// The sender has synced the log of its view up to this op.
+        op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// A vote for a view, with the viewstamps of the voter's log and none of its entries.
+    DoViewChange {
+        /// The voter's boot.
+        boot_id: BootId,
+        /// The head of the voter's log.
+        head: LogHead,
+        /// The voter's commit number.
+        commit: OpNumber,
+        /// The voter's standing.
+        standing: Standing,
+        /// Whether the voter discarded a torn write at boot and has not recovered since.
+        has_discarded_tail: bool,
+        /// Zero.
+        reserved: [u8; 6],
+    }
+}
+
+define_wire_struct! {
+    /// Asks a voter whether its vote still holds (`ConfirmVote`), or says so (`ConfirmVoteOk`).
+    VoteConfirmation {
+        /// The boot of the new primary.
+        primary_boot_id: BootId,
+        /// The boot that cast the vote.
+        voter_boot_id: BootId,
+        /// Identifies the set of votes within the primary's boot.
+        nonce: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Announces a started view, with the viewstamps of its log. Any replica may pass it on.
+    StartView {
+        /// The op number of the view's `ViewStart` entry.
+        view_start_op: OpNumber,
+        /// The boot of each replica in the confirmed quorum; zero for the others.
+        voter_boot_ids: [BootId; MAX_REPLICA_COUNT],
+    }
+}
+
+define_wire_struct! {
+    /// The probe of a restarted replica.
+    Recovery {
+        /// The boot that probes.
+        boot_id: BootId,
+    }
+}
+
+define_wire_struct! {
+    /// A verified replica's answer to [`Recovery`].
+    RecoveryResponse {
+        /// The boot that probed.
+        boot_id: BootId,
+        /// From the primary of a started view, the highest op that it has assigned; otherwise zero.
+        head_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Starts a transfer of entries, or reports progress and thereby moves its window.
+    RequestRange {
+        /// Identifies the transfer. Nonzero.
+        transfer_id: u64,
+        /// The first op that the sender lacks.
+        first_op: OpNumber,
+        /// The last op that the sender requests.
+        last_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Ends a transfer because the sender does not hold an entry or cannot read it.
+    RangeUnavailable {
+        /// The transfer.
+        transfer_id: u64,
+        /// The entry.
+        op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Asks a backup whether it is still in the view (`ConfirmView`), or says so (`ConfirmViewOk`).
+    ViewConfirmation {
+        /// Increases within a view.
+        round: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Asks the primary up to which op a backup must apply before it answers its waiting reads.
+    RequestReadIndex {
+        /// The backup's boot.
+        boot_id: BootId,
+        /// Increases within the boot.
+        round: u64,
+    }
+}
+
+define_wire_struct! {
+    /// The answer to [`RequestReadIndex`].
+    ReadIndex {
+        /// The question.
+        request: RequestReadIndex,
+        /// The op to apply.
+        op: OpNumber,
+    }
+}

@@ -1,0 +1,86 @@
+//! The contract between a replica and its storage.
+//!
+//! Writes are performed in the order of their ids, and a write is complete only when it and all
+//! earlier writes are synced. Reads may complete in any order and at any later time.
+
+use std::ops::RangeInclusive;
+
+use crate::entry::{EntryRange, LogHead};
+use crate::history::ViewHistory;
+use crate::types::{OpNumber, View};
+
+/// The protocol state that is stored outside the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DurableState {
+    /// The highest view that the replica has entered.
+    pub view: View,
+    /// Whether the replica has lost synced data and not yet recovered. It then never votes.
+    pub is_empty: bool,
+}
+
+/// What storage found on disk. Everything described here is synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredState {
+    /// The last saved state. `is_empty` is also set, durably, when storage detects a loss of synced
+    /// data that it cannot describe by `damaged_ranges`. `view` is at least `head.view`.
+    pub durable_state: DurableState,
+    /// The last entry, which may itself be damaged.
+    pub head: LogHead,
+    /// An op that is known to be committed; at most `head.op`.
+    pub commit: OpNumber,
+    /// The viewstamps of the log. They cover every op from `commit` on, damaged or not.
+    pub history: ViewHistory,
+    /// The ops up to `head.op` that cannot be read.
+    pub damaged_ranges: Vec<RangeInclusive<OpNumber>>,
+    /// Whether an incomplete or damaged last write was discarded.
+    pub has_discarded_tail: bool,
+}
+
+/// A change to the disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteOperation {
+    /// Replaces the durable state.
+    SaveState(DurableState),
+    /// Appends `entries`, after removing any stored entries from their first op on.
+    Append {
+        /// The entries. The first one follows a stored entry, or is op 1.
+        entries: EntryRange,
+        /// An op that is committed; at most the last op of `entries`.
+        commit: OpNumber,
+    },
+    /// Stores intact copies of damaged entries. The head of the log does not change.
+    Repair(EntryRange),
+}
+
+/// A write, to be answered by [`Replica::handle_write_completed`](crate::Replica).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteCommand {
+    /// Increases by one with each write of a boot.
+    pub id: u64,
+    /// The change.
+    pub operation: WriteOperation,
+}
+
+/// A read of synced entries, to be answered by [`Replica::handle_read_completed`](crate::Replica).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadCommand {
+    /// Identifies the read within a boot.
+    pub id: u64,
+    /// The first op to return.
+    pub first_op: OpNumber,
+    /// The last op that may be returned.
+    pub last_op: OpNumber,
+    /// The encoded size that the result may exceed only if it is a single entry.
+    pub max_bytes: usize,
+}
+
+/// The result of a [`ReadCommand`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadOutcome {
+    /// Verified entries that start at `first_op`. They may end before `last_op`.
+    Entries(EntryRange),
+    /// These ops, which include `first_op`, cannot be read.
+    Damaged(RangeInclusive<OpNumber>),
+    /// `first_op` was truncated after the read was issued.
+    Truncated,
+}

@@ -1,0 +1,216 @@
+//! Identifiers and counters. Each has the same layout in memory, on the wire and on disk.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+macro_rules! define_newtype {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+        #[repr(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{}({self})", stringify!($name))
+            }
+        }
+    };
+}
+
+macro_rules! define_integer {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        define_newtype!($(#[$attribute])* $name($inner));
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+macro_rules! define_counter {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        define_integer!($(#[$attribute])* $name($inner));
+
+        impl Add<$inner> for $name {
+            type Output = Self;
+            fn add(self, count: $inner) -> Self {
+                Self(self.0.saturating_add(count))
+            }
+        }
+
+        impl Sub<$inner> for $name {
+            type Output = Self;
+            fn sub(self, count: $inner) -> Self {
+                Self(self.0.saturating_sub(count))
+            }
+        }
+
+        impl $name {
+            /// Returns `self - earlier`, or 0 if `earlier` is greater.
+            pub fn count_since(self, earlier: Self) -> $inner {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    };
+}
+
+macro_rules! define_128_bit_value {
+    ($(#[$attribute:meta])* $name:ident) => {
+        define_newtype!($(#[$attribute])* $name([u8; 16]));
+
+        impl From<u128> for $name {
+            fn from(value: u128) -> Self {
+                Self(value.to_le_bytes())
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:032x}", u128::from_le_bytes(self.0))
+            }
+        }
+    };
+}
+
+define_counter! {
+    /// A view number. View 0 is the state of a new cluster and never starts.
+    View(u32)
+}
+define_counter! {
+    /// A position in the log. The first entry is op 1; op 0 is the head of an empty log.
+    OpNumber(u64)
+}
+define_counter! {
+    /// The position of a request in its session. The first request is number 1.
+    RequestNumber(u64)
+}
+define_integer! {
+    /// The version of the cluster's membership.
+    Epoch(u32)
+}
+define_integer! {
+    /// The index of a replica in the membership.
+    ReplicaId(u8)
+}
+define_integer! {
+    /// A nonzero random number that a replica draws each time its process starts.
+    BootId(u64)
+}
+define_integer! {
+    /// The op number of a session's registration.
+    SessionId(u64)
+}
+define_integer! {
+    /// A client connection, as numbered by the transport. Never reused within one boot.
+    ConnectionId(u64)
+}
+define_integer! {
+    /// Wall-clock time in nanoseconds since the Unix epoch.
+    Timestamp(u64)
+}
+define_integer! {
+    /// Monotonic time in nanoseconds since an origin that the caller chooses.
+    Instant(u64)
+}
+define_128_bit_value! {
+    /// An XXH3-128 checksum.
+    Checksum
+}
+define_128_bit_value! {
+    /// The random identifier that a cluster gets when it is created.
+    ClusterId
+}
+define_128_bit_value! {
+    /// The authenticated owner of a client connection, derived from its certificate.
+    ClientIdentity
+}
+define_128_bit_value! {
+    /// A random number that makes the retries of one session registration idempotent.
+    RegistrationNonce
+}
+
+impl Checksum {
+    /// Computes the checksum of `bytes`.
+    pub fn compute(bytes: &[u8]) -> Self {
+        twox_hash::XxHash3_128::oneshot(bytes).into()
+    }
+
+    /// Computes a checksum of `bytes` that is valid only under `salt`.
+    pub fn compute_salted(salt: u64, bytes: &[u8]) -> Self {
+        twox_hash::XxHash3_128::oneshot_with_seed(salt, bytes).into()
+    }
+}
+
+impl ReplicaId {
+    /// Returns the id as an index into per-replica tables.
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+    /// Saturates at zero.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// The sender of a client message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClientAddress {
+    /// The connection on which replies are sent.
+    pub connection: ConnectionId,
+    /// The owner of the connection. A session accepts requests only from its own identity.
+    pub identity: ClientIdentity,
+}
+
+define_integer! {
+    /// A set of replicas, as a bit mask.
+    ReplicaSet(u32)
+}
+
+impl ReplicaSet {
+    /// Returns whether `replica` is in the set.
+    pub fn contains(self, replica: ReplicaId) -> bool {
+        self.0 & (1 << replica.0) != 0
+    }
+
+    /// Adds `replica` to the set.
+    pub fn insert(&mut self, replica: ReplicaId) {
+        self.0 |= 1 << replica.0;
+    }
+
+    /// Returns the number of replicas in the set.
+    pub fn count_replicas(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Iterates over the set in ascending order.
+    pub fn iter(self) -> impl Iterator<Item = ReplicaId> {
+        (0..(u32::BITS - self.0.leading_zeros()) as u8)
+            .map(ReplicaId)
+            .filter(move |&replica| self.contains(replica))
+    }
+}
+
+impl FromIterator<ReplicaId> for ReplicaSet {
+    fn from_iter<I: IntoIterator<Item = ReplicaId>>(replicas: I) -> Self {
+        Self(replicas.into_iter().fold(0, |mask, replica| mask | 1 << replica.0))
+    }
+}

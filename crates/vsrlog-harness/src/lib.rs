@@ -1,0 +1,1 @@
+//! The process launcher, network emulator and scenario runner of vsrlog.

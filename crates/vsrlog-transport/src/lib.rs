@@ -1,0 +1,1 @@
+//! The QUIC transport of vsrlog, with mutual TLS.

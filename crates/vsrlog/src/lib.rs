@@ -1,0 +1,1 @@
+//! A replicated, ordered, durable log on Viewstamped Replication.
