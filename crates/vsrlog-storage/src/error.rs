@@ -1,0 +1,67 @@
+//! The errors of this crate. Damage that peers can repair is a result, not an error.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
+
+/// A storage failure. The replica must stop unless [`StorageError::is_retryable`] returns true.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum StorageError {
+    #[error("cannot {operation} {name}: {cause}")]
+    Io { operation: &'static str, name: String, cause: io::Error },
+    #[error("no disk space to {operation} {name}: {cause}")]
+    NoSpace { operation: &'static str, name: String, cause: io::Error },
+    #[error("data directory {} is in use by another process", .0.display())]
+    DirectoryLocked(PathBuf),
+    #[error("the data directory already holds a replica (found file {0})")]
+    AlreadyFormatted(String),
+    #[error("the data directory holds no replica: it has no valid superblock and no log")]
+    NotFormatted,
+    #[error("the data directory belongs to cluster {stored}, not to cluster {expected}")]
+    WrongCluster { stored: ClusterId, expected: ClusterId },
+    #[error("the data directory belongs to replica {stored}, not to replica {expected}")]
+    WrongReplica { stored: ReplicaId, expected: ReplicaId },
+    #[error(
+        "the data directory has zones {:?} in epoch {}, but zones {:?} in epoch {} are configured",
+        stored.get_zones(), stored.get_epoch(), expected.get_zones(), expected.get_epoch()
+    )]
+    WrongMembership { stored: Box<Membership>, expected: Box<Membership> },
+    #[error("the data directory has format version {stored}; this binary supports {supported}")]
+    UnsupportedVersion { stored: u32, supported: u32 },
+    #[error("the superblock's {0} requires a newer binary")]
+    UnsupportedFeature(&'static str),
+    #[error("invalid storage option: {0}")]
+    InvalidOption(String),
+    #[error(
+        "an append at op {first_op} does not follow an entry of the log, whose head is {head_op}"
+    )]
+    InvalidAppend { first_op: OpNumber, head_op: OpNumber },
+    #[error("the log has {run_count} uncommitted views; the superblock holds {max_run_count}")]
+    HistoryTooLong { run_count: usize, max_run_count: usize },
+    #[error("ops {} to {} of the log are damaged", .0.start(), .0.end())]
+    DamagedEntries(RangeInclusive<OpNumber>),
+    #[error("the log accepts no writes after a failed write or sync")]
+    WriterFailed,
+}
+
+impl StorageError {
+    /// Returns whether the disk is full. Nothing was damaged, and the call may be repeated.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NoSpace { .. })
+    }
+
+    /// Returns a function that attaches `operation` and the file `name` to an I/O error.
+    pub(crate) fn from_io(operation: &'static str, name: &str) -> impl FnOnce(io::Error) -> Self {
+        move |cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::NoSpace { operation, name: name.to_owned(), cause }
+            }
+            _ => Self::Io { operation, name: name.to_owned(), cause },
+        }
+    }
+}
