@@ -1,0 +1,134 @@
+//! What requests and queries share: time, jitter, connectivity, the memory bound and the output.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::primary::PrimaryTracker;
+use super::{CallError, CallId, ClientAction, ClientConfig, Reply};
+use crate::entry::Body;
+use crate::message::{CLIENT, HEADER_SIZE, Message, Payload};
+use crate::quorum::Membership;
+use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet};
+
+/// An accepted call. It counts against `max_pending_bytes` until it is released.
+#[derive(Clone, Debug)]
+pub(super) struct Call {
+    pub(super) id: CallId,
+    pub(super) body: Body,
+    pub(super) deadline: Instant,
+}
+
+impl Call {
+    pub(super) fn get_message_size(&self) -> usize {
+        HEADER_SIZE + self.body.get_bytes().len()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Context {
+    pub(super) now: Instant,
+    pub(super) config: ClientConfig,
+    pub(super) rng: fastrand::Rng,
+    pub(super) primary: PrimaryTracker,
+    pub(super) actions: VecDeque<ClientAction>,
+    pub(super) pending_count: usize,
+    pending_bytes: usize,
+    connected: ReplicaSet,
+    seed: u128,
+}
+
+impl Context {
+    pub(super) fn new(membership: Membership, config: ClientConfig, seed: u128) -> Self {
+        Self {
+            now: Instant(0),
+            config,
+            rng: fastrand::Rng::with_seed(seed as u64 ^ (seed >> 64) as u64),
+            connected: membership.iter_replicas().collect(),
+            primary: PrimaryTracker::new(membership),
+            actions: VecDeque::new(),
+            pending_count: 0,
+            pending_bytes: 0,
+            seed,
+        }
+    }
+
+    /// The generator has only 64 bits of state, so the seed is mixed in to keep all 128.
+    pub(super) fn draw_nonce(&mut self) -> RegistrationNonce {
+        (self.seed ^ self.rng.u128(..)).into()
+    }
+
+    pub(super) fn has_capacity(&self, size: usize) -> bool {
+        let available_bytes = self.config.max_pending_bytes.saturating_sub(self.pending_bytes);
+        self.pending_count == 0 || size.saturating_add(HEADER_SIZE) <= available_bytes
+    }
+
+    pub(super) fn retain_call(&mut self, call: &Call) {
+        self.pending_count += 1;
+        self.pending_bytes += call.get_message_size();
+    }
+
+    pub(super) fn release_call(&mut self, call: &Call) {
+        self.pending_count -= 1;
+        self.pending_bytes -= call.get_message_size();
+    }
+
+    pub(super) fn report_result(&mut self, id: CallId, result: Result<Reply, CallError>) {
+        self.actions.push_back(ClientAction::Complete(id, result));
+    }
+
+    pub(super) fn finish_call(&mut self, call: &Call, result: Result<Reply, CallError>) {
+        self.release_call(call);
+        self.report_result(call.id, result);
+    }
+
+    pub(super) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
+        let is_in_set =
+            |&other: &_| if other == replica { is_connected } else { self.is_connected(other) };
+        self.connected = self.primary.get_membership().iter_replicas().filter(is_in_set).collect();
+    }
+
+    pub(super) fn is_connected(&self, replica: ReplicaId) -> bool {
+        self.connected.contains(replica)
+    }
+
+    /// Returns the first connected replica from index `first_index` on, cyclically.
+    pub(super) fn find_connected_replica(&self, first_index: usize) -> Option<ReplicaId> {
+        let replica_count = self.primary.get_membership().get_replica_count();
+        (first_index..first_index + replica_count)
+            .map(|index| ReplicaId((index % replica_count) as u8))
+            .find(|&replica| self.is_connected(replica))
+    }
+
+    pub(super) fn send(&mut self, receiver: ReplicaId, payload: Payload) {
+        if self.is_connected(receiver) {
+            let epoch = self.primary.get_membership().get_epoch();
+            let view = self.primary.get_view();
+            let message = Message { epoch, view, sender: CLIENT, receiver, payload };
+            self.actions.push_back(ClientAction::Send(receiver, message));
+        }
+    }
+
+    pub(super) fn send_to_primary(&mut self, payload: Payload) {
+        self.send(self.primary.get_replica(), payload);
+    }
+
+    /// Returns when to resend an unanswered message of `size` bytes.
+    pub(super) fn draw_retry_time(&mut self, retry_count: u32, size: usize) -> Instant {
+        let size_in_mib = size as f64 / f64::from(1 << 20);
+        let transmission_time = self.config.retry_timeout_per_mib.mul_f64(size_in_mib);
+        self.draw_backoff_time(self.config.retry_timeout, retry_count) + transmission_time
+    }
+
+    /// Returns when to resend a rejected message.
+    pub(super) fn draw_resume_time(&mut self, rejection_count: u32) -> Instant {
+        self.draw_backoff_time(self.config.rejection_backoff, rejection_count)
+    }
+
+    /// Jitter of up to 50% separates clients from one another and from periodic loss.
+    fn draw_backoff_time(&mut self, initial_delay: Duration, doubling_count: u32) -> Instant {
+        let delay = initial_delay.saturating_mul(1 << doubling_count.min(20));
+        let delay = delay.min(self.config.max_backoff.max(initial_delay));
+        let jitter_ns = self.rng.u64(1..=(delay.as_nanos() / 2).max(1) as u64);
+        self.now + delay + Duration::from_nanos(jitter_ns)
+    }
+}

@@ -1,0 +1,375 @@
+//! The client side of the protocol.
+//!
+//! A *call* is a request, a read or a status query. It gets a [`CallId`] when it is accepted and
+//! ends with exactly one [`ClientAction::Complete`]. Requests go through one session at a time
+//! (`requests`); reads and status queries need none (`queries`). Both send to the replica that
+//! `primary` believes to be the primary.
+//!
+//! The driver calls [`Client::handle_time`] at [`Client::get_next_deadline`], and drains
+//! [`Client::poll_action`] after any other method. The network may lose, duplicate and reorder
+//! messages, but the timers assume that it rarely does.
+
+mod context;
+mod error;
+mod primary;
+mod queries;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::context::{Call, Context};
+pub use self::error::{CallError, Execution};
+use self::queries::{QueryKind, QueryQueue};
+use self::requests::RequestPipeline;
+use crate::entry::{Body, MAX_PAYLOAD_SIZE};
+use crate::message::{Message, Payload, RejectionReason};
+use crate::quorum::Membership;
+use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
+
+/// The limits and timers of a client. Each call counts as its size plus one message header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientConfig {
+    /// The bytes of all incomplete calls, above which a call fails with [`CallError::QueueFull`].
+    pub max_pending_bytes: usize,
+    /// The unanswered bytes of requests, and separately of the reads for each target, above which
+    /// calls wait in the client. One call is always allowed.
+    pub max_in_flight_bytes: usize,
+    /// The unanswered reads for each target, above which reads wait in the client.
+    pub max_reads_in_flight: usize,
+    /// The time without progress before the first retry. It doubles with each retry.
+    pub retry_timeout: Duration,
+    /// Added to the retry timeout in proportion to the size of the message that would be resent.
+    pub retry_timeout_per_mib: Duration,
+    /// The bytes of requests that are resent when a loss is only suspected. One request is always
+    /// allowed.
+    pub max_retry_bytes: usize,
+    /// The delay after a replica has rejected a message as temporary. It doubles with each
+    /// consecutive rejection.
+    pub rejection_backoff: Duration,
+    /// The limit of both doublings.
+    pub max_backoff: Duration,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            max_pending_bytes: 256 << 20,
+            max_in_flight_bytes: 8 << 20,
+            max_reads_in_flight: 256,
+            retry_timeout: Duration::from_millis(250),
+            retry_timeout_per_mib: Duration::from_millis(500),
+            max_retry_bytes: 64 << 10,
+            rejection_backoff: Duration::from_millis(5),
+            max_backoff: Duration::from_secs(1),
+        }
+    }
+}
+
+/// Identifies a call within one client. Ids increase in call order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// The result of a successful call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// For a request, its position in the log. For a read, the last op that was applied before it.
+    /// For a status query, zero.
+    pub op: OpNumber,
+    /// What the state machine returned.
+    pub body: Bytes,
+}
+
+/// The replica that answers a read. The read is linearizable in either case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadTarget {
+    /// The primary, or another replica if the primary does not answer.
+    Primary,
+    /// Only this replica.
+    Replica(ReplicaId),
+}
+
+/// What the driver of a [`Client`] has to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientAction {
+    /// Send the message to the replica.
+    Send(ReplicaId, Message),
+    /// Return the result to the caller.
+    Complete(CallId, Result<Reply, CallError>),
+}
+
+/// A client without I/O, clock or threads. See the [module documentation](self).
+#[derive(Clone, Debug)]
+pub struct Client {
+    context: Context,
+    requests: RequestPipeline,
+    /// One queue for each replica and a last one for [`ReadTarget::Primary`], so that an
+    /// unreachable target delays no other.
+    queries: Vec<QueryQueue>,
+    next_call_id: CallId,
+    /// When to look for calls whose deadline has passed.
+    next_expiry_scan: Option<Instant>,
+    is_closed: bool,
+}
+
+impl Client {
+    /// Creates a client, which assumes that it is connected to every replica. It registers a
+    /// session when it has a request to send.
+    ///
+    /// Registration nonces and jitter derive from `seed`, which must differ between all clients of
+    /// a cluster, past and present.
+    pub fn new(membership: Membership, config: ClientConfig, seed: u128) -> Self {
+        let targets = membership.iter_replicas().map(ReadTarget::Replica);
+        let mut context = Context::new(membership, config, seed);
+        // A random start keeps late answers to an earlier client from matching a read of this one.
+        let next_call_id = CallId(context.rng.u64(..1 << 62));
+        Self {
+            context,
+            requests: RequestPipeline::default(),
+            queries: targets.chain([ReadTarget::Primary]).map(QueryQueue::new).collect(),
+            next_call_id,
+            next_expiry_scan: None,
+            is_closed: false,
+        }
+    }
+
+    /// Submits a request. Requests execute at most once and in the order of submission.
+    pub fn submit(
+        &mut self,
+        now: Instant,
+        request: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let call = self.accept_call(now, request, deadline)?;
+        let id = call.id;
+        self.requests.push_call(&mut self.context, call);
+        Ok(id)
+    }
+
+    /// Starts a linearizable read. It is not ordered after requests that are still incomplete.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        target: ReadTarget,
+        query: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        self.start_query(now, target, QueryKind::Read, query, deadline)
+    }
+
+    /// Asks `replica` for its status. The body of the reply is JSON.
+    pub fn query_status(
+        &mut self,
+        now: Instant,
+        replica: ReplicaId,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let target = ReadTarget::Replica(replica);
+        self.start_query(now, target, QueryKind::Status, Body::new(Bytes::new()), deadline)
+    }
+
+    /// Completes the call with [`CallError::Cancelled`], unless it is already complete.
+    pub fn cancel(&mut self, now: Instant, id: CallId) {
+        self.context.now = now;
+        self.requests.cancel_call(&mut self.context, id);
+        for queue in &mut self.queries {
+            queue.cancel_call(&mut self.context, id);
+        }
+    }
+
+    /// Completes all calls with [`CallError::Closed`] and ends the session.
+    pub fn close(&mut self, now: Instant) {
+        self.context.now = now;
+        self.is_closed = true;
+        self.next_expiry_scan = None;
+        self.requests.close(&mut self.context);
+        for queue in &mut self.queries {
+            queue.close(&mut self.context);
+        }
+    }
+
+    /// Returns whether a call of `size` bytes would fit within `max_pending_bytes`.
+    pub fn has_capacity(&self, size: usize) -> bool {
+        self.context.has_capacity(size)
+    }
+
+    /// Returns the current session, if one is registered.
+    pub fn get_session(&self) -> Option<SessionId> {
+        self.requests.get_session()
+    }
+
+    /// Returns the replica that the client believes to be the primary.
+    pub fn get_primary(&self) -> ReplicaId {
+        self.context.primary.get_replica()
+    }
+
+    /// Returns when [`Self::handle_time`] is due, or `None` if the client is idle.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        if self.context.pending_count == 0 {
+            return None;
+        }
+        let query_deadlines = self.queries.iter().map(QueryQueue::get_next_deadline);
+        let other_deadlines = [self.next_expiry_scan, self.requests.get_next_deadline()];
+        query_deadlines.chain(other_deadlines).flatten().min()
+    }
+
+    /// Expires calls and retries messages. It may be called at any time.
+    pub fn handle_time(&mut self, now: Instant) {
+        self.context.now = now;
+        if self.next_expiry_scan.is_some_and(|scan_time| scan_time <= now) {
+            self.expire_calls();
+        }
+        let previous_view = self.context.primary.get_view();
+        self.requests.handle_time(&mut self.context);
+        for queue in &mut self.queries {
+            queue.handle_time(&mut self.context);
+        }
+        if self.context.primary.get_view() != previous_view {
+            self.resend_to_primary();
+        }
+    }
+
+    /// Handles a message from a replica.
+    pub fn handle_message(&mut self, now: Instant, message: Message) {
+        self.context.now = now;
+        let has_new_primary = self.context.primary.observe_message(&message);
+        if has_new_primary {
+            // First, so that requests for which this message opens the window are sent only once.
+            self.requests.rewind_all();
+        }
+        let is_stale = self.context.primary.is_stale(message.view);
+        let context = &mut self.context;
+        let to_reply = |op, body: Body| Ok(Reply { op, body: body.get_bytes().clone() });
+        match message.payload {
+            Payload::Registered(registered) => {
+                self.requests.handle_registered(context, &registered, self.is_closed);
+            }
+            Payload::Reply(reply, body) => {
+                let result = to_reply(reply.op, body);
+                self.requests.handle_result(context, reply.session, reply.number, result);
+            }
+            Payload::ReadReply(reply, body) => {
+                self.complete_query(CallId(reply.read_id), to_reply(reply.op, body));
+            }
+            Payload::StatusReply(query, body) => {
+                self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
+            }
+            Payload::Rejection(rejection) => match rejection.reason {
+                RejectionReason::ReadTooLarge => {
+                    self.complete_query(CallId(rejection.id), Err(CallError::ReadTooLarge));
+                }
+                RejectionReason::ReadUnavailable => {
+                    for queue in &mut self.queries {
+                        queue.handle_unavailable(context, CallId(rejection.id), message.sender);
+                    }
+                }
+                _ if is_stale => {}
+                _ => self.requests.handle_rejection(context, &rejection),
+            },
+            _ => {}
+        }
+        if has_new_primary {
+            self.resend_to_primary();
+        }
+    }
+
+    /// Handles a new connection to `replica`. Whatever was sent on an earlier one may be lost.
+    pub fn handle_connected(&mut self, now: Instant, replica: ReplicaId) {
+        self.context.now = now;
+        self.context.set_connected(replica, true);
+        if replica == self.get_primary() {
+            self.requests.rewind_all();
+            self.requests.restart_sending(&mut self.context);
+        }
+        for queue in &mut self.queries {
+            queue.resend_queries(&mut self.context, Some(replica));
+        }
+    }
+
+    /// Handles the loss of the connection to `replica`. Nothing is sent to it until
+    /// [`Self::handle_connected`].
+    pub fn handle_disconnected(&mut self, now: Instant, replica: ReplicaId) {
+        self.context.now = now;
+        self.context.set_connected(replica, false);
+        for queue in &mut self.queries {
+            queue.resend_queries(&mut self.context, Some(replica));
+        }
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<ClientAction> {
+        self.context.actions.pop_front()
+    }
+
+    fn accept_call(
+        &mut self,
+        now: Instant,
+        body: Body,
+        deadline: Instant,
+    ) -> Result<Call, CallError> {
+        let size = body.get_bytes().len();
+        if self.is_closed {
+            return Err(CallError::Closed { execution: Execution::NotExecuted });
+        } else if size > MAX_PAYLOAD_SIZE {
+            return Err(CallError::RequestTooLarge { size, limit: MAX_PAYLOAD_SIZE });
+        } else if !self.has_capacity(size) {
+            return Err(CallError::QueueFull { limit: self.context.config.max_pending_bytes });
+        }
+        let call = Call { id: self.next_call_id, body, deadline };
+        self.next_call_id.0 += 1;
+        self.next_expiry_scan = self.next_expiry_scan.into_iter().chain([deadline]).min();
+        self.context.now = now;
+        self.context.retain_call(&call);
+        Ok(call)
+    }
+
+    fn start_query(
+        &mut self,
+        now: Instant,
+        target: ReadTarget,
+        kind: QueryKind,
+        body: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let replica_count = self.queries.len() - 1;
+        let index = match target {
+            ReadTarget::Primary => replica_count,
+            ReadTarget::Replica(replica) if replica.to_index() < replica_count => {
+                replica.to_index()
+            }
+            ReadTarget::Replica(replica) => {
+                return Err(CallError::UnknownReplica { replica, replica_count });
+            }
+        };
+        let call = self.accept_call(now, body, deadline)?;
+        let id = call.id;
+        self.queries[index].push_call(&mut self.context, kind, call);
+        Ok(id)
+    }
+
+    fn complete_query(&mut self, id: CallId, result: Result<Reply, CallError>) {
+        if let Some(queue) = self.queries.iter_mut().find(|queue| queue.is_in_flight(id)) {
+            queue.complete_call(&mut self.context, id, result);
+        }
+    }
+
+    fn resend_to_primary(&mut self) {
+        self.requests.restart_sending(&mut self.context);
+        let primary_queue = self.queries.last_mut().expect("the primary has a queue");
+        primary_queue.resend_queries(&mut self.context, None);
+    }
+
+    /// Deadlines rarely pass, so calls are scanned instead of being kept in a heap. Scans are
+    /// spaced in proportion to their cost, which delays a timeout by 0.1 ms per 1,000 calls.
+    fn expire_calls(&mut self) {
+        let context = &mut self.context;
+        let request_deadline = self.requests.expire_calls(context);
+        let query_deadlines = self.queries.iter_mut().map(|queue| queue.expire_calls(context));
+        let deadline = query_deadlines.chain([request_deadline]).flatten().min();
+        let earliest_scan = context.now + Duration::from_nanos(100 * context.pending_count as u64);
+        self.next_expiry_scan = deadline.map(|deadline| deadline.max(earliest_scan));
+    }
+}

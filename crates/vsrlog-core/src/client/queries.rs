@@ -1,0 +1,208 @@
+//! Reads and status queries for one target.
+//!
+//! A query changes nothing, so it may be repeated at any replica and forgotten at any time. Every
+//! attempt is sent after the call began, so the answer to any attempt is linearizable.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::context::{Call, Context};
+use super::{CallError, CallId, Execution, ReadTarget, Reply};
+use crate::message::{Payload, Read, RejectionReason, StatusQuery};
+use crate::types::{Instant, ReplicaId};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum QueryKind {
+    Read,
+    Status,
+}
+
+#[derive(Clone, Debug)]
+struct Query {
+    kind: QueryKind,
+    call: Call,
+    /// The receiver of the last attempt, or `None` if no suitable replica was connected.
+    receiver: Option<ReplicaId>,
+    retry_time: Instant,
+    retry_count: u32,
+    /// Whether the last attempt was rejected.
+    is_rejected: bool,
+}
+
+impl Query {
+    fn send_attempt(&mut self, context: &mut Context, target: ReadTarget) {
+        self.receiver = match target {
+            ReadTarget::Replica(replica) => Some(replica),
+            ReadTarget::Primary => {
+                let primary_index = context.primary.get_replica().to_index();
+                context.find_connected_replica(primary_index + self.retry_count as usize)
+            }
+        };
+        self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
+        let id = self.call.id.0;
+        let payload = match self.kind {
+            QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
+            QueryKind::Status => Payload::RequestStatus(StatusQuery { query_id: id }),
+        };
+        if let Some(receiver) = self.receiver {
+            context.send(receiver, payload);
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct QueryQueue {
+    target: ReadTarget,
+    waiting: VecDeque<(QueryKind, Call)>,
+    in_flight: BTreeMap<CallId, Query>,
+    in_flight_bytes: usize,
+    /// No query in flight has an earlier `retry_time`.
+    earliest_retry_time: Option<Instant>,
+    last_rejection: Option<RejectionReason>,
+}
+
+impl QueryQueue {
+    pub(super) fn new(target: ReadTarget) -> Self {
+        Self {
+            target,
+            waiting: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            in_flight_bytes: 0,
+            earliest_retry_time: None,
+            last_rejection: None,
+        }
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+        self.earliest_retry_time
+    }
+
+    pub(super) fn is_in_flight(&self, id: CallId) -> bool {
+        self.in_flight.contains_key(&id)
+    }
+
+    pub(super) fn push_call(&mut self, context: &mut Context, kind: QueryKind, call: Call) {
+        self.waiting.push_back((kind, call));
+        self.send_waiting(context);
+    }
+
+    pub(super) fn complete_call(
+        &mut self,
+        context: &mut Context,
+        id: CallId,
+        result: Result<Reply, CallError>,
+    ) {
+        let Some(query) = self.in_flight.remove(&id) else { return };
+        if result.is_ok() {
+            self.last_rejection = None;
+        }
+        self.in_flight_bytes -= query.call.get_message_size();
+        context.finish_call(&query.call, result);
+        self.send_waiting(context);
+    }
+
+    pub(super) fn cancel_call(&mut self, context: &mut Context, id: CallId) {
+        let result = Err(CallError::Cancelled { execution: Execution::NotExecuted });
+        let index = self.waiting.binary_search_by_key(&id, |(_, call)| call.id);
+        match index.ok().and_then(|index| self.waiting.remove(index)) {
+            Some((_, call)) => context.finish_call(&call, result),
+            None => self.complete_call(context, id, result),
+        }
+    }
+
+    pub(super) fn close(&mut self, context: &mut Context) {
+        let error = CallError::Closed { execution: Execution::NotExecuted };
+        self.fail_calls(context, Instant(u64::MAX), &error);
+    }
+
+    /// Fails the calls whose deadline has passed, and returns the earliest remaining deadline.
+    pub(super) fn expire_calls(&mut self, context: &mut Context) -> Option<Instant> {
+        let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
+        self.fail_calls(context, context.now, &CallError::Timeout { execution, last_rejection });
+        let waiting = self.waiting.iter().map(|(_, call)| call);
+        let calls = self.in_flight.values().map(|query| &query.call).chain(waiting);
+        calls.map(|call| call.deadline).min()
+    }
+
+    pub(super) fn handle_time(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.earliest_retry_time.is_none_or(|retry_time| retry_time > now) {
+            return;
+        }
+        for query in self.in_flight.values_mut().filter(|query| query.retry_time <= now) {
+            query.retry_count = query.retry_count.saturating_add(1);
+            query.is_rejected = false;
+            query.send_attempt(context, self.target);
+        }
+        self.earliest_retry_time = self.in_flight.values().map(|query| query.retry_time).min();
+    }
+
+    pub(super) fn handle_unavailable(
+        &mut self,
+        context: &mut Context,
+        id: CallId,
+        sender: ReplicaId,
+    ) {
+        if let Some(query) = self.in_flight.get_mut(&id)
+            && query.receiver == Some(sender)
+            && !query.is_rejected
+        {
+            query.is_rejected = true;
+            query.retry_time = context.draw_resume_time(query.retry_count);
+            self.earliest_retry_time = self.earliest_retry_time.min(Some(query.retry_time));
+            self.last_rejection = Some(RejectionReason::ReadUnavailable);
+        }
+    }
+
+    /// Resends the queries whose last attempt went to `receiver` or nowhere; with `None`, all.
+    pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: Option<ReplicaId>) {
+        for query in self.in_flight.values_mut() {
+            if receiver.is_none() || query.receiver.is_none() || query.receiver == receiver {
+                (query.retry_count, query.is_rejected) = (0, false);
+                query.send_attempt(context, self.target);
+            }
+        }
+        self.earliest_retry_time = self.in_flight.values().map(|query| query.retry_time).min();
+    }
+
+    /// Fails the calls whose deadline is `latest_deadline` or earlier.
+    fn fail_calls(&mut self, context: &mut Context, latest_deadline: Instant, error: &CallError) {
+        let is_failed = |_: &CallId, query: &mut Query| query.call.deadline <= latest_deadline;
+        for (_, query) in self.in_flight.extract_if(.., is_failed) {
+            self.in_flight_bytes -= query.call.get_message_size();
+            context.finish_call(&query.call, Err(error.clone()));
+        }
+        self.waiting.retain(|(_, call)| {
+            if call.deadline <= latest_deadline {
+                context.finish_call(call, Err(error.clone()));
+            }
+            call.deadline > latest_deadline
+        });
+        self.send_waiting(context);
+    }
+
+    fn send_waiting(&mut self, context: &mut Context) {
+        while (self.in_flight.is_empty()
+            || self.in_flight.len() < context.config.max_reads_in_flight
+                && self.in_flight_bytes < context.config.max_in_flight_bytes)
+            && let Some((kind, call)) = self.waiting.pop_front()
+        {
+            self.in_flight_bytes += call.get_message_size();
+            let retry_time = context.now;
+            let mut query = Query {
+                kind,
+                call,
+                receiver: None,
+                retry_time,
+                retry_count: 0,
+                is_rejected: false,
+            };
+            query.send_attempt(context, self.target);
+            self.earliest_retry_time =
+                self.earliest_retry_time.into_iter().chain([query.retry_time]).min();
+            self.in_flight.insert(query.call.id, query);
+        }
+        if self.in_flight.is_empty() {
+            self.earliest_retry_time = None;
+        }
+    }
+}

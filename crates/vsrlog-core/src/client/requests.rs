@@ -1,0 +1,417 @@
+//! The session and its pipeline of requests.
+//!
+//! A request waits without a number until the window has room. From its first transmission on it
+//! has a number, and the primary admits no later request before it. So a numbered request is
+//! retried until it is answered or the session ends, even if its caller has timed out or
+//! cancelled; that also keeps it ordered before the caller's later requests.
+//!
+//! Retransmission is go-back-N: `send_index` returns to the first request that the primary may
+//! lack. That happens at once when a loss is likely (a new view, a new connection, a rejection). A
+//! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
+//! if that prefix is answered and the remainder still is not.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::context::{Call, Context};
+use super::{CallError, CallId, Execution, Reply};
+use crate::message::{
+    CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
+};
+use crate::types::{Instant, RegistrationNonce, RequestNumber, SessionId};
+
+#[derive(Clone, Debug, Default)]
+enum Session {
+    #[default]
+    Absent,
+    Registering(RegistrationNonce),
+    Active {
+        registered: Registered,
+        last_answer_time: Instant,
+    },
+}
+
+#[derive(Clone, Debug)]
+struct NumberedRequest {
+    id: CallId,
+    /// `None` once the request is answered.
+    call: Option<Call>,
+    /// Whether the caller already has a result.
+    is_reported: bool,
+}
+
+impl NumberedRequest {
+    fn get_unanswered_bytes(&self) -> usize {
+        self.call.as_ref().map_or(0, Call::get_message_size)
+    }
+
+    fn report_result(&mut self, context: &mut Context, result: Result<Reply, CallError>) {
+        if !std::mem::replace(&mut self.is_reported, true) {
+            context.report_result(self.id, result);
+        }
+    }
+}
+
+/// What the last timeout resent.
+#[derive(Clone, Copy, Debug)]
+struct PartialRetry {
+    last_resent: RequestNumber,
+    last_sent: RequestNumber,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct RequestPipeline {
+    session: Session,
+    waiting: VecDeque<Call>,
+    /// The requests from number `acknowledged + 1` on. The first one is unanswered.
+    numbered: VecDeque<NumberedRequest>,
+    acknowledged: RequestNumber,
+    /// The index in `numbered` of the next request to transmit.
+    send_index: usize,
+    /// The size of the unanswered requests before `send_index`.
+    in_flight_bytes: usize,
+    /// How much less than `max_in_flight_bytes` may be in flight. A rejection sets it and answers
+    /// reduce it, so that an overloaded primary does not receive a whole window only to drop it.
+    window_reduction_bytes: usize,
+    retry_time: Option<Instant>,
+    retry_count: u32,
+    partial_retry: Option<PartialRetry>,
+    /// After a rejection, nothing is transmitted before this time.
+    resume_time: Option<Instant>,
+    rejection_count: u32,
+    last_rejection: Option<RejectionReason>,
+}
+
+impl RequestPipeline {
+    pub(super) fn get_session(&self) -> Option<SessionId> {
+        match &self.session {
+            Session::Active { registered, .. } => Some(registered.session),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+        self.retry_time.into_iter().chain(self.resume_time).min()
+    }
+
+    pub(super) fn push_call(&mut self, context: &mut Context, call: Call) {
+        let was_idle = self.is_idle();
+        self.waiting.push_back(call);
+        match self.session {
+            // Replace a session that may have expired, while the outcome is still certain.
+            Session::Active { registered, last_answer_time } if was_idle => {
+                let session_timeout = Duration::from_millis(registered.session_timeout_ms);
+                if context.now - last_answer_time >= session_timeout / 2 {
+                    self.end_session(context, CallError::SessionExpired);
+                }
+            }
+            Session::Registering(_) if was_idle => self.send_registration(context),
+            _ => {}
+        }
+        self.send_requests(context);
+    }
+
+    pub(super) fn cancel_call(&mut self, context: &mut Context, id: CallId) {
+        if let Ok(index) = self.waiting.binary_search_by_key(&id, |call| call.id) {
+            let call = self.waiting.remove(index).expect("the index was just found");
+            let execution = Execution::NotExecuted;
+            context.finish_call(&call, Err(CallError::Cancelled { execution }));
+            self.send_requests(context);
+        } else if let Ok(index) = self.numbered.binary_search_by_key(&id, |request| request.id) {
+            let execution = Execution::Unknown;
+            self.numbered[index].report_result(context, Err(CallError::Cancelled { execution }));
+        }
+    }
+
+    pub(super) fn close(&mut self, context: &mut Context) {
+        if self.get_session().is_some() {
+            self.end_session(context, CallError::Closed { execution: Execution::Unknown });
+        }
+        for call in self.waiting.drain(..) {
+            let execution = Execution::NotExecuted;
+            context.finish_call(&call, Err(CallError::Closed { execution }));
+        }
+        self.send_requests(context);
+    }
+
+    /// Fails the calls whose deadline has passed, and returns the earliest remaining deadline.
+    pub(super) fn expire_calls(&mut self, context: &mut Context) -> Option<Instant> {
+        let last_rejection = self.last_rejection;
+        let create_error = |execution| Err(CallError::Timeout { execution, last_rejection });
+        for request in &mut self.numbered {
+            if request.call.as_ref().is_some_and(|call| call.deadline <= context.now) {
+                request.report_result(context, create_error(Execution::Unknown));
+            }
+        }
+        self.waiting.retain(|call| {
+            let is_expired = call.deadline <= context.now;
+            if is_expired {
+                context.finish_call(call, create_error(Execution::NotExecuted));
+            }
+            !is_expired
+        });
+        self.send_requests(context);
+        let unreported = self.numbered.iter().filter(|request| !request.is_reported);
+        let calls = unreported.filter_map(|request| request.call.as_ref()).chain(&self.waiting);
+        calls.map(|call| call.deadline).min()
+    }
+
+    pub(super) fn handle_time(&mut self, context: &mut Context) {
+        if self.resume_time.take_if(|time| *time <= context.now).is_some() {
+            self.send_registration(context);
+        }
+        if self.retry_time.take_if(|time| *time <= context.now).is_some() {
+            self.retry_count = self.retry_count.saturating_add(1);
+            if context.primary.handle_timeout() {
+                self.rewind_all();
+            } else {
+                self.probe_replicas(context);
+                self.retry_requests(context);
+            }
+        }
+        self.send_requests(context);
+    }
+
+    pub(super) fn handle_registered(
+        &mut self,
+        context: &mut Context,
+        registered: &Registered,
+        is_closed: bool,
+    ) {
+        match self.session {
+            Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
+                self.session =
+                    Session::Active { registered: *registered, last_answer_time: context.now };
+                self.resume_time = None;
+                self.record_progress();
+                self.send_requests(context);
+            }
+            // A repeated registration outlived its session and created another one. Using it
+            // could execute a request twice.
+            Session::Registering(nonce)
+            | Session::Active { registered: Registered { nonce, .. }, .. }
+                if nonce == registered.nonce && self.get_session() != Some(registered.session) =>
+            {
+                let session = registered.session;
+                context.send_to_primary(Payload::CloseSession(CloseSession { session }));
+            }
+            _ => {}
+        }
+    }
+
+    /// Handles the news that a request has executed.
+    pub(super) fn handle_result(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        number: RequestNumber,
+        result: Result<Reply, CallError>,
+    ) {
+        let Some(index) = self.find_unanswered(session, number) else { return };
+        let request = &mut self.numbered[index];
+        let call = request.call.take().expect("the request is unanswered");
+        context.release_call(&call);
+        request.report_result(context, result);
+        let size = call.get_message_size();
+        if index < self.send_index {
+            self.in_flight_bytes -= size;
+        }
+        self.window_reduction_bytes = self.window_reduction_bytes.saturating_sub(size / 4);
+        if let Session::Active { last_answer_time, .. } = &mut self.session {
+            *last_answer_time = context.now;
+        }
+        // Only the first request counts as progress, or later replies would hide a lost one.
+        while self.numbered.pop_front_if(|request| request.call.is_none()).is_some() {
+            self.acknowledged = self.acknowledged + 1;
+            self.send_index = self.send_index.saturating_sub(1);
+            self.record_progress();
+        }
+        self.send_requests(context);
+    }
+
+    pub(super) fn handle_rejection(&mut self, context: &mut Context, rejection: &Rejection) {
+        let Rejection { reason, session, id } = *rejection;
+        let number = RequestNumber(id);
+        let index = self.find_unanswered(session, number);
+        let is_registering = matches!(self.session, Session::Registering(_));
+        match (reason, index) {
+            (RejectionReason::ReplyUnavailable, _) => {
+                self.handle_result(context, session, number, Err(CallError::ReplyUnavailable));
+            }
+            (RejectionReason::SessionExpired, _) if self.get_session() == Some(session) => {
+                self.end_session(context, CallError::SessionExpired);
+            }
+            // The primary will never admit this number, and so none after it.
+            (RejectionReason::LimitExceeded, Some(_)) => {
+                self.end_session(context, CallError::LimitsChanged);
+            }
+            (RejectionReason::Overloaded | RejectionReason::LogFull, Some(index)) => {
+                self.rewind_to(index);
+                self.window_reduction_bytes =
+                    context.config.max_in_flight_bytes.saturating_sub(self.in_flight_bytes);
+                self.start_backoff(context, reason);
+            }
+            _ if is_registering && session == SessionId(0) => self.start_backoff(context, reason),
+            _ => {}
+        }
+        self.send_requests(context);
+    }
+
+    /// Marks everything that is unanswered as unsent, because the primary probably lacks it.
+    pub(super) fn rewind_all(&mut self) {
+        (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
+        self.window_reduction_bytes = 0;
+        self.rewind_to(0);
+    }
+
+    /// Transmits after [`Self::rewind_all`].
+    pub(super) fn restart_sending(&mut self, context: &mut Context) {
+        self.send_registration(context);
+        self.send_requests(context);
+    }
+
+    fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.numbered.is_empty()
+    }
+
+    fn find_unanswered(&self, session: SessionId, number: RequestNumber) -> Option<usize> {
+        let index = usize::try_from(number.count_since(self.acknowledged).checked_sub(1)?).ok()?;
+        (self.get_session() == Some(session) && self.numbered.get(index)?.call.is_some())
+            .then_some(index)
+    }
+
+    fn record_progress(&mut self) {
+        (self.retry_time, self.retry_count) = (None, 0);
+        (self.last_rejection, self.rejection_count) = (None, 0);
+    }
+
+    fn start_backoff(&mut self, context: &mut Context, reason: RejectionReason) {
+        self.last_rejection = Some(reason);
+        if self.resume_time.is_none() {
+            self.resume_time = Some(context.draw_resume_time(self.rejection_count));
+            self.rejection_count = self.rejection_count.saturating_add(1);
+        }
+    }
+
+    fn rewind_to(&mut self, index: usize) {
+        self.send_index = self.send_index.min(index);
+        let sent = self.numbered.range(..self.send_index);
+        self.in_flight_bytes = sent.map(NumberedRequest::get_unanswered_bytes).sum();
+    }
+
+    /// Fails the numbered requests with `error`. They are never sent in another session.
+    fn end_session(&mut self, context: &mut Context, error: CallError) {
+        if let Some(session) = self.get_session() {
+            context.send_to_primary(Payload::CloseSession(CloseSession { session }));
+        }
+        for request in &mut self.numbered {
+            request.report_result(context, Err(error.clone()));
+            if let Some(call) = &request.call {
+                context.release_call(call);
+            }
+        }
+        *self = Self { waiting: std::mem::take(&mut self.waiting), ..Self::default() };
+    }
+
+    fn send_registration(&self, context: &mut Context) {
+        if let Session::Registering(nonce) = self.session
+            && !self.is_idle()
+        {
+            context.send_to_primary(Payload::Register(Register { nonce }));
+        }
+    }
+
+    /// Repeats the registration to every replica. It is small and idempotent, and each replica
+    /// answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`.
+    fn probe_replicas(&self, context: &mut Context) {
+        if let Session::Registering(nonce)
+        | Session::Active { registered: Registered { nonce, .. }, .. } = self.session
+        {
+            for replica in context.primary.get_membership().iter_replicas() {
+                context.send(replica, Payload::Register(Register { nonce }));
+            }
+        }
+    }
+
+    fn retry_requests(&mut self, context: &mut Context) {
+        let is_loss_confirmed = self
+            .partial_retry
+            .take()
+            .is_some_and(|retry| (retry.last_resent..retry.last_sent).contains(&self.acknowledged));
+        if is_loss_confirmed {
+            return self.rewind_to(0);
+        }
+        let mut resent_bytes = 0;
+        for index in 0..self.send_index {
+            resent_bytes += self.numbered[index].get_unanswered_bytes();
+            if index > 0 && resent_bytes > context.config.max_retry_bytes {
+                break;
+            }
+            self.transmit_request(context, index);
+            self.partial_retry = Some(PartialRetry {
+                last_resent: self.acknowledged + (index as u64 + 1),
+                last_sent: self.acknowledged + self.send_index as u64,
+            });
+        }
+    }
+
+    /// Transmits what the windows allow, and keeps the retry timer running while there is work.
+    fn send_requests(&mut self, context: &mut Context) {
+        if matches!(self.session, Session::Absent) && !self.is_idle() {
+            self.session = Session::Registering(context.draw_nonce());
+            self.send_registration(context);
+        }
+        // Without a connection, requests stay unnumbered, so that their outcome stays certain.
+        if let Session::Active { registered, .. } = self.session
+            && self.resume_time.is_none()
+            && context.is_connected(context.primary.get_replica())
+        {
+            let window_bytes =
+                context.config.max_in_flight_bytes.saturating_sub(self.window_reduction_bytes);
+            while (self.in_flight_bytes == 0 || self.in_flight_bytes < window_bytes)
+                && (self.send_index < self.numbered.len()
+                    || self.number_next_request(context, &registered))
+            {
+                self.transmit_request(context, self.send_index);
+                self.in_flight_bytes += self.numbered[self.send_index].get_unanswered_bytes();
+                self.send_index += 1;
+            }
+        }
+        if self.is_idle() {
+            (self.retry_time, self.resume_time, self.retry_count) = (None, None, 0);
+        } else if self.retry_time.is_none() {
+            let size = self.numbered.front().map_or(0, NumberedRequest::get_unanswered_bytes);
+            self.retry_time = Some(context.draw_retry_time(self.retry_count, size));
+        }
+    }
+
+    /// Returns whether a waiting request got the next number.
+    fn number_next_request(&mut self, context: &mut Context, registered: &Registered) -> bool {
+        while self.numbered.len() < registered.max_requests_in_flight.max(1) as usize
+            && let Some(call) = self.waiting.pop_front()
+        {
+            let (size, limit) =
+                (call.body.get_bytes().len(), registered.max_request_bytes as usize);
+            if size > limit {
+                context.finish_call(&call, Err(CallError::RequestTooLarge { size, limit }));
+            } else if call.deadline <= context.now {
+                let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
+                context.finish_call(&call, Err(CallError::Timeout { execution, last_rejection }));
+            } else {
+                let request = NumberedRequest { id: call.id, call: Some(call), is_reported: false };
+                self.numbered.push_back(request);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn transmit_request(&self, context: &mut Context, index: usize) {
+        if let (Some(session), Some(call)) = (self.get_session(), &self.numbered[index].call) {
+            let acknowledged = self.acknowledged;
+            let number = acknowledged + (index as u64 + 1);
+            let request = Request { session, number, acknowledged };
+            context.send_to_primary(Payload::Request(request, call.body.clone()));
+        }
+    }
+}

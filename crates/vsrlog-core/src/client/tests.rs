@@ -1,0 +1,471 @@
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::message::{self, CLIENT, Registered, Rejection, ViewNotice};
+use crate::types::{Epoch, RegistrationNonce, RequestNumber, View};
+
+const SESSION: SessionId = SessionId(7);
+const WINDOW: u32 = 4;
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A client of three replicas. The primary of view `v` is replica `(v - 1) % 3`.
+struct Fixture {
+    client: Client,
+    now: Instant,
+    sent: Vec<(u8, Payload)>,
+    results: BTreeMap<CallId, Result<Reply, CallError>>,
+}
+
+impl Fixture {
+    fn new(config: ClientConfig, seed: u128) -> Self {
+        let client = Client::new(Membership::new(Epoch(0), vec![0; 3]).unwrap(), config, seed);
+        Self { client, now: Instant(0), sent: Vec::new(), results: BTreeMap::new() }
+    }
+
+    /// Submits `count` requests of `size` bytes and answers the registration in view 1.
+    fn with_requests(count: usize, size: usize) -> (Self, Vec<CallId>) {
+        let mut fixture = Self::new(ClientConfig::default(), 1);
+        let calls = (0..count).map(|_| fixture.submit_request(size)).collect();
+        fixture.answer_registration(1, SESSION);
+        (fixture, calls)
+    }
+
+    fn drain_actions(&mut self) {
+        while let Some(action) = self.client.poll_action() {
+            match action {
+                ClientAction::Send(replica, message) => {
+                    self.sent.push((replica.0, message.payload));
+                }
+                ClientAction::Complete(id, result) => {
+                    assert!(self.results.insert(id, result).is_none(), "{id:?} completed twice");
+                }
+            }
+        }
+    }
+
+    fn submit_request(&mut self, size: usize) -> CallId {
+        let body = Body::new(vec![0; size]);
+        let id = self.client.submit(self.now, body, self.now + CALL_TIMEOUT).unwrap();
+        self.drain_actions();
+        id
+    }
+
+    fn start_read(&mut self, target: ReadTarget) -> CallId {
+        let id = self.client.read(self.now, target, Body::new("q"), self.now + CALL_TIMEOUT);
+        self.drain_actions();
+        id.unwrap()
+    }
+
+    fn deliver_from(&mut self, sender: u8, view: u32, payload: Payload) {
+        let (view, sender) = (View(view), ReplicaId(sender));
+        let message = Message { epoch: Epoch(0), view, sender, receiver: CLIENT, payload };
+        self.client.handle_message(self.now, message);
+        self.drain_actions();
+    }
+
+    fn deliver_from_primary(&mut self, view: u32, payload: Payload) {
+        self.deliver_from(((view - 1) % 3) as u8, view, payload);
+    }
+
+    fn deliver_notice(&mut self, view: u32) {
+        let primary = ReplicaId(((view - 1) % 3) as u8);
+        self.deliver_from_primary(view, Payload::ViewNotice(ViewNotice { primary }));
+    }
+
+    fn deliver_reply(&mut self, view: u32, number: u64) {
+        self.deliver_from_primary(view, create_reply(number));
+    }
+
+    fn deliver_rejection(&mut self, view: u32, reason: RejectionReason, id: u64) {
+        let rejection = Rejection { reason, session: SESSION, id };
+        self.deliver_from_primary(view, Payload::Rejection(rejection));
+    }
+
+    fn get_last_nonce(&self) -> RegistrationNonce {
+        let to_nonce = |(_, payload): &(u8, Payload)| match payload {
+            Payload::Register(register) => Some(register.nonce),
+            _ => None,
+        };
+        self.sent.iter().rev().find_map(to_nonce).expect("a registration was sent")
+    }
+
+    fn answer_registration(&mut self, view: u32, session: SessionId) {
+        let nonce = self.get_last_nonce();
+        self.sent.clear();
+        self.deliver_from_primary(view, create_registered(nonce, session));
+    }
+
+    fn advance_to_deadline(&mut self) {
+        self.now = self.client.get_next_deadline().expect("a timer is running");
+        self.client.handle_time(self.now);
+        self.drain_actions();
+    }
+
+    fn advance_until_complete(&mut self, id: CallId) {
+        while !self.results.contains_key(&id) {
+            self.advance_to_deadline();
+        }
+    }
+
+    /// Removes all sent messages, and returns the receiver and number of each request.
+    fn take_requests(&mut self) -> Vec<(u8, u64)> {
+        let to_request = |(replica, payload)| match payload {
+            Payload::Request(request, _) => Some((replica, request.number.0)),
+            _ => None,
+        };
+        self.sent.drain(..).filter_map(to_request).collect()
+    }
+
+    fn take_receivers(&mut self) -> Vec<u8> {
+        self.sent.drain(..).map(|(replica, _)| replica).collect()
+    }
+
+    fn get_error(&self, id: CallId) -> CallError {
+        self.results[&id].clone().unwrap_err()
+    }
+}
+
+fn create_registered(nonce: RegistrationNonce, session: SessionId) -> Payload {
+    Payload::Registered(Registered {
+        nonce,
+        session,
+        session_timeout_ms: SESSION_TIMEOUT.as_millis() as u64,
+        max_request_bytes: MAX_REQUEST_BYTES as u32,
+        max_requests_in_flight: WINDOW,
+    })
+}
+
+fn create_reply(number: u64) -> Payload {
+    let (number, op) = (RequestNumber(number), OpNumber(100 + number));
+    Payload::Reply(message::Reply { session: SESSION, number, op }, Body::new("reply"))
+}
+
+#[test]
+fn window_advances_with_cumulative_acknowledgement() {
+    let (mut fixture, calls) = Fixture::with_requests(7, 1);
+    assert_eq!(fixture.take_requests(), [(0, 1), (0, 2), (0, 3), (0, 4)]);
+    fixture.deliver_reply(1, 2);
+    assert_eq!(fixture.results[&calls[1]], Ok(Reply { op: OpNumber(102), body: "reply".into() }));
+    assert_eq!(fixture.take_requests(), []);
+    fixture.deliver_reply(1, 1);
+    let Payload::Request(request, _) = &fixture.sent[0].1 else { panic!("expected a request") };
+    assert_eq!(request.acknowledged, RequestNumber(2));
+    assert_eq!(fixture.take_requests(), [(0, 5), (0, 6)]);
+}
+
+#[test]
+fn byte_limits_delay_and_refuse_calls() {
+    let config =
+        ClientConfig { max_in_flight_bytes: 1000, max_pending_bytes: 3000, ..Default::default() };
+    let mut fixture = Fixture::new(config, 1);
+    fixture.submit_request(1000);
+    fixture.submit_request(1000);
+    let result = fixture.client.submit(fixture.now, Body::new(vec![0; 1000]), Instant(u64::MAX));
+    assert_eq!(result, Err(CallError::QueueFull { limit: 3000 }));
+    fixture.answer_registration(1, SESSION);
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+    fixture.deliver_reply(1, 1);
+    assert_eq!(fixture.take_requests(), [(0, 2)]);
+    assert!(fixture.client.has_capacity(1000));
+}
+
+#[test]
+fn oversized_request_takes_no_number() {
+    let (mut fixture, calls) = Fixture::with_requests(1, MAX_REQUEST_BYTES + 1);
+    let (size, limit) = (MAX_REQUEST_BYTES + 1, MAX_REQUEST_BYTES);
+    assert_eq!(fixture.get_error(calls[0]), CallError::RequestTooLarge { size, limit });
+    fixture.submit_request(MAX_REQUEST_BYTES);
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+}
+
+#[test]
+fn c1_lost_reply_is_requested_again_despite_later_replies() {
+    let (mut fixture, calls) = Fixture::with_requests(2, 1);
+    let retry_time = fixture.client.get_next_deadline();
+    fixture.sent.clear();
+    fixture.deliver_reply(1, 2);
+    assert_eq!(fixture.client.get_next_deadline(), retry_time);
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+    fixture.deliver_reply(2, 1);
+    fixture.deliver_reply(2, 1);
+    assert!(fixture.results[&calls[0]].is_ok());
+    assert_eq!(fixture.client.get_next_deadline(), None);
+}
+
+#[test]
+fn c2_new_view_and_new_connection_resend_in_order_once() {
+    let (mut fixture, _) = Fixture::with_requests(3, 1);
+    fixture.deliver_reply(1, 1);
+    fixture.sent.clear();
+    fixture.deliver_notice(2);
+    fixture.deliver_notice(2);
+    fixture.deliver_notice(1);
+    assert_eq!(fixture.take_requests(), [(1, 2), (1, 3)]);
+    fixture.client.handle_connected(fixture.now, ReplicaId(0));
+    fixture.client.handle_connected(fixture.now, ReplicaId(1));
+    fixture.drain_actions();
+    assert_eq!(fixture.take_requests(), [(1, 2), (1, 3)]);
+}
+
+#[test]
+fn c3_registration_keeps_its_nonce_and_finds_the_primary() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.submit_request(1);
+    let nonce = fixture.get_last_nonce();
+    fixture.sent.clear();
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.get_last_nonce(), nonce);
+    assert_eq!(fixture.take_receivers(), [0, 1, 2]);
+    fixture.deliver_from_primary(3, create_registered(nonce, SESSION));
+    assert_eq!(fixture.take_requests().last(), Some(&(2, 1)));
+}
+
+#[test]
+fn c4_idle_session_is_replaced_before_sending() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.deliver_reply(1, 1);
+    fixture.sent.clear();
+    fixture.now = fixture.now + SESSION_TIMEOUT / 2;
+    fixture.submit_request(1);
+    assert!(matches!(fixture.sent[..], [(0, Payload::CloseSession(_)), (0, Payload::Register(_))]));
+    fixture.answer_registration(1, SessionId(9));
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+}
+
+#[test]
+fn c4_expiry_fails_only_sent_requests_and_never_resends_them() {
+    for (reason, expected) in [
+        (RejectionReason::SessionExpired, CallError::SessionExpired),
+        (RejectionReason::LimitExceeded, CallError::LimitsChanged),
+    ] {
+        let (mut fixture, calls) = Fixture::with_requests(5, 1);
+        fixture.deliver_rejection(1, reason, 1);
+        assert_eq!(expected.get_execution(), Execution::Unknown);
+        assert!(calls[..4].iter().all(|&id| fixture.get_error(id) == expected));
+        fixture.answer_registration(1, SessionId(9));
+        assert_eq!(fixture.take_requests(), [(0, 1)]);
+        fixture.deliver_reply(1, 1);
+        assert!(!fixture.results.contains_key(&calls[4]), "the reply is for the old session");
+    }
+}
+
+#[test]
+fn rejection_from_deposed_primary_is_ignored() {
+    let (mut fixture, _) = Fixture::with_requests(2, 1);
+    fixture.deliver_reply(2, 1);
+    fixture.deliver_rejection(1, RejectionReason::SessionExpired, 2);
+    assert_eq!(fixture.client.get_session(), Some(SESSION));
+}
+
+#[test]
+fn c5_client_returns_from_a_silent_higher_view() {
+    let (mut fixture, calls) = Fixture::with_requests(1, 1);
+    fixture.deliver_notice(9);
+    fixture.advance_to_deadline();
+    fixture.answer_registration(1, SESSION);
+    fixture.deliver_notice(9);
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+    fixture.deliver_reply(1, 1);
+    assert!(fixture.results[&calls[0]].is_ok());
+}
+
+#[test]
+fn c6_cancelled_request_keeps_its_number_only_if_sent() {
+    let (mut fixture, calls) = Fixture::with_requests(6, 1);
+    fixture.sent.clear();
+    fixture.client.cancel(fixture.now, calls[0]);
+    fixture.client.cancel(fixture.now, calls[4]);
+    fixture.deliver_notice(2);
+    assert_eq!(fixture.get_error(calls[0]).get_execution(), Execution::Unknown);
+    assert_eq!(fixture.get_error(calls[4]).get_execution(), Execution::NotExecuted);
+    assert_eq!(fixture.take_requests(), [(1, 1), (1, 2), (1, 3), (1, 4)]);
+    (1..=5).for_each(|number| fixture.deliver_reply(2, number));
+    assert_eq!(fixture.results[&calls[5]].as_ref().unwrap().op, OpNumber(105));
+    assert_eq!(fixture.client.get_next_deadline(), None);
+}
+
+#[test]
+fn c6_close_completes_every_call_and_ends_the_session() {
+    let (mut fixture, calls) = Fixture::with_requests(5, 1);
+    let read = fixture.start_read(ReadTarget::Primary);
+    fixture.sent.clear();
+    fixture.client.close(fixture.now);
+    fixture.drain_actions();
+    assert!(matches!(fixture.sent[..], [(0, Payload::CloseSession(_))]));
+    assert_eq!(fixture.get_error(calls[0]), CallError::Closed { execution: Execution::Unknown });
+    let not_executed = CallError::Closed { execution: Execution::NotExecuted };
+    assert_eq!(fixture.get_error(calls[4]), not_executed);
+    assert_eq!(fixture.get_error(read), not_executed);
+    assert_eq!(fixture.client.submit(fixture.now, Body::new(""), Instant(1)), Err(not_executed));
+    assert_eq!(fixture.client.get_next_deadline(), None);
+}
+
+#[test]
+fn c7_second_session_of_one_nonce_is_closed_unused() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.advance_to_deadline();
+    fixture.answer_registration(1, SessionId(9));
+    let session = SessionId(9);
+    assert_eq!(fixture.sent, [(0, Payload::CloseSession(message::CloseSession { session }))]);
+    assert_eq!(fixture.client.get_session(), Some(SESSION));
+}
+
+#[test]
+fn timeout_is_certain_only_for_unsent_requests_and_leaves_the_session_usable() {
+    let (mut fixture, calls) = Fixture::with_requests(5, 1);
+    fixture.deliver_rejection(1, RejectionReason::LogFull, 1);
+    fixture.advance_until_complete(calls[4]);
+    assert_eq!(fixture.now, Instant(0) + CALL_TIMEOUT);
+    let (execution, last_rejection) = (Execution::Unknown, Some(RejectionReason::LogFull));
+    assert_eq!(fixture.get_error(calls[0]), CallError::Timeout { execution, last_rejection });
+    assert_eq!(fixture.get_error(calls[4]).get_execution(), Execution::NotExecuted);
+    let next_call = fixture.submit_request(1);
+    (1..=5).for_each(|number| fixture.deliver_reply(1, number));
+    assert!(fixture.results[&next_call].is_ok());
+}
+
+#[test]
+fn request_is_not_numbered_while_the_primary_is_disconnected() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.deliver_reply(1, 1);
+    fixture.client.handle_disconnected(fixture.now, ReplicaId(0));
+    let call = fixture.submit_request(1);
+    fixture.advance_until_complete(call);
+    assert_eq!(fixture.get_error(call).get_execution(), Execution::NotExecuted);
+}
+
+#[test]
+fn unavailable_reply_means_executed() {
+    let (mut fixture, calls) = Fixture::with_requests(5, 1);
+    fixture.sent.clear();
+    fixture.deliver_rejection(1, RejectionReason::ReplyUnavailable, 1);
+    assert_eq!(fixture.get_error(calls[0]).get_execution(), Execution::Executed);
+    assert_eq!(fixture.take_requests(), [(0, 5)]);
+}
+
+#[test]
+fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
+    let (mut fixture, _) = Fixture::with_requests(3, MAX_REQUEST_BYTES);
+    fixture.sent.clear();
+    for _ in 0..2 {
+        fixture.advance_to_deadline();
+        assert_eq!(fixture.take_requests(), [(0, 1)]);
+    }
+    fixture.deliver_reply(1, 1);
+    assert_eq!(fixture.take_requests(), []);
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
+}
+
+#[test]
+fn overload_pauses_and_shrinks_the_window() {
+    let (mut fixture, _) = Fixture::with_requests(4, 1);
+    fixture.sent.clear();
+    fixture.deliver_rejection(1, RejectionReason::Overloaded, 2);
+    fixture.deliver_reply(1, 1);
+    assert_eq!(fixture.take_requests(), []);
+    fixture.advance_to_deadline();
+    assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
+    assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
+}
+
+#[test]
+fn read_moves_between_replicas_unless_one_is_chosen() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    let id = fixture.start_read(ReadTarget::Primary);
+    let reason = RejectionReason::ReadUnavailable;
+    let rejection = Rejection { reason, session: SessionId(0), id: id.0 };
+    fixture.deliver_from(0, 1, Payload::Rejection(rejection));
+    fixture.advance_to_deadline();
+    fixture.advance_to_deadline();
+    fixture.deliver_notice(2);
+    assert_eq!(fixture.take_receivers(), [0, 1, 2, 1]);
+    let reply = message::ReadReply { read_id: id.0, op: OpNumber(5) };
+    fixture.deliver_from(2, 2, Payload::ReadReply(reply, Body::new("value")));
+    assert_eq!(fixture.results[&id], Ok(Reply { op: OpNumber(5), body: "value".into() }));
+
+    let id = fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
+    fixture.advance_until_complete(id);
+    assert!(fixture.take_receivers().iter().all(|&replica| replica == 2));
+    assert_eq!(fixture.get_error(id).get_execution(), Execution::NotExecuted);
+}
+
+#[test]
+fn read_window_is_per_target() {
+    let mut fixture =
+        Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);
+    let first = fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
+    fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
+    fixture.start_read(ReadTarget::Primary);
+    assert_eq!(fixture.take_receivers(), [2, 0]);
+    fixture.client.cancel(fixture.now, first);
+    fixture.drain_actions();
+    assert_eq!(fixture.take_receivers(), [2]);
+    let replica = ReplicaId(3);
+    let result = fixture.client.query_status(fixture.now, replica, Instant(1));
+    assert_eq!(result, Err(CallError::UnknownReplica { replica, replica_count: 3 }));
+}
+
+/// A model primary behind a network that loses, duplicates and reorders messages, with view
+/// changes whose notices are never sent.
+#[test]
+fn requests_execute_once_in_order_on_an_unreliable_network() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let config = ClientConfig { max_retry_bytes: rng.usize(..1000), ..Default::default() };
+        let mut fixture = Fixture::new(config, seed.into());
+        for size in 0..30 {
+            fixture
+                .client
+                .submit(fixture.now, Body::new(vec![0; size]), Instant(u64::MAX))
+                .unwrap();
+        }
+        fixture.drain_actions();
+        let (mut view, mut executed_sizes) = (1, Vec::new());
+        while fixture.results.len() < 30 {
+            assert!(fixture.now - Instant(0) < Duration::from_secs(600), "seed {seed} is stuck");
+            if fixture.sent.is_empty() {
+                view += u32::from(rng.u8(..10) == 0);
+                fixture.advance_to_deadline();
+                continue;
+            }
+            let index = rng.usize(..fixture.sent.len());
+            let is_duplicated = rng.u8(..10) == 0;
+            let (receiver, payload) = if is_duplicated {
+                fixture.sent[index].clone()
+            } else {
+                fixture.sent.remove(index)
+            };
+            if u32::from(receiver) != (view - 1) % 3 || rng.u8(..5) == 0 {
+                continue;
+            }
+            let answer = match payload {
+                Payload::Register(register) => create_registered(register.nonce, SESSION),
+                Payload::Request(request, body) => {
+                    assert!(request.number.count_since(request.acknowledged) <= WINDOW.into());
+                    let RequestNumber(number) = request.number;
+                    match number.cmp(&(executed_sizes.len() as u64 + 1)) {
+                        std::cmp::Ordering::Greater => continue,
+                        std::cmp::Ordering::Equal if rng.u8(..5) == 0 => {
+                            fixture.deliver_rejection(view, RejectionReason::Overloaded, number);
+                            continue;
+                        }
+                        std::cmp::Ordering::Equal => executed_sizes.push(body.get_bytes().len()),
+                        std::cmp::Ordering::Less => {}
+                    }
+                    create_reply(number)
+                }
+                payload => panic!("unexpected {payload:?}"),
+            };
+            if rng.u8(..5) != 0 {
+                fixture.deliver_from_primary(view, answer);
+            }
+        }
+        assert_eq!(executed_sizes, Vec::from_iter(0..30));
+        assert!(fixture.results.values().all(Result::is_ok));
+    }
+}
