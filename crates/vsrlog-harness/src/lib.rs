@@ -1,1 +1,3 @@
 //! The process launcher, network emulator and scenario runner of vsrlog.
+
+pub mod emulator;

@@ -1,0 +1,5 @@
+//! The network emulator as a program of its own, for applications that do not embed it.
+
+fn main() -> anyhow::Result<()> {
+    Ok(vsrlog_harness::emulator::run_emulator()?)
+}

@@ -1,0 +1,98 @@
+//! The inside of the emulator process: binds the routes and divides them among relay threads.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::Instant;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::rules::RuleTable;
+use super::socket::RelaySocket;
+use super::worker::{Route, SharedState, Worker, WorkerHandle};
+use super::{Counters, EmulatorConfig, EmulatorError, Rules};
+
+/// The descriptors that a thread needs besides its sockets, with a margin for standard streams.
+const DESCRIPTORS_PER_THREAD: usize = 16;
+
+/// The address of each route, indexed by the source's node index, then by the replica's index.
+pub(super) type RouteAddresses = Vec<Vec<SocketAddr>>;
+
+/// A running network. Its threads exit when it is dropped.
+pub(super) struct Network {
+    shared: Arc<SharedState>,
+    workers: Vec<WorkerHandle>,
+    interval_start: Instant,
+}
+
+impl Network {
+    pub(super) fn start_threads(
+        config: EmulatorConfig,
+        rules: &Rules,
+    ) -> Result<(Self, RouteAddresses), EmulatorError> {
+        config.validate()?;
+        let rules = RwLock::new(Arc::new(RuleTable::new(&config, rules)?));
+        let max_flow_count = reserve_descriptors(&config)? / config.thread_count;
+        let (routes_by_thread, addresses) =
+            bind_routes(&config).map_err(EmulatorError::describe_io("bind a route"))?;
+        let ingress_bottlenecks = (0..config.count_nodes()).map(|_| Mutex::default()).collect();
+        let shared = Arc::new(SharedState { config, rules, ingress_bottlenecks });
+        let mut workers = Vec::new();
+        for (index, routes) in (0..).zip(routes_by_thread) {
+            let seed = shared.config.seed.rotate_left(8) ^ index;
+            let (worker, handle) = Worker::new(Arc::clone(&shared), routes, max_flow_count, seed)
+                .map_err(EmulatorError::describe_io("create a poller"))?;
+            std::thread::Builder::new()
+                .name(format!("emulator-{index}"))
+                .spawn(move || {
+                    // The controller learns of the exit from its next request for counters.
+                    if let Err(error) = worker.relay_packets() {
+                        eprintln!("emulator thread {index} failed: {error}");
+                    }
+                })
+                .map_err(EmulatorError::describe_io("start a thread"))?;
+            workers.push(handle);
+        }
+        Ok((Self { shared, workers, interval_start: Instant::now() }, addresses))
+    }
+
+    pub(super) fn set_rules(&self, rules: &Rules) -> Result<(), EmulatorError> {
+        let table = Arc::new(RuleTable::new(&self.shared.config, rules)?);
+        *self.shared.rules.write().expect("no thread panics with this lock") = table;
+        Ok(())
+    }
+
+    pub(super) fn take_counters(&mut self) -> Result<Counters, EmulatorError> {
+        let workers: Option<Vec<_>> =
+            self.workers.iter().map(WorkerHandle::take_counters).collect();
+        let interval = std::mem::replace(&mut self.interval_start, Instant::now()).elapsed();
+        Ok(Counters::merge_workers(&workers.ok_or(EmulatorError::Exited)?, interval))
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns how many flows fit in it.
+fn reserve_descriptors(config: &EmulatorConfig) -> Result<usize, EmulatorError> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .map_err(EmulatorError::describe_io("raise the limit on open files"))?;
+    let fixed_count = config.count_nodes() * config.replica_addresses.len()
+        + config.thread_count * DESCRIPTORS_PER_THREAD;
+    let free_count = maximum.map_or(usize::MAX, |count| count as usize).saturating_sub(fixed_count);
+    Ok(config.max_flow_count.min(free_count))
+}
+
+fn bind_routes(config: &EmulatorConfig) -> std::io::Result<(Vec<Vec<Route>>, RouteAddresses)> {
+    let mut routes_by_thread: Vec<_> = (0..config.thread_count).map(|_| Vec::new()).collect();
+    let mut addresses = vec![Vec::new(); config.count_nodes()];
+    for (source_index, addresses) in addresses.iter_mut().enumerate() {
+        for (replica_index, address) in config.replica_addresses.iter().enumerate() {
+            let socket = RelaySocket::bind_free_port(address.ip(), &config.replica_addresses)?;
+            addresses.push(socket.get_address()?);
+            // The sum is symmetric, so both routes between two replicas, which share their links'
+            // state, are on one thread. It also differs for each peer of a node, so whichever
+            // replica is primary, its traffic is spread over the threads.
+            let thread_index = (source_index + replica_index) % config.thread_count;
+            routes_by_thread[thread_index].push(Route { source_index, replica_index, socket });
+        }
+    }
+    Ok((routes_by_thread, addresses))
+}
