@@ -1,3 +1,5 @@
 //! The process launcher, network emulator and scenario runner of vsrlog.
 
 pub mod emulator;
+pub mod records;
+pub mod verifier;

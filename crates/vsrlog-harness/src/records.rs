@@ -1,0 +1,283 @@
+//! Plain copies of the ledger's records (`docs/ledger.md`), and the history of a run: what each
+//! client sent and got back, and when. The harness shares no code with the ledger that it checks.
+//!
+//! A history does not hold batches. It holds a small description `D` of each, from which the load
+//! generator can generate the batch again. Times are nanoseconds of one monotonic clock. Read it
+//! *before* a call for `sent_at_ns`, and *after* the answer for `replied_at_ns`.
+
+use std::fmt;
+
+/// An account's immutable fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Account {
+    /// The account's id.
+    pub id: u128,
+    /// The currency.
+    pub ledger: u32,
+    /// Free for the user.
+    pub code: u16,
+    /// Zero or [`Account::DEBITS_MUST_NOT_EXCEED_CREDITS`].
+    pub flags: u16,
+}
+
+impl Account {
+    /// The flag of an account that cannot overdraw.
+    pub const DEBITS_MUST_NOT_EXCEED_CREDITS: u16 = 1;
+}
+
+/// A movement of money between two accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Transfer {
+    /// The transfer's id, with Unix milliseconds in the top 48 bits.
+    pub id: u128,
+    /// The account that pays.
+    pub debit_account_id: u128,
+    /// The account that receives.
+    pub credit_account_id: u128,
+    /// The amount.
+    pub amount: u64,
+    /// The ledger of both accounts.
+    pub ledger: u32,
+    /// Free for the user.
+    pub code: u16,
+    /// Zero in a valid transfer.
+    pub flags: u16,
+}
+
+/// The content of one write request.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Batch {
+    /// A `create_accounts` request.
+    Accounts(Vec<Account>),
+    /// A `create_transfers` request.
+    Transfers(Vec<Transfer>),
+}
+
+impl Batch {
+    /// Returns the number of accounts or transfers.
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::Accounts(accounts) => accounts.len(),
+            Self::Transfers(transfers) => transfers.len(),
+        }
+    }
+}
+
+macro_rules! define_result {
+    ($(#[$attribute:meta])* $name:ident { $($variant:ident = $code:literal,)* }) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[repr(u8)]
+        pub enum $name {
+            $(#[doc = concat!("Result ", $code, " in `docs/ledger.md`.")] $variant = $code,)*
+        }
+
+        impl $name {
+            /// Returns the result that `code` encodes, if any.
+            pub fn decode_code(code: u8) -> Option<Self> {
+                match code {
+                    $($code => Some(Self::$variant),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+define_result! {
+    /// The result of creating one account.
+    AccountResult {
+        Ok = 0,
+        IdMustNotBeZero = 1,
+        ReservedField = 2,
+        Exists = 3,
+        ExistsWithDifferentFields = 4,
+        AccountLimitReached = 5,
+    }
+}
+
+define_result! {
+    /// The result of one transfer.
+    TransferResult {
+        Ok = 0,
+        IdOutOfWindow = 1,
+        IdAlreadyFailed = 2,
+        Exists = 3,
+        ExistsWithDifferentFields = 4,
+        ReservedFlag = 5,
+        AccountsMustBeDifferent = 6,
+        AmountMustNotBeZero = 7,
+        DebitAccountNotFound = 8,
+        CreditAccountNotFound = 9,
+        LedgerMismatch = 10,
+        Overflow = 11,
+        ExceedsCredits = 12,
+    }
+}
+
+/// An account and its totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountState {
+    /// The immutable fields.
+    pub account: Account,
+    /// The sum of what the account has paid.
+    pub debits: u128,
+    /// The sum of what the account has received.
+    pub credits: u128,
+}
+
+/// One item of a `lookup_accounts` request, with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountLookup {
+    /// The id that was looked up.
+    pub id: u128,
+    /// The answer; `None` if no account has the id.
+    pub state: Option<AccountState>,
+}
+
+/// The answer to `get_summary`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// The sum of the debits of all accounts.
+    pub total_debits: u128,
+    /// The sum of the credits of all accounts.
+    pub total_credits: u128,
+    /// Accounts created.
+    pub account_count: u64,
+    /// `create_transfers` requests applied.
+    pub batch_count: u64,
+    /// Transfers in those requests, with any result.
+    pub transfer_count: u64,
+    /// Transfers with the result `ok`.
+    pub ok_transfer_count: u64,
+    /// Transfer ids that are remembered.
+    pub remembered_id_count: u64,
+    /// A digest of every account's id and totals.
+    pub balance_digest: u64,
+}
+
+/// What a replica reports when the run is over and all replicas have applied the same log.
+#[derive(Clone, Debug)]
+pub struct ReplicaState {
+    /// The op number of the replica's last entry.
+    pub head_op: u64,
+    /// The checksum of that entry, which identifies the whole log.
+    pub head_checksum: vsrlog_core::types::Checksum,
+    /// The replica's own summary.
+    pub summary: Summary,
+    /// Accounts read from this replica, which check its stored balances apart from its digest.
+    pub lookups: Vec<AccountLookup>,
+}
+
+/// A successful reply to a write, without its results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acknowledgement {
+    /// The op number in the reply.
+    pub op: u64,
+    /// The log timestamp in the reply.
+    pub timestamp_ns: u64,
+    /// When the client had the reply.
+    pub replied_at_ns: u64,
+}
+
+/// A completed linearizable read.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// When the client began the read.
+    pub sent_at_ns: u64,
+    /// When the client had the answer.
+    pub replied_at_ns: u64,
+    /// The op number that the answering replica had applied.
+    pub op: u64,
+    /// The accounts that were read.
+    pub lookups: Vec<AccountLookup>,
+}
+
+/// Names one write in a slice of [`ClientHistory`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId {
+    /// The index of the client.
+    pub client: u32,
+    /// The number of writes that the client had submitted before this one.
+    pub index: u32,
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "request {} of client {}", self.index, self.client)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Outcome {
+    /// No answer, or an error after which the request may have executed.
+    Unknown,
+    /// An error that promises that the request did not execute.
+    NotExecuted,
+    Acknowledged {
+        acknowledgement: Acknowledgement,
+        results_start: usize,
+        result_count: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Write<D> {
+    pub(crate) description: D,
+    pub(crate) sent_at_ns: u64,
+    pub(crate) outcome: Outcome,
+}
+
+/// Everything that one client did. A write costs 48 bytes, a `D`, and one byte per item.
+#[derive(Clone, Debug)]
+pub struct ClientHistory<D> {
+    pub(crate) writes: Vec<Write<D>>,
+    pub(crate) result_codes: Vec<u8>,
+    pub(crate) reads: Vec<Read>,
+}
+
+impl<D> Default for ClientHistory<D> {
+    fn default() -> Self {
+        Self { writes: Vec::new(), result_codes: Vec::new(), reads: Vec::new() }
+    }
+}
+
+impl<D> ClientHistory<D> {
+    /// Records a write and returns its index. Call this in the order in which the client submits
+    /// its writes. The outcome is unknown until one of the next two methods is called.
+    pub fn record_submission(&mut self, description: D, sent_at_ns: u64) -> usize {
+        self.writes.push(Write { description, sent_at_ns, outcome: Outcome::Unknown });
+        self.writes.len() - 1
+    }
+
+    /// Records the reply to the write at `index`, with the result code of each item.
+    pub fn record_acknowledgement(
+        &mut self,
+        index: usize,
+        acknowledgement: Acknowledgement,
+        result_codes: impl IntoIterator<Item = u8>,
+    ) {
+        let results_start = self.result_codes.len();
+        self.result_codes.extend(result_codes);
+        let result_count = (self.result_codes.len() - results_start) as u32;
+        self.set_outcome(
+            index,
+            Outcome::Acknowledged { acknowledgement, results_start, result_count },
+        );
+    }
+
+    /// Records that the write at `index` failed with an error that promises it did not execute.
+    pub fn record_not_executed(&mut self, index: usize) {
+        self.set_outcome(index, Outcome::NotExecuted);
+    }
+
+    /// Records a completed read, in any order.
+    pub fn record_read(&mut self, read: Read) {
+        self.reads.push(read);
+    }
+
+    fn set_outcome(&mut self, index: usize, outcome: Outcome) {
+        let previous = std::mem::replace(&mut self.writes[index].outcome, outcome);
+        assert!(matches!(previous, Outcome::Unknown), "write {index} already has {previous:?}");
+    }
+}

@@ -1,0 +1,254 @@
+//! The reference ledger: the rules of `docs/ledger.md`, written from that page alone and in its
+//! order, so that a mistake in the real ledger is unlikely to be repeated here.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use super::table::{IdTable, Row};
+use crate::records::{
+    Account, AccountResult, AccountState, Batch, Summary, Transfer, TransferResult,
+};
+
+const MAX_ACCOUNT_COUNT: usize = 500_000_000;
+const ID_BUDGET: usize = 40_000_000;
+const PERIOD_MS: u64 = 4096;
+const WINDOW_PAST_MS: u64 = 86_400_000;
+const WINDOW_FUTURE_MS: u64 = 60_000;
+
+impl Row for AccountState {
+    fn get_id(&self) -> u128 {
+        self.account.id
+    }
+}
+
+/// Packed to 24 bytes, because there are 40 million.
+#[repr(Rust, packed(8))]
+struct RememberedId {
+    id: u128,
+    /// [`FAILED`], or the fingerprint of a transfer whose result was `ok`.
+    fingerprint: u64,
+}
+
+const FAILED: u64 = 0;
+
+impl Row for RememberedId {
+    fn get_id(&self) -> u128 {
+        self.id
+    }
+}
+
+/// Never [`FAILED`]. Two different transfers are taken as equal with a probability of 2^-63.
+fn compute_fingerprint(transfer: &Transfer) -> u64 {
+    FixedState::default().hash_one(transfer) | 1
+}
+
+fn get_id_time_ms(transfer: &Transfer) -> u64 {
+    (transfer.id >> 80) as u64
+}
+
+/// A single-threaded, in-memory ledger.
+pub struct ReferenceLedger {
+    accounts: IdTable<AccountState>,
+    ids_by_period: BTreeMap<u64, IdTable<RememberedId>>,
+    id_budget: usize,
+    remembered_id_count: usize,
+    window_start_ms: u64,
+    window_end_ms: u64,
+    total_debits: u128,
+    batch_count: u64,
+    transfer_count: u64,
+    ok_transfer_count: u64,
+}
+
+impl Default for ReferenceLedger {
+    fn default() -> Self {
+        Self::with_id_budget(ID_BUDGET)
+    }
+}
+
+impl ReferenceLedger {
+    pub(super) fn with_id_budget(id_budget: usize) -> Self {
+        Self {
+            accounts: IdTable::default(),
+            ids_by_period: BTreeMap::new(),
+            id_budget,
+            remembered_id_count: 0,
+            window_start_ms: 0,
+            window_end_ms: 0,
+            total_debits: 0,
+            batch_count: 0,
+            transfer_count: 0,
+            ok_transfer_count: 0,
+        }
+    }
+
+    /// Applies a batch of 1 to 8,000 items at the log time `timestamp_ns`, and appends the result
+    /// code of each item to `result_codes`.
+    pub fn apply_batch(&mut self, batch: &Batch, timestamp_ns: u64, result_codes: &mut Vec<u8>) {
+        match batch {
+            Batch::Accounts(accounts) => {
+                accounts.iter().for_each(|account| self.accounts.prefetch_slot(account.id));
+                result_codes
+                    .extend(accounts.iter().map(|account| self.create_account(account) as u8));
+            }
+            Batch::Transfers(transfers) => {
+                self.move_window(timestamp_ns / 1_000_000, transfers.len());
+                self.batch_count += 1;
+                self.transfer_count += transfers.len() as u64;
+                result_codes
+                    .extend(transfers.iter().map(|transfer| self.create_transfer(transfer) as u8));
+            }
+        }
+    }
+
+    /// Returns the account with `id`, if there is one.
+    pub fn lookup_account(&self, id: u128) -> Option<AccountState> {
+        self.accounts.find_row(id).copied()
+    }
+
+    /// Computes the summary from the balance of every account.
+    pub fn compute_summary(&self) -> Summary {
+        let accounts = self.accounts.get_rows();
+        Summary {
+            total_debits: accounts.iter().map(|state| state.debits).sum(),
+            total_credits: accounts.iter().map(|state| state.credits).sum(),
+            account_count: accounts.len() as u64,
+            batch_count: self.batch_count,
+            transfer_count: self.transfer_count,
+            ok_transfer_count: self.ok_transfer_count,
+            remembered_id_count: self.remembered_id_count as u64,
+            balance_digest: compute_balance_digest(accounts),
+        }
+    }
+
+    /// Loads what `transfers` will access into the cache. It has no other effect.
+    pub(super) fn prefetch_transfers<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a Transfer> + Clone,
+    ) {
+        for transfer in transfers.clone() {
+            self.accounts.prefetch_slot(transfer.debit_account_id);
+            self.accounts.prefetch_slot(transfer.credit_account_id);
+            if let Some(ids) = self.ids_by_period.get(&(get_id_time_ms(transfer) / PERIOD_MS)) {
+                ids.prefetch_slot(transfer.id);
+            }
+        }
+        for transfer in transfers {
+            self.accounts.prefetch_row(transfer.debit_account_id);
+            self.accounts.prefetch_row(transfer.credit_account_id);
+        }
+    }
+
+    fn create_account(&mut self, account: &Account) -> AccountResult {
+        if account.id == 0 {
+            return AccountResult::IdMustNotBeZero;
+        }
+        if account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0 {
+            return AccountResult::ReservedField;
+        }
+        match self.accounts.find_row(account.id) {
+            Some(existing) if existing.account == *account => AccountResult::Exists,
+            Some(_) => AccountResult::ExistsWithDifferentFields,
+            None if self.accounts.get_rows().len() >= MAX_ACCOUNT_COUNT => {
+                AccountResult::AccountLimitReached
+            }
+            None => {
+                self.accounts.insert_row(AccountState { account: *account, debits: 0, credits: 0 });
+                AccountResult::Ok
+            }
+        }
+    }
+
+    fn move_window(&mut self, now_ms: u64, item_count: usize) {
+        self.window_end_ms = now_ms + WINDOW_FUTURE_MS;
+        self.window_start_ms = self.window_start_ms.max(now_ms.saturating_sub(WINDOW_PAST_MS));
+        while let Some(lowest) = self.ids_by_period.first_entry() {
+            let period = *lowest.key();
+            if period >= self.window_start_ms / PERIOD_MS {
+                if self.remembered_id_count + item_count <= self.id_budget {
+                    break;
+                }
+                self.window_start_ms = (period + 1) * PERIOD_MS;
+            }
+            self.remembered_id_count -= lowest.remove().get_rows().len();
+        }
+    }
+
+    fn create_transfer(&mut self, transfer: &Transfer) -> TransferResult {
+        let id_time_ms = get_id_time_ms(transfer);
+        if id_time_ms < self.window_start_ms || id_time_ms > self.window_end_ms {
+            return TransferResult::IdOutOfWindow;
+        }
+        let (period, fingerprint) = (id_time_ms / PERIOD_MS, compute_fingerprint(transfer));
+        let remembered = self.ids_by_period.get(&period).and_then(|ids| ids.find_row(transfer.id));
+        match remembered.map(|remembered| remembered.fingerprint) {
+            Some(FAILED) => return TransferResult::IdAlreadyFailed,
+            Some(first) if first == fingerprint => return TransferResult::Exists,
+            Some(_) => return TransferResult::ExistsWithDifferentFields,
+            None => {}
+        }
+        let result = self.move_money(transfer);
+        let fingerprint = if result == TransferResult::Ok { fingerprint } else { FAILED };
+        let ids = self.ids_by_period.entry(period).or_default();
+        ids.insert_row(RememberedId { id: transfer.id, fingerprint });
+        self.remembered_id_count += 1;
+        result
+    }
+
+    fn move_money(&mut self, transfer: &Transfer) -> TransferResult {
+        if transfer.flags != 0 {
+            return TransferResult::ReservedFlag;
+        }
+        if transfer.debit_account_id == transfer.credit_account_id {
+            return TransferResult::AccountsMustBeDifferent;
+        }
+        if transfer.amount == 0 {
+            return TransferResult::AmountMustNotBeZero;
+        }
+        let Some(debit_index) = self.accounts.find_index(transfer.debit_account_id) else {
+            return TransferResult::DebitAccountNotFound;
+        };
+        let Some(credit_index) = self.accounts.find_index(transfer.credit_account_id) else {
+            return TransferResult::CreditAccountNotFound;
+        };
+        let rows = self.accounts.get_rows();
+        let (payer, payee) = (&rows[debit_index], &rows[credit_index]);
+        if payer.account.ledger != transfer.ledger || payee.account.ledger != transfer.ledger {
+            return TransferResult::LedgerMismatch;
+        }
+        let amount = u128::from(transfer.amount);
+        // No account's total exceeds this sum, so the additions below cannot overflow.
+        let Some(total_debits) = self.total_debits.checked_add(amount) else {
+            return TransferResult::Overflow;
+        };
+        if payer.account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
+            && payer.debits + amount > payer.credits
+        {
+            return TransferResult::ExceedsCredits;
+        }
+        self.total_debits = total_debits;
+        self.accounts.get_row_mut(debit_index).debits += amount;
+        self.accounts.get_row_mut(credit_index).credits += amount;
+        self.ok_transfer_count += 1;
+        TransferResult::Ok
+    }
+}
+
+/// Computes the `balance_digest` of `accounts`. The digests of disjoint sets add, modulo 2^64.
+pub fn compute_balance_digest(accounts: &[AccountState]) -> u64 {
+    fn mix_bits(value: u64) -> u64 {
+        let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        value ^ (value >> 31)
+    }
+    accounts.iter().fold(0, |digest: u64, state| {
+        let id = state.account.id;
+        let weight = mix_bits(id as u64 ^ mix_bits((id >> 64) as u64)) | 1;
+        let totals = 1_u64
+            .wrapping_add((state.debits as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+            .wrapping_add((state.credits as u64).wrapping_mul(0xc2b2_ae3d_27d4_eb4f));
+        digest.wrapping_add(weight.wrapping_mul(totals))
+    })
+}
