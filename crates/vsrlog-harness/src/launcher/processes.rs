@@ -1,0 +1,270 @@
+//! One child process per replica, which can be killed, paused and restarted from any thread.
+//!
+//! A killed process stays in its slot until it is reaped, which can take a large fraction of a
+//! second while the kernel frees its memory. Reaping therefore never happens under the lock.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::guard::ProcessGroup;
+use super::resources::get_peak_rss_bytes;
+
+const LOG_TAIL_BYTES: u64 = 16 << 10;
+const LOG_TAIL_LINE_COUNT: usize = 25;
+
+/// A replica process that ended without being killed by its [`ReplicaProcesses`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("replica {replica} exited by itself ({status}); its log ends with:\n{log_tail}")]
+pub struct UnexpectedExit {
+    /// The index of the replica.
+    pub replica: usize,
+    /// How the process ended.
+    pub status: ExitStatus,
+    /// The last lines of its output.
+    pub log_tail: String,
+}
+
+struct Slot {
+    command: Command,
+    child: Option<Child>,
+    is_killed: bool,
+}
+
+struct State {
+    slots: Vec<Slot>,
+    /// `None` after `shut_down`.
+    group: Option<ProcessGroup>,
+    first_exit: Option<UnexpectedExit>,
+    peak_rss_bytes: u64,
+}
+
+/// The processes of a local cluster. They are killed when this value is dropped or this process
+/// ends. Methods panic if `replica` is not an index of the commands.
+pub struct ReplicaProcesses {
+    state: Mutex<State>,
+    log_directory: PathBuf,
+}
+
+impl ReplicaProcesses {
+    /// Spawns one process per command. The output of replica `i` is appended to `replica-i.log` in
+    /// `log_directory`.
+    pub fn start_all(commands: Vec<Command>, log_directory: &Path) -> anyhow::Result<Self> {
+        let group = ProcessGroup::create().context("cannot start the watchdog /bin/sh")?;
+        let replica_count = commands.len();
+        let slots = commands.into_iter().map(|mut command| {
+            group.add_command(&mut command);
+            Slot { command, child: None, is_killed: false }
+        });
+        let state = State {
+            slots: slots.collect(),
+            group: Some(group),
+            first_exit: None,
+            peak_rss_bytes: 0,
+        };
+        let processes = Self { state: Mutex::new(state), log_directory: log_directory.to_owned() };
+        (0..replica_count).try_for_each(|replica| processes.start_replica(replica))?;
+        Ok(processes)
+    }
+
+    /// Starts `replica` unless it is running. Blocks until its killed predecessor has exited.
+    pub fn start_replica(&self, replica: usize) -> anyhow::Result<()> {
+        self.reap_replica(replica);
+        let mut state = self.lock_state();
+        ensure!(state.group.is_some(), "cannot start replica {replica} after the shutdown");
+        let slot = &mut state.slots[replica];
+        if slot.child.is_none() {
+            let log_path = self.get_log_path(replica);
+            let log = (File::options().create(true).append(true).open(&log_path))
+                .with_context(|| format!("cannot open {}", log_path.display()))?;
+            slot.command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+            let child = slot.command.spawn();
+            slot.child = Some(child.with_context(|| format!("cannot run {:?}", slot.command))?);
+            slot.is_killed = false;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL to `replica`, if it is running, and returns at once.
+    pub fn kill_replica(&self, replica: usize) {
+        // An earlier exit must not be mistaken for the effect of this signal.
+        let _ = self.check_for_exit();
+        let mut state = self.lock_state();
+        state.update_peak_rss(replica);
+        let slot = &mut state.slots[replica];
+        if let Some(child) = &mut slot.child {
+            slot.is_killed = true;
+            let _ = child.kill();
+        }
+    }
+
+    /// Blocks until the process of `replica` has exited, if it was killed.
+    pub fn reap_replica(&self, replica: usize) {
+        loop {
+            let mut state = self.lock_state();
+            let slot = &mut state.slots[replica];
+            let Some(child) = slot.child.as_mut().filter(|_| slot.is_killed) else { return };
+            if !matches!(child.try_wait(), Ok(None)) {
+                slot.child = None;
+                return;
+            }
+            drop(state);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Sends SIGSTOP or SIGCONT to `replica`, if it is running.
+    pub fn set_paused(&self, replica: usize, is_paused: bool) {
+        if let Some(child) = self.lock_state().slots[replica].get_running_child() {
+            let signal = if is_paused { Signal::STOP } else { Signal::CONT };
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    /// Writes `line` to the standard input of `replica`, if it is running.
+    pub fn send_line(&self, replica: usize, line: &str) {
+        let mut state = self.lock_state();
+        let child = state.slots[replica].get_running_child();
+        if let Some(input) = child.and_then(|child| child.stdin.as_mut()) {
+            // A broken pipe means that the process has exited, which `check_for_exit` reports.
+            let _ = input.write_all(format!("{line}\n").as_bytes());
+        }
+    }
+
+    /// Returns the process id of `replica`, if it is running.
+    pub fn get_process_id(&self, replica: usize) -> Option<u32> {
+        self.lock_state().slots[replica].get_running_child().map(|child| child.id())
+    }
+
+    /// Fails, from then on, once any replica has exited by itself.
+    pub fn check_for_exit(&self) -> Result<(), UnexpectedExit> {
+        let state = &mut *self.lock_state();
+        for (replica, slot) in state.slots.iter_mut().enumerate() {
+            if let Some(Ok(Some(status))) = slot.get_running_child().map(Child::try_wait) {
+                slot.child = None;
+                let log_tail = self.read_log_tail(replica);
+                state.first_exit.get_or_insert(UnexpectedExit { replica, status, log_tail });
+            }
+        }
+        state.first_exit.clone().map_or(Ok(()), Err)
+    }
+
+    /// Completes when any replica has exited by itself.
+    pub async fn wait_for_exit(&self) -> UnexpectedExit {
+        loop {
+            match self.check_for_exit() {
+                Ok(()) => tokio::time::sleep(Duration::from_millis(50)).await,
+                Err(exit) => return exit,
+            }
+        }
+    }
+
+    /// Returns the largest resident set size that any replica process has had.
+    pub fn get_peak_rss_bytes(&self) -> u64 {
+        let mut state = self.lock_state();
+        (0..state.slots.len()).for_each(|replica| state.update_peak_rss(replica));
+        state.peak_rss_bytes
+    }
+
+    /// Returns the file that holds the output of all processes of `replica`.
+    pub fn get_log_path(&self, replica: usize) -> PathBuf {
+        self.log_directory.join(format!("replica-{replica}.log"))
+    }
+
+    /// Returns the last lines of the output of `replica`.
+    pub fn read_log_tail(&self, replica: usize) -> String {
+        let mut bytes = Vec::new();
+        let result = File::open(self.get_log_path(replica)).and_then(|mut file| {
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            file.take(LOG_TAIL_BYTES).read_to_end(&mut bytes)
+        });
+        if let Err(error) = result {
+            return format!("(cannot read the log: {error})");
+        }
+        let text = String::from_utf8_lossy(&bytes);
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    /// Kills all replicas, waits until they have exited, and refuses any later start.
+    pub fn shut_down(&self) {
+        let (group, replica_count) = {
+            let mut state = self.lock_state();
+            (state.group.take(), state.slots.len())
+        };
+        (0..replica_count).for_each(|replica| self.kill_replica(replica));
+        (0..replica_count).for_each(|replica| self.reap_replica(replica));
+        drop(group);
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for ReplicaProcesses {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}
+
+impl Slot {
+    fn get_running_child(&mut self) -> Option<&mut Child> {
+        self.child.as_mut().filter(|_| !self.is_killed)
+    }
+}
+
+impl State {
+    fn update_peak_rss(&mut self, replica: usize) {
+        let child = self.slots[replica].get_running_child();
+        let rss_bytes = child.and_then(|child| get_peak_rss_bytes(child.id()));
+        self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes.unwrap_or(0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start_shells(count: usize, directory: &Path) -> ReplicaProcesses {
+        let create_command = |_| {
+            let mut command = Command::new("/bin/sh");
+            command.args(["-c", "read -r line; echo \"got $line\"; exit 3"]);
+            command
+        };
+        ReplicaProcesses::start_all((0..count).map(create_command).collect(), directory).unwrap()
+    }
+
+    #[tokio::test]
+    async fn exit_is_reported_with_the_log_but_a_kill_is_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let processes = start_shells(2, directory.path());
+        let first_pid = processes.get_process_id(0).unwrap();
+        processes.kill_replica(0);
+        processes.start_replica(0).unwrap();
+        assert_ne!(processes.get_process_id(0).unwrap(), first_pid);
+        processes.check_for_exit().unwrap();
+
+        processes.send_line(1, "stop");
+        let exit = processes.wait_for_exit().await;
+        assert_eq!((exit.replica, exit.status.code()), (1, Some(3)));
+        assert_eq!(exit.log_tail, "got stop");
+    }
+
+    #[test]
+    fn shutdown_ends_paused_processes_and_prevents_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let processes = start_shells(1, directory.path());
+        let pid = processes.get_process_id(0).unwrap();
+        processes.set_paused(0, true);
+        processes.shut_down();
+        assert!(!Path::new(&format!("/proc/{pid}")).exists());
+        assert!(processes.start_replica(0).is_err());
+    }
+}
