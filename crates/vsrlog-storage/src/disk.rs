@@ -6,6 +6,8 @@ use std::io;
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
+use crate::error::StorageError;
+
 /// The unit of all reads and writes, in bytes.
 pub const BLOCK_SIZE: usize = 4096;
 
@@ -60,4 +62,67 @@ pub trait Disk: Send + Sync {
 
     /// Makes the names of all files durable.
     fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// Returns the names of all files of `disk`.
+pub(crate) fn list_files(disk: &dyn Disk) -> Result<Vec<String>, StorageError> {
+    disk.list_files().map_err(StorageError::from_io("list", "the data directory"))
+}
+
+/// Makes the names of all files of `disk` durable.
+pub(crate) fn sync_directory(disk: &dyn Disk) -> Result<(), StorageError> {
+    disk.sync_directory().map_err(StorageError::from_io("sync", "the data directory"))
+}
+
+/// Creates or extends the file `name`, and makes its name and size durable.
+pub(crate) fn create_file(
+    disk: &dyn Disk,
+    name: &str,
+    block_count: u64,
+) -> Result<(), StorageError> {
+    disk.allocate_file(name, block_count).map_err(StorageError::from_io("allocate", name))?;
+    sync_directory(disk)
+}
+
+/// Returns the number of blocks in the file `name`; zero if it is missing.
+pub(crate) fn count_blocks(disk: &dyn Disk, name: &str) -> Result<u64, StorageError> {
+    match disk.get_block_count(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        result => result.map_err(StorageError::from_io("open", name)),
+    }
+}
+
+/// Reads `blocks` and fills the lost ones with ones, which fail every checksum and differ from
+/// unused space. Callers thus handle read errors and corruption in the same way.
+pub(crate) fn read_surviving_blocks(
+    disk: &dyn Disk,
+    name: &str,
+    first_block: u64,
+    blocks: &mut [Block],
+) -> Result<(), StorageError> {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+
+    // A single block is read twice, because a medium error can be transient.
+    let attempt_count = if blocks.len() == 1 { 2 } else { 1 };
+    for _ in 0..attempt_count {
+        match disk.read_blocks(name, first_block, blocks) {
+            Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {}
+            result => return result.map_err(StorageError::from_io("read", name)),
+        }
+    }
+    if blocks.len() <= 1 {
+        blocks.as_mut_bytes().fill(0xff);
+        return Ok(());
+    }
+    let (first_half, second_half) = blocks.split_at_mut(blocks.len() / 2);
+    read_surviving_blocks(disk, name, first_block, first_half)?;
+    read_surviving_blocks(disk, name, first_block + first_half.len() as u64, second_half)
+}
+
+/// Returns the first `block_count` blocks of a reusable `buffer`, which grows as needed.
+pub(crate) fn reserve_blocks(buffer: &mut Vec<Block>, block_count: usize) -> &mut [Block] {
+    if buffer.len() < block_count {
+        buffer.resize(block_count, Block::new_zeroed());
+    }
+    &mut buffer[..block_count]
 }

@@ -20,7 +20,7 @@ pub enum StorageError {
     DirectoryLocked(PathBuf),
     #[error("the data directory already holds a replica (found file {0})")]
     AlreadyFormatted(String),
-    #[error("the data directory holds no replica: it has no valid superblock and no log")]
+    #[error("the data directory holds no replica: it has no superblock and no log")]
     NotFormatted,
     #[error("the data directory belongs to cluster {stored}, not to cluster {expected}")]
     WrongCluster { stored: ClusterId, expected: ClusterId },

@@ -1,10 +1,67 @@
-//! The write-ahead log and superblock of vsrlog.
+//! The write-ahead log (WAL) and superblock of vsrlog.
+//!
+//! The WAL is a sequence of *records* in *segment* files. Each record is one durable write, and no
+//! synced record is ever overwritten: truncation and repair append, too. The *superblock* holds the
+//! replica's identity and durable state, and a recent synced head of the log with the viewstamps
+//! that lead to it. `docs/disk-format.md` gives the layouts and the recovery rules.
+//!
+//! [`Storage::open`] returns one object per job. The crate starts no threads and reads no clock: a
+//! server calls each object from a thread of its own, and a simulator calls them directly.
+//!
+//! ```
+//! use std::collections::VecDeque;
+//! use std::sync::Arc;
+//!
+//! use vsrlog_core::quorum::Membership;
+//! use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+//! use vsrlog_core::types::{Epoch, ReplicaId, View};
+//! use vsrlog_storage::memory_disk::MemoryDisk;
+//! use vsrlog_storage::{ReplicaIdentity, Storage, StorageOptions, format_directory};
+//!
+//! let disk = Arc::new(MemoryDisk::new(1));
+//! let membership = Membership::new(Epoch(0), vec![0, 1, 2])?;
+//! let identity = ReplicaIdentity { cluster: 7.into(), replica: ReplicaId(0), membership };
+//! format_directory(&*disk, &identity, DurableState::default())?;
+//!
+//! let mut storage = Storage::open(disk.clone(), &identity, &StorageOptions::default())?;
+//! let state = DurableState { view: View(1), is_empty: false };
+//! let operation = WriteOperation::SaveState(state);
+//! let mut queue = VecDeque::from([WriteCommand { id: 1, operation }]);
+//! assert_eq!(storage.writer.write_batch(&mut queue)?, Some(1));
+//!
+//! let storage = Storage::open(disk, &identity, &StorageOptions::default())?;
+//! assert_eq!(storage.stored_state.durable_state, state);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![forbid(unsafe_code)]
 
 mod disk;
 mod error;
 mod file_disk;
+mod index;
+mod iterator;
 pub mod memory_disk;
+mod open;
+mod options;
+mod preparer;
+mod reader;
+mod record;
+mod recovery;
+mod scan;
+mod scrubber;
+mod segment;
+mod superblock;
+mod writer;
 
 pub use disk::{BLOCK_SIZE, Block, Disk};
 pub use error::StorageError;
 pub use file_disk::FileDisk;
+pub use iterator::LogIterator;
+pub use open::{Storage, format_directory};
+pub use options::{ReplicaIdentity, StorageOptions};
+pub use preparer::SegmentPreparer;
+pub use reader::{EntryLocation, LogReader};
+pub use scrubber::Scrubber;
+pub use superblock::{FORMAT_VERSION, SUPERBLOCK_FILE_NAMES};
+pub use writer::LogWriter;

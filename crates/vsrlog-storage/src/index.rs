@@ -1,0 +1,195 @@
+//! The in-memory map from op numbers to bytes on disk.
+//!
+//! It holds one 32-byte extent per record, or per 64 KiB of a large record, and not one per entry.
+//! An op up to the head that no extent covers is damaged.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use vsrlog_core::types::{OpNumber, View};
+
+use crate::disk::BLOCK_SIZE;
+use crate::segment::Position;
+
+/// Bounds the bytes that are read and verified in vain to reach one entry.
+const MAX_EXTENT_SIZE: usize = 64 << 10;
+
+/// Adjacent entries of one record: `skipped_count` superseded ones, `op_count` current ones, and
+/// possibly more superseded ones.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Extent {
+    /// The op number of the first current entry.
+    pub(crate) first_op: OpNumber,
+    pub(crate) record: Position,
+    /// The distance from the start of the record in bytes.
+    offset: u32,
+    pub(crate) size: u32,
+    pub(crate) view: View,
+    skipped_count: u16,
+    pub(crate) op_count: u16,
+}
+
+impl Extent {
+    pub(crate) fn get_last_op(&self) -> OpNumber {
+        self.first_op + u64::from(self.op_count - 1)
+    }
+
+    /// Returns the op number of the entry at the start of the byte range.
+    pub(crate) fn get_first_stored_op(&self) -> OpNumber {
+        self.first_op - u64::from(self.skipped_count)
+    }
+
+    /// Returns the bytes of the segment file that hold the entries.
+    pub(crate) fn get_byte_range(&self) -> Range<usize> {
+        let start = self.record.block as usize * BLOCK_SIZE + self.offset as usize;
+        start..start + self.size as usize
+    }
+
+    /// Returns the part from `first_op` to `last_op`, if there is one.
+    fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
+        let (first_op, last_op) = (first_op.max(self.first_op), last_op.min(self.get_last_op()));
+        (first_op <= last_op).then(|| Self {
+            first_op,
+            skipped_count: first_op.count_since(self.get_first_stored_op()) as u16,
+            op_count: last_op.count_since(first_op) as u16 + 1,
+            ..*self
+        })
+    }
+}
+
+/// Groups the entries of one record into extents.
+pub(crate) struct ExtentList {
+    extents: Vec<Extent>,
+    record: Position,
+    offset: u32,
+    view: View,
+}
+
+impl ExtentList {
+    pub(crate) fn new(record: Position, offset: usize, view: View) -> Self {
+        Self { extents: Vec::new(), record, offset: offset as u32, view }
+    }
+
+    pub(crate) fn add_entry(&mut self, op: OpNumber, size: usize) {
+        let Self { record, offset, view, .. } = *self;
+        match self.extents.last_mut() {
+            Some(last)
+                if last.offset + last.size == offset
+                    && last.size as usize + size <= MAX_EXTENT_SIZE =>
+            {
+                last.size += size as u32;
+                last.op_count += 1;
+            }
+            _ => self.extents.push(Extent {
+                first_op: op,
+                record,
+                offset,
+                size: size as u32,
+                view,
+                skipped_count: 0,
+                op_count: 1,
+            }),
+        }
+        self.skip_bytes(size);
+    }
+
+    pub(crate) fn skip_bytes(&mut self, size: usize) {
+        self.offset += size as u32;
+    }
+
+    pub(crate) fn into_extents(self) -> Vec<Extent> {
+        self.extents
+    }
+}
+
+/// The result of [`LogIndex::find_op`].
+pub(crate) enum Lookup<'a> {
+    /// The extent that contains the op, followed by all later extents.
+    Found(&'a [Extent]),
+    /// The whole range of damaged ops around the op.
+    Damaged(RangeInclusive<OpNumber>),
+    /// The op is not in the log.
+    Absent,
+}
+
+#[derive(Default)]
+pub(crate) struct LogIndex {
+    /// Disjoint, ascending, and at most `head_op`.
+    extents: Vec<Extent>,
+    head_op: OpNumber,
+}
+
+impl LogIndex {
+    pub(crate) fn get_extents(&self) -> &[Extent] {
+        &self.extents
+    }
+
+    /// Moves the head to `head_op`. Later ops are removed; added ops are damaged until inserted.
+    pub(crate) fn set_head(&mut self, head_op: OpNumber) {
+        self.head_op = head_op;
+        self.remove_ops_after(head_op);
+    }
+
+    /// Marks all ops after `last_op` as damaged.
+    pub(crate) fn remove_ops_after(&mut self, last_op: OpNumber) {
+        while let Some(extent) = self.extents.pop_if(|extent| extent.get_last_op() > last_op) {
+            self.extents.extend(extent.slice_ops(extent.first_op, last_op));
+        }
+    }
+
+    /// Applies a record: moves the head to `head_op`, and maps the ops of `extents` to them.
+    pub(crate) fn insert_extents(&mut self, extents: &[Extent], head_op: OpNumber) {
+        self.set_head(head_op);
+        for adjacent in extents.chunk_by(|a, b| a.get_last_op() + 1 == b.first_op) {
+            let first_op = adjacent[0].first_op;
+            let last_op = adjacent[adjacent.len() - 1].get_last_op();
+            let start = self.extents.partition_point(|extent| extent.get_last_op() < first_op);
+            let end = self.extents.partition_point(|extent| extent.first_op <= last_op);
+            let replaced = &self.extents[start..end];
+            let prefix = replaced.first().and_then(|old| old.slice_ops(OpNumber(0), first_op - 1));
+            let suffix = replaced.last().and_then(|old| old.slice_ops(last_op + 1, head_op));
+            let replacement = prefix.into_iter().chain(adjacent.iter().copied()).chain(suffix);
+            self.extents.splice(start..end, replacement);
+        }
+    }
+
+    pub(crate) fn find_op(&self, op: OpNumber) -> Lookup<'_> {
+        if op == OpNumber(0) || op > self.head_op {
+            return Lookup::Absent;
+        }
+        let index = self.extents.partition_point(|extent| extent.get_last_op() < op);
+        match self.extents.get(index) {
+            Some(extent) if extent.first_op <= op => Lookup::Found(&self.extents[index..]),
+            _ => Lookup::Damaged(self.get_gap_before(index)),
+        }
+    }
+
+    pub(crate) fn list_damaged_ranges(&self) -> Vec<RangeInclusive<OpNumber>> {
+        let gaps = (0..=self.extents.len()).map(|index| self.get_gap_before(index));
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Returns the ops, usually none, between the extent at `index` and its predecessor.
+    fn get_gap_before(&self, index: usize) -> RangeInclusive<OpNumber> {
+        let previous_op = self.extents[..index].last().map_or(OpNumber(0), Extent::get_last_op);
+        previous_op + 1..=self.extents.get(index).map_or(self.head_op, |next| next.first_op - 1)
+    }
+}
+
+/// The index as the writer and the readers share it. It is never locked during I/O.
+#[derive(Clone)]
+pub(crate) struct SharedIndex(Arc<RwLock<LogIndex>>);
+
+impl SharedIndex {
+    pub(crate) fn new(index: LogIndex) -> Self {
+        Self(Arc::new(RwLock::new(index)))
+    }
+
+    pub(crate) fn lock_shared(&self) -> RwLockReadGuard<'_, LogIndex> {
+        self.0.read().expect("the log writer panicked")
+    }
+
+    pub(crate) fn lock_exclusive(&self) -> RwLockWriteGuard<'_, LogIndex> {
+        self.0.write().expect("the log writer panicked")
+    }
+}

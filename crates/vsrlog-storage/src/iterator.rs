@@ -1,0 +1,82 @@
+//! Read-only access to the log of a stopped replica, for verification and inspection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use vsrlog_core::entry::Entry;
+use vsrlog_core::storage::{ReadCommand, ReadOutcome, StoredState};
+use vsrlog_core::types::OpNumber;
+
+use crate::disk::Disk;
+use crate::error::StorageError;
+use crate::open::list_storage_files;
+use crate::reader::LogReader;
+use crate::recovery::recover_log;
+use crate::superblock::SuperblockFiles;
+
+/// The entries that a restart would find, in op order, committed or not. It never writes.
+///
+/// Each damaged range yields one [`StorageError::DamagedEntries`], and iteration continues after
+/// it. Any other error is the last item.
+pub struct LogIterator {
+    stored_state: StoredState,
+    reader: LogReader,
+    /// The op after the buffered entries.
+    next_op: OpNumber,
+    buffered_entries: VecDeque<Entry>,
+}
+
+impl LogIterator {
+    /// Scans the log on `disk`, whichever replica it belongs to.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        let file_names = list_storage_files(&*disk)?;
+        if file_names.is_empty() {
+            return Err(StorageError::NotFormatted);
+        }
+        let (_, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        let log = recover_log(&disk, &file_names, superblock, None)?;
+        Ok(Self {
+            stored_state: log.to_stored_state(),
+            reader: LogReader::new(disk, log.index),
+            next_op: OpNumber(1),
+            buffered_entries: VecDeque::new(),
+        })
+    }
+
+    /// Returns the state that a restart would find.
+    pub fn get_stored_state(&self) -> &StoredState {
+        &self.stored_state
+    }
+
+    /// Returns a reader for random access to the same log.
+    pub fn create_reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+}
+
+impl Iterator for LogIterator {
+    type Item = Result<Entry, StorageError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (first_op, last_op) = (self.next_op, self.stored_state.head.op);
+        if self.buffered_entries.is_empty() && first_op <= last_op {
+            let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
+            match self.reader.read_entries(&command) {
+                Ok(ReadOutcome::Entries(entries)) => {
+                    self.next_op = entries.get_last_op() + 1;
+                    self.buffered_entries.extend(entries.iter().cloned());
+                }
+                Ok(ReadOutcome::Damaged(ops)) => {
+                    self.next_op = *ops.end() + 1;
+                    return Some(Err(StorageError::DamagedEntries(ops)));
+                }
+                Ok(ReadOutcome::Truncated) => unreachable!("op {first_op} is at most the head"),
+                Err(error) => {
+                    self.next_op = last_op + 1;
+                    return Some(Err(error));
+                }
+            }
+        }
+        self.buffered_entries.pop_front().map(Ok)
+    }
+}

@@ -1,0 +1,115 @@
+//! Creating and opening a data directory.
+//!
+//! Opening syncs what a crashed process may have left unsynced, recovers the log, and records the
+//! result in a new generation of the superblock. Whatever it discarded can then never return.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use vsrlog_core::storage::{DurableState, StoredState};
+
+use crate::disk::{Disk, list_files, sync_directory};
+use crate::error::StorageError;
+use crate::options::{ReplicaIdentity, StorageOptions};
+use crate::preparer::{SegmentPool, SegmentPreparer};
+use crate::reader::LogReader;
+use crate::recovery::recover_log;
+use crate::scrubber::Scrubber;
+use crate::segment::{parse_segment_name, write_zeros};
+use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
+use crate::writer::LogWriter;
+
+/// Writes the initial directory of a replica: two small files.
+///
+/// `state` is the default for a replica of a new cluster, and has `is_empty` set for a replacement.
+/// Fails if `disk` already holds a replica.
+pub fn format_directory(
+    disk: &dyn Disk,
+    identity: &ReplicaIdentity,
+    state: DurableState,
+) -> Result<(), StorageError> {
+    if let Some(name) = list_storage_files(disk)?.into_iter().min() {
+        return Err(StorageError::AlreadyFormatted(name));
+    }
+    let superblock =
+        Superblock { identity: identity.clone(), state, salt: 0, anchor: Anchor::default() };
+    SuperblockFiles::default().write_copies(disk, &superblock)
+}
+
+pub(crate) fn list_storage_files(disk: &dyn Disk) -> Result<Vec<String>, StorageError> {
+    let mut names = list_files(disk)?;
+    names.retain(|name| {
+        SUPERBLOCK_FILE_NAMES.contains(&name.as_str()) || parse_segment_name(name).is_some()
+    });
+    Ok(names)
+}
+
+/// An open data directory, as one object per job. Each may be moved to its own thread.
+pub struct Storage {
+    /// What was found. All of it is synced.
+    pub stored_state: StoredState,
+    /// Performs write commands.
+    pub writer: LogWriter,
+    /// Performs read commands.
+    pub reader: LogReader,
+    /// Prepares segments before the writer needs them.
+    pub preparer: SegmentPreparer,
+    /// Finds latent damage.
+    pub scrubber: Scrubber,
+}
+
+impl Storage {
+    /// Opens the directory of `identity`, and reads and verifies its whole log.
+    ///
+    /// Damage is never an error: it is reported in [`Storage::stored_state`]. A directory without
+    /// files opens as an empty replica. A directory of another replica or format is not changed.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        identity: &ReplicaIdentity,
+        options: &StorageOptions,
+    ) -> Result<Self, StorageError> {
+        options.validate()?;
+        let file_names = list_storage_files(&*disk)?;
+        for name in &file_names {
+            disk.sync_file(name).map_err(StorageError::from_io("sync", name))?;
+        }
+        sync_directory(&*disk)?;
+
+        let (mut superblock_files, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        if let Some(Superblock { identity: stored, .. }) = &superblock {
+            identity.check_owner(stored.cluster, stored.replica)?;
+            if stored.membership != identity.membership {
+                return Err(StorageError::WrongMembership {
+                    stored: Box::new(stored.membership.clone()),
+                    expected: Box::new(identity.membership.clone()),
+                });
+            }
+        }
+        let mut log = recover_log(&disk, &file_names, superblock, Some(identity))?;
+        log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
+        log.anchor.generation += 1;
+        let stored_state = log.to_stored_state();
+
+        let salt = log.salt.or(options.salt).unwrap_or_else(|| RandomState::new().hash_one(()));
+        let segment = log.anchor.position.segment;
+        let superblock =
+            Superblock { identity: identity.clone(), state: log.state, salt, anchor: log.anchor };
+        superblock_files.write_copies(&*disk, &superblock)?;
+        // The next boot would otherwise report the same torn write again.
+        write_zeros(&*disk, segment, log.discarded_blocks)?;
+
+        let pool = Arc::new(SegmentPool::new(Arc::clone(&disk), options, segment));
+        let reader = LogReader::new(disk, log.index);
+        let scrubber = Scrubber::new(reader.clone(), salt);
+        let writer = LogWriter::new(
+            reader.clone(),
+            Arc::clone(&pool),
+            scrubber.get_rewrite_requests(),
+            options,
+            superblock,
+            superblock_files,
+            log.earlier_segments_size,
+        );
+        Ok(Self { stored_state, writer, reader, preparer: SegmentPreparer::new(pool), scrubber })
+    }
+}

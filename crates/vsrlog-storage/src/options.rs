@@ -1,0 +1,89 @@
+//! What a caller says about a data directory: whose it is, and how its space is used.
+
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{ClusterId, ReplicaId};
+
+use crate::disk::BLOCK_SIZE;
+use crate::error::StorageError;
+
+const MAX_SEGMENT_SIZE: u64 = 1 << 30;
+
+/// The owner of a data directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaIdentity {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The replica.
+    pub replica: ReplicaId,
+    /// The replicas and their zones, which determine the quorums that the log was written under.
+    pub membership: Membership,
+}
+
+impl ReplicaIdentity {
+    /// Fails unless `cluster` and `replica`, which were read from disk, are this replica's.
+    pub(crate) fn check_owner(
+        &self,
+        cluster: ClusterId,
+        replica: ReplicaId,
+    ) -> Result<(), StorageError> {
+        if cluster != self.cluster {
+            return Err(StorageError::WrongCluster { stored: cluster, expected: self.cluster });
+        }
+        if replica != self.replica {
+            return Err(StorageError::WrongReplica { stored: replica, expected: self.replica });
+        }
+        Ok(())
+    }
+}
+
+/// Settings that may differ from one boot to the next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StorageOptions {
+    /// The size of new segments in bytes: a multiple of 4 KiB, at most 1 GiB. A segment is enlarged
+    /// for an entry that would not fit otherwise. Default: 64 MiB.
+    pub segment_size: u64,
+    /// The number of segments to prepare in advance; at least 1. They are also the space that is
+    /// left for writes when the disk fills. Default: 2.
+    pub spare_segment_count: usize,
+    /// The size of the WAL in bytes at which [`LogWriter::has_space`](crate::LogWriter::has_space)
+    /// becomes false. Writes still succeed beyond it. Default: 64 GiB.
+    pub max_log_size: u64,
+    /// The number of views in the stored history beyond which committed ones are dropped.
+    /// Default: 128.
+    pub max_history_run_count: usize,
+    /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
+    /// The default, `None`, draws a random one; a simulation sets it to be deterministic.
+    pub salt: Option<u64>,
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            segment_size: 64 << 20,
+            spare_segment_count: 2,
+            max_log_size: 64 << 30,
+            max_history_run_count: 128,
+            salt: None,
+        }
+    }
+}
+
+impl StorageOptions {
+    /// Fails if an option is out of range.
+    pub fn validate(&self) -> Result<(), StorageError> {
+        let Self { segment_size, spare_segment_count, .. } = *self;
+        if !(1..=MAX_SEGMENT_SIZE).contains(&segment_size)
+            || !segment_size.is_multiple_of(BLOCK_SIZE as u64)
+        {
+            return Err(StorageError::InvalidOption(format!(
+                "segment_size is {segment_size}; expected a multiple of {BLOCK_SIZE} \
+                 from {BLOCK_SIZE} to {MAX_SEGMENT_SIZE}"
+            )));
+        }
+        if spare_segment_count == 0 {
+            let message = "spare_segment_count is 0; expected at least 1";
+            return Err(StorageError::InvalidOption(message.to_owned()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! A record is one write to the WAL: a header, consecutive entries of one view, and zero padding up
+//! to a block boundary.
+//!
+//! A record is issued only when all earlier ones are synced, so a valid header proves that
+//! everything before its position was durable. The header's checksum covers only the header:
+//! entries verify themselves, and their op number and view tie them to the record.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use vsrlog_core::entry::{Entry, EntryHeader, LogHead};
+use vsrlog_core::message::DecodeError;
+use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, View};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
+
+use crate::disk::{BLOCK_SIZE, Block};
+use crate::index::{Extent, ExtentList};
+use crate::segment::Position;
+
+pub(crate) const RECORD_MAGIC: [u8; 8] = *b"vsrlogWR";
+pub(crate) const RECORD_HEADER_SIZE: usize = 224;
+const _: () = assert!(size_of::<RecordHeader>() == RECORD_HEADER_SIZE);
+
+/// Appending, repairing and sealing differ only in these fields: an append advances `head` beyond
+/// `previous_head`, a repair has entries and equal heads, and a seal has no entries.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct RecordHeader {
+    /// The salted checksum of the rest of this header.
+    pub(crate) checksum: Checksum,
+    pub(crate) magic: [u8; 8],
+    /// A copy of the superblock's salt, so that the log can be read when the superblock is lost.
+    pub(crate) salt: u64,
+    pub(crate) cluster: ClusterId,
+    /// Where this record belongs. A misdirected or recycled copy is invalid anywhere else.
+    pub(crate) position: Position,
+    /// The superblock's generation when this record was written.
+    pub(crate) generation: u64,
+    /// The head of the log before this record. Any later entries have been truncated.
+    pub(crate) previous_head: LogHead,
+    /// The head of the log after this record.
+    pub(crate) head: LogHead,
+    /// An op that is committed; at most `head.op`.
+    pub(crate) commit: OpNumber,
+    pub(crate) first_op: OpNumber,
+    pub(crate) last_entry_checksum: Checksum,
+    /// The view of all entries.
+    pub(crate) view: View,
+    /// The total size of the entries in bytes.
+    pub(crate) payload_size: u32,
+    pub(crate) replica: ReplicaId,
+    pub(crate) reserved: [u8; 39],
+}
+
+/// The entries of a record that passed verification.
+pub(crate) struct VerifiedEntries {
+    pub(crate) extents: Vec<Extent>,
+    /// Whether that is all of them.
+    pub(crate) is_complete: bool,
+}
+
+/// Returns the number of blocks in a record with `payload_size` bytes of entries.
+pub(crate) fn count_record_blocks(payload_size: usize) -> u32 {
+    (RECORD_HEADER_SIZE + payload_size).div_ceil(BLOCK_SIZE) as u32
+}
+
+impl RecordHeader {
+    /// Returns the header in `block` if it is valid at `position` under its own `salt` field. The
+    /// caller must compare that with the log's salt, unless `block` cannot be part of a body.
+    pub(crate) fn decode_with_any_salt(block: &Block, position: Position) -> Option<Self> {
+        let (header, _) = Self::ref_from_prefix(&block.0).ok()?;
+        let is_valid = header.magic == RECORD_MAGIC
+            && header.position == position
+            && header.checksum == header.compute_checksum();
+        is_valid.then_some(*header)
+    }
+
+    /// Returns the header in `block` if it is valid at `position` in the log with `salt`.
+    pub(crate) fn decode(block: &Block, position: Position, salt: u64) -> Option<Self> {
+        Self::decode_with_any_salt(block, position).filter(|header| header.salt == salt)
+    }
+
+    fn compute_checksum(&self) -> Checksum {
+        let segment_salt = self.salt.wrapping_add(self.position.segment.into());
+        Checksum::compute_salted(segment_salt, &self.as_bytes()[size_of::<Checksum>()..])
+    }
+
+    pub(crate) fn count_blocks(&self) -> u32 {
+        count_record_blocks(self.payload_size as usize)
+    }
+
+    pub(crate) fn get_end(&self) -> Position {
+        Position { block: self.position.block + self.count_blocks(), ..self.position }
+    }
+
+    /// Sets the fields that describe `entries`.
+    pub(crate) fn describe_entries(&mut self, entries: &[&Entry]) {
+        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+            let payload_size: usize = entries.iter().map(|entry| entry.get_encoded_size()).sum();
+            self.first_op = first.get_header().op;
+            self.view = first.get_header().view;
+            self.last_entry_checksum = last.get_header().checksum;
+            self.payload_size = payload_size as u32;
+        }
+    }
+
+    /// Fills `blocks` with this header and `entries`, and returns where the entries are.
+    pub(crate) fn encode_record(mut self, entries: &[&Entry], blocks: &mut [Block]) -> Vec<Extent> {
+        self.checksum = self.compute_checksum();
+        let bytes = blocks.as_mut_bytes();
+        let mut size = 0;
+        let mut append_bytes = |source: &[u8]| {
+            bytes[size..size + source.len()].copy_from_slice(source);
+            size += source.len();
+        };
+        append_bytes(self.as_bytes());
+        let mut extents = self.create_extent_list();
+        for entry in entries {
+            append_bytes(entry.get_header().as_bytes());
+            append_bytes(entry.get_body());
+            extents.add_entry(entry.get_header().op, entry.get_encoded_size());
+        }
+        bytes[size..].fill(0);
+        extents.into_extents()
+    }
+
+    /// Verifies the entries in `blocks`, which start with this header and may end early.
+    pub(crate) fn verify_entries(&self, blocks: &[Block]) -> VerifiedEntries {
+        let payload = &blocks.as_bytes()[RECORD_HEADER_SIZE..];
+        let payload = &payload[..payload.len().min(self.payload_size as usize)];
+        let mut extents = self.create_extent_list();
+        let (mut intact_size, mut last_checksum) = (0, Checksum::default());
+        for StoredEntry { header, entry } in decode_entries(payload, self.first_op, self.view) {
+            let size = get_entry_size(&header);
+            if entry.is_some() {
+                extents.add_entry(header.op, size);
+                (intact_size, last_checksum) = (intact_size + size, header.checksum);
+            } else {
+                extents.skip_bytes(size);
+            }
+        }
+        let is_complete =
+            intact_size == self.payload_size as usize && last_checksum == self.last_entry_checksum;
+        VerifiedEntries { extents: extents.into_extents(), is_complete }
+    }
+
+    fn create_extent_list(&self) -> ExtentList {
+        ExtentList::new(self.position, RECORD_HEADER_SIZE, self.view)
+    }
+}
+
+impl VerifiedEntries {
+    /// Returns the first of `ops` that did not pass verification.
+    pub(crate) fn find_damaged_op(&self, mut ops: RangeInclusive<OpNumber>) -> Option<OpNumber> {
+        for extent in &self.extents {
+            if (extent.first_op..=extent.get_last_op()).contains(ops.start()) {
+                ops = extent.get_last_op() + 1..=*ops.end();
+            }
+        }
+        (!ops.is_empty()).then_some(*ops.start())
+    }
+}
+
+/// An entry on disk whose header is intact.
+pub(crate) struct StoredEntry {
+    pub(crate) header: EntryHeader,
+    /// `None` if the body is damaged.
+    pub(crate) entry: Option<Entry>,
+}
+
+pub(crate) fn get_entry_size(header: &EntryHeader) -> usize {
+    size_of::<EntryHeader>() + header.body_size as usize
+}
+
+/// Decodes a copy of `bytes` as chained entries of `view` from `first_op` on.
+///
+/// It ends at the first damaged entry header. Searching for the next one would be unsafe, because
+/// entry checksums are not salted and a client can put a valid entry into a request body.
+pub(crate) fn decode_entries(
+    bytes: &[u8],
+    first_op: OpNumber,
+    view: View,
+) -> impl Iterator<Item = StoredEntry> + use<> {
+    let mut bytes = Bytes::copy_from_slice(bytes);
+    let (mut op, mut parent_checksum) = (first_op, None);
+    std::iter::from_fn(move || {
+        let (header, _) = EntryHeader::try_read_from_prefix(&bytes).ok()?;
+        let size_before = bytes.len();
+        let entry = match Entry::decode(&mut bytes) {
+            Ok(entry) => Some(entry),
+            Err(DecodeError::BodyChecksum) => None,
+            Err(_) => return None,
+        };
+        assert_eq!(size_before - bytes.len(), get_entry_size(&header));
+        let is_chained = parent_checksum.is_none_or(|checksum| checksum == header.parent_checksum);
+        if header.op != op || header.view != view || !is_chained {
+            return None;
+        }
+        (op, parent_checksum) = (op + 1, Some(header.checksum));
+        Some(StoredEntry { header, entry })
+    })
+    .fuse()
+}

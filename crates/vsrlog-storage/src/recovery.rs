@@ -1,0 +1,171 @@
+//! Decides, without writing, what a data directory holds.
+//!
+//! With a current superblock, the log is what the scan finds, damaged ranges included. Without one,
+//! the view and the history are unknown: the replica is empty, and keeps only the intact prefix of
+//! its log, whose history follows from the entries themselves.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::history::ViewHistory;
+use vsrlog_core::storage::{DurableState, StoredState};
+
+use crate::disk::{BLOCK_SIZE, Disk, count_blocks};
+use crate::error::StorageError;
+use crate::index::SharedIndex;
+use crate::options::ReplicaIdentity;
+use crate::reader::LogReader;
+use crate::record::RecordHeader;
+use crate::scan::{ScannedLog, SegmentFile, read_first_block, scan_log};
+use crate::segment::{Position, format_segment_name, parse_segment_name};
+use crate::superblock::{Anchor, Superblock};
+
+/// Added to the generation when the superblock is lost, to exceed that of unreadable records too.
+const LOST_GENERATION_MARGIN: u64 = 1 << 32;
+
+pub(crate) struct RecoveredLog {
+    pub(crate) state: DurableState,
+    /// `None` if no record depends on a salt.
+    pub(crate) salt: Option<u64>,
+    /// The end of the log.
+    pub(crate) anchor: Anchor,
+    pub(crate) index: SharedIndex,
+    /// The blocks of the anchor's segment that hold a torn write.
+    pub(crate) discarded_blocks: Range<u32>,
+    /// The total size of the segments before the anchor's, in bytes.
+    pub(crate) earlier_segments_size: u64,
+}
+
+impl RecoveredLog {
+    pub(crate) fn to_stored_state(&self) -> StoredState {
+        StoredState {
+            durable_state: self.state,
+            head: self.anchor.head,
+            commit: self.anchor.commit,
+            history: self.anchor.history.clone(),
+            damaged_ranges: self.index.lock_shared().list_damaged_ranges(),
+            has_discarded_tail: !self.discarded_blocks.is_empty(),
+        }
+    }
+}
+
+/// Recovers the log from the files `file_names`. Without a `superblock`, the owner that the records
+/// name is checked against `identity`.
+pub(crate) fn recover_log(
+    disk: &Arc<dyn Disk>,
+    file_names: &[String],
+    superblock: Option<Superblock>,
+    identity: Option<&ReplicaIdentity>,
+) -> Result<RecoveredLog, StorageError> {
+    let segments = list_segments(&**disk, file_names)?;
+    let Some(Superblock { mut state, salt, anchor, .. }) = superblock else {
+        let header = find_first_record(&**disk, &segments)?;
+        if let (Some(header), Some(identity)) = (header, identity) {
+            identity.check_owner(header.cluster, header.replica)?;
+        }
+        tracing::warn!("no valid superblock; the replica starts empty");
+        let salt = header.map(|header| header.salt);
+        return recover_intact_prefix(disk, &segments, DurableState::default(), salt);
+    };
+
+    let log = scan_log(&**disk, &segments, salt, Some(&anchor))?;
+    if log.generation > anchor.generation {
+        tracing::warn!("the superblock is older than the log; the replica starts empty");
+        drop(log);
+        return recover_intact_prefix(disk, &segments, state, Some(salt));
+    }
+
+    let Anchor { position, mut segment_block_count, mut history, .. } = anchor;
+    let last_file = segments.iter().find(|file| file.segment == position.segment);
+    if last_file.map_or(0, |file| file.block_count) < segment_block_count {
+        let name = format_segment_name(position.segment);
+        tracing::warn!("the last segment, {name}, is missing or short; the replica starts empty");
+        (state.is_empty, segment_block_count) = (true, 0);
+    }
+    history.truncate_after(log.head.op);
+    let salt = (log.end != Position::default()).then_some(salt);
+    Ok(finish_recovery(log, &segments, state, salt, segment_block_count, history))
+}
+
+fn list_segments(disk: &dyn Disk, file_names: &[String]) -> Result<Vec<SegmentFile>, StorageError> {
+    let mut segments = Vec::new();
+    for name in file_names {
+        if let Some(segment) = parse_segment_name(name) {
+            segments.push(SegmentFile { segment, block_count: count_blocks(disk, name)? as u32 });
+        }
+    }
+    segments.sort_by_key(|file| file.segment);
+    Ok(segments)
+}
+
+/// Returns the latest valid header at the start of a segment. No request body is ever stored there,
+/// so its salt can be trusted.
+fn find_first_record(
+    disk: &dyn Disk,
+    segments: &[SegmentFile],
+) -> Result<Option<RecordHeader>, StorageError> {
+    for &file in segments.iter().rev() {
+        let position = Position { segment: file.segment, block: 0 };
+        let header = RecordHeader::decode_with_any_salt(&read_first_block(disk, file)?, position);
+        if header.is_some() {
+            return Ok(header);
+        }
+    }
+    Ok(None)
+}
+
+fn recover_intact_prefix(
+    disk: &Arc<dyn Disk>,
+    segments: &[SegmentFile],
+    state: DurableState,
+    salt: Option<u64>,
+) -> Result<RecoveredLog, StorageError> {
+    let mut log = match salt {
+        Some(salt) => scan_log(&**disk, segments, salt, None)?,
+        None => ScannedLog::default(),
+    };
+    log.generation += LOST_GENERATION_MARGIN;
+    let state = DurableState { is_empty: true, ..state };
+    let mut recovered = finish_recovery(log, segments, state, salt, 0, ViewHistory::default());
+
+    let (anchor, index) = (&mut recovered.anchor, &recovered.index);
+    let first_damage = index.lock_shared().list_damaged_ranges().first().cloned();
+    let last_op = first_damage.map_or(anchor.head.op, |damaged_ops| *damaged_ops.start() - 1);
+    index.lock_exclusive().set_head(last_op);
+
+    // The first entry of each view gives the history, and the last entry gives the head.
+    let extents = index.lock_shared().get_extents().to_vec();
+    let first_ops = extents.chunk_by(|a, b| a.view == b.view).map(|run| run[0].first_op);
+    let mut reader = LogReader::new(Arc::clone(disk), index.clone());
+    anchor.head = LogHead::default();
+    for op in first_ops.chain([last_op]) {
+        let Some(entries) = reader.read_entry(op)? else { break };
+        anchor.history.record_append(&entries);
+        anchor.head = entries.get_head();
+    }
+    anchor.commit = anchor.commit.min(anchor.head.op);
+    index.lock_exclusive().set_head(anchor.head.op);
+    Ok(recovered)
+}
+
+fn finish_recovery(
+    log: ScannedLog,
+    segments: &[SegmentFile],
+    state: DurableState,
+    salt: Option<u64>,
+    segment_block_count: u32,
+    history: ViewHistory,
+) -> RecoveredLog {
+    let ScannedLog { index, head, commit, end: position, generation, discarded_blocks } = log;
+    let earlier_segments = segments.iter().filter(|file| file.segment < position.segment);
+    let earlier_block_count: u64 = earlier_segments.map(|file| u64::from(file.block_count)).sum();
+    RecoveredLog {
+        state: DurableState { view: state.view.max(head.view), ..state },
+        salt,
+        anchor: Anchor { position, segment_block_count, generation, head, commit, history },
+        index: SharedIndex::new(index),
+        discarded_blocks,
+        earlier_segments_size: earlier_block_count * BLOCK_SIZE as u64,
+    }
+}

@@ -1,0 +1,211 @@
+//! Rebuilds the index by replaying every record that has a valid header, in order.
+//!
+//! Any number of records may be missing. Three rules keep the result right:
+//!
+//! 1. Each record states the head before it, so a missing record leaves damaged ops and never a
+//!    shorter log.
+//! 2. A missing record may have truncated the log. An earlier entry is therefore kept only if a
+//!    viewstamp or a commit proves that it still belongs there; see [`Replay::restore_head`].
+//! 3. An incomplete record is corrupt if a later header or the anchor proves that it was synced.
+//!    Otherwise it is torn, and is discarded whole.
+
+use std::ops::Range;
+
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::types::OpNumber;
+use zerocopy::IntoBytes;
+
+use crate::disk::{BLOCK_SIZE, Block, Disk, read_surviving_blocks, reserve_blocks};
+use crate::error::StorageError;
+use crate::index::{Extent, LogIndex};
+use crate::record::{RecordHeader, VerifiedEntries};
+use crate::segment::{Position, format_segment_name};
+use crate::superblock::Anchor;
+
+/// The size of a sequential read: 8 MiB.
+const WINDOW_BLOCK_COUNT: u32 = 2048;
+
+/// A segment file that exists.
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentFile {
+    pub(crate) segment: u32,
+    pub(crate) block_count: u32,
+}
+
+/// The log that a scan found.
+#[derive(Default)]
+pub(crate) struct ScannedLog {
+    pub(crate) index: LogIndex,
+    pub(crate) head: LogHead,
+    pub(crate) commit: OpNumber,
+    /// The position after the last record that was kept.
+    pub(crate) end: Position,
+    /// The highest generation of the anchor and of all records.
+    pub(crate) generation: u64,
+    /// The blocks from `end` to the last nonzero block of its segment.
+    pub(crate) discarded_blocks: Range<u32>,
+}
+
+/// Scans `segments`. The result is meaningful only if its generation is not above `anchor`'s.
+pub(crate) fn scan_log(
+    disk: &dyn Disk,
+    segments: &[SegmentFile],
+    salt: u64,
+    anchor: Option<&Anchor>,
+) -> Result<ScannedLog, StorageError> {
+    let log = ScannedLog::default();
+    let mut replay = Replay { log, anchor, unreached_anchor: anchor, incomplete_record: None };
+    let mut buffer = Vec::new();
+    let mut used_ends = Vec::new();
+    for &file in segments {
+        // A later segment than the anchor's is a spare, unless the superblock is stale.
+        let is_after_anchor = anchor.is_some_and(|anchor| file.segment > anchor.position.segment);
+        if is_after_anchor && read_first_block(disk, file)?.is_zero() {
+            continue;
+        }
+        let name = format_segment_name(file.segment);
+        let mut window = Window { disk, name, file, buffer: &mut buffer, loaded_blocks: 0..0 };
+        used_ends.push(replay.replay_segment(&mut window, salt)?);
+    }
+    replay.apply_anchor();
+    let mut log = replay.log;
+    let used_end = used_ends.iter().find(|used_end| used_end.segment == log.end.segment);
+    log.discarded_blocks = log.end.block..used_end.map_or(0, |used_end| used_end.block);
+    Ok(log)
+}
+
+pub(crate) fn read_first_block(disk: &dyn Disk, file: SegmentFile) -> Result<Block, StorageError> {
+    let mut block = Block([0; BLOCK_SIZE]);
+    if file.block_count > 0 {
+        let name = format_segment_name(file.segment);
+        read_surviving_blocks(disk, &name, 0, std::slice::from_mut(&mut block))?;
+    }
+    Ok(block)
+}
+
+/// A part of one segment in memory, which moves only forward.
+struct Window<'a> {
+    disk: &'a dyn Disk,
+    name: String,
+    file: SegmentFile,
+    buffer: &'a mut Vec<Block>,
+    loaded_blocks: Range<u32>,
+}
+
+impl Window<'_> {
+    /// Returns `block_count` blocks from `first_block` on, or fewer at the end of the file.
+    fn load_blocks(
+        &mut self,
+        first_block: u32,
+        block_count: u32,
+    ) -> Result<&[Block], StorageError> {
+        let end = self.file.block_count.min(first_block + block_count);
+        let Range { start: loaded_start, end: loaded_end } = self.loaded_blocks;
+        if end > loaded_end {
+            let kept_count = (loaded_end - first_block) as usize;
+            let kept_offset = (first_block - loaded_start) as usize * BLOCK_SIZE;
+            let kept_bytes = kept_offset..kept_offset + kept_count * BLOCK_SIZE;
+            self.buffer.as_mut_bytes().copy_within(kept_bytes, 0);
+            let new_end = self.file.block_count.min(end.max(loaded_end + WINDOW_BLOCK_COUNT));
+            let blocks = reserve_blocks(self.buffer, (new_end - first_block) as usize);
+            let new_blocks = &mut blocks[kept_count..];
+            read_surviving_blocks(self.disk, &self.name, loaded_end.into(), new_blocks)?;
+            self.loaded_blocks = first_block..new_end;
+        }
+        let start = self.loaded_blocks.start;
+        Ok(&self.buffer[(first_block - start) as usize..(end - start) as usize])
+    }
+}
+
+struct Replay<'a> {
+    log: ScannedLog,
+    anchor: Option<&'a Anchor>,
+    /// `anchor`, until the replay has reached its position.
+    unreached_anchor: Option<&'a Anchor>,
+    /// The latest record, if it is incomplete and not yet known to have been synced.
+    incomplete_record: Option<(RecordHeader, Vec<Extent>)>,
+}
+
+impl Replay<'_> {
+    /// Replays one segment, and returns the position after its last nonzero block.
+    fn replay_segment(&mut self, window: &mut Window, salt: u64) -> Result<Position, StorageError> {
+        let mut position = Position { segment: window.file.segment, block: 0 };
+        let mut used_end = position;
+        while position.block < window.file.block_count {
+            if self.unreached_anchor.is_some_and(|anchor| position >= anchor.position) {
+                self.apply_anchor();
+            }
+            let block = &window.load_blocks(position.block, 1)?[0];
+            let is_used = !block.is_zero();
+            let header = RecordHeader::decode(block, position, salt);
+            // The size of an incomplete record is not trusted: it may be the remainder of a
+            // discarded write, with newer records inside its blocks.
+            position.block += 1;
+            if let Some(header) = header.filter(|header| header.generation >= self.log.generation) {
+                let blocks = window.load_blocks(header.position.block, header.count_blocks())?;
+                let entries = header.verify_entries(blocks);
+                if entries.is_complete {
+                    position = header.get_end();
+                }
+                self.replay_record(header, entries);
+            }
+            if is_used {
+                used_end = position;
+            }
+        }
+        Ok(used_end)
+    }
+
+    fn replay_record(&mut self, header: RecordHeader, entries: VerifiedEntries) {
+        self.restore_head(header.previous_head, header.commit, header.position, header.generation);
+        if entries.is_complete {
+            self.apply_record(&header, &entries.extents);
+        } else {
+            self.incomplete_record = Some((header, entries.extents));
+        }
+    }
+
+    fn apply_record(&mut self, header: &RecordHeader, extents: &[Extent]) {
+        self.log.index.insert_extents(extents, header.head.op);
+        (self.log.head, self.log.commit) = (header.head, header.commit);
+        self.log.end = header.get_end();
+    }
+
+    fn apply_anchor(&mut self) {
+        if let Some(anchor) = self.unreached_anchor.take() {
+            self.restore_head(anchor.head, anchor.commit, anchor.position, anchor.generation);
+        }
+    }
+
+    /// Applies the fact that the log was synced up to `position` and then ended at `head`.
+    ///
+    /// A viewstamp identifies an entry and all before it. So the last extent, and with it all
+    /// earlier ones, belongs to the log as far as it has the view of `head`, or a view that the
+    /// anchor's history has at those ops, or was committed. Whatever follows is marked as damaged.
+    fn restore_head(
+        &mut self,
+        head: LogHead,
+        commit: OpNumber,
+        position: Position,
+        generation: u64,
+    ) {
+        if let Some((header, extents)) = self.incomplete_record.take() {
+            self.apply_record(&header, &extents);
+        }
+        let log = &mut self.log;
+        let committed_op = self.anchor.map_or(log.commit, |anchor| anchor.commit.min(log.commit));
+        log.index.set_head(head.op);
+        let last_confirmed_op = log.index.get_extents().iter().rev().find_map(|extent| {
+            if extent.view == head.view {
+                return Some(head.op);
+            }
+            let last_op_of_view =
+                self.anchor.and_then(|anchor| anchor.history.find_last_op(extent.view, head.op));
+            let last_op = committed_op.max(last_op_of_view.unwrap_or_default());
+            (last_op >= extent.first_op).then(|| last_op.min(extent.get_last_op()))
+        });
+        log.index.remove_ops_after(last_confirmed_op.unwrap_or_default());
+        (log.head, log.commit, log.end) = (head, commit.min(head.op), position);
+        log.generation = log.generation.max(generation);
+    }
+}

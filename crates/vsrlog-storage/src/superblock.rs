@@ -1,0 +1,254 @@
+//! The superblock: identity, durable state, and the *anchor*, a synced position of the WAL with the
+//! log's head, commit and view history at that position.
+//!
+//! Two files hold two copies each. An update is one write per file, one after the other, so a crash
+//! leaves one file intact, and a completed update survives the loss of any three copies. The valid
+//! copy with the highest sequence number is current.
+
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::history::{ViewHistory, ViewRun};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::DurableState;
+use vsrlog_core::types::{Checksum, ClusterId, Epoch, OpNumber, ReplicaId, View};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
+use crate::error::StorageError;
+use crate::options::ReplicaIdentity;
+use crate::segment::Position;
+
+/// The version of the disk format that this crate reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The files that hold the superblock's copies.
+pub const SUPERBLOCK_FILE_NAMES: [&str; 2] = ["superblock-a", "superblock-b"];
+
+const MAGIC: [u8; 8] = *b"vsrlogSB";
+const COPIES_PER_FILE: usize = 2;
+const MAX_COPY_SIZE: usize = 1 << 20;
+const HEADER_SIZE: usize = 512;
+const _: () = assert!(size_of::<Header>() == HEADER_SIZE);
+
+/// The start of a copy. The view history follows.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Header {
+    // Every format version keeps the first four fields.
+    /// The checksum of the rest of the copy.
+    checksum: Checksum,
+    magic: [u8; 8],
+    format_version: u32,
+    /// The size of the whole copy in bytes.
+    size: u32,
+    sequence: u64,
+    generation: u64,
+    cluster: ClusterId,
+    salt: u64,
+    position: Position,
+    segment_block_count: u32,
+    view: View,
+    head: LogHead,
+    commit: OpNumber,
+    epoch: Epoch,
+    history_run_count: u32,
+    replica: ReplicaId,
+    is_empty: u8,
+    replica_count: u8,
+    reserved: [u8; 5],
+    zones: [u8; 64],
+    // The remaining fields are zero. A binary that gives them no meaning refuses other values.
+    /// One byte per replica: voter, standby or removed.
+    replica_roles: [u8; 64],
+    /// The head before the first retained op, and the position of the first retained record.
+    log_start: [u8; 48],
+    /// The head at a checkpoint, and the hash and location of its manifest.
+    checkpoint: [u8; 128],
+    unassigned: [u8; 56],
+}
+
+/// A synced state of the log.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Anchor {
+    /// Where the next record goes. Everything before is synced.
+    pub(crate) position: Position,
+    /// The size of the segment of `position`, or zero if the next record needs a new segment.
+    pub(crate) segment_block_count: u32,
+    /// The number of updates that later records depend on. Every record from `position` on carries
+    /// exactly this value: a lower one marks a discarded record, a higher one a stale superblock.
+    pub(crate) generation: u64,
+    pub(crate) head: LogHead,
+    pub(crate) commit: OpNumber,
+    /// The viewstamps up to `head` and of all records of this generation.
+    pub(crate) history: ViewHistory,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Superblock {
+    pub(crate) identity: ReplicaIdentity,
+    pub(crate) state: DurableState,
+    pub(crate) salt: u64,
+    pub(crate) anchor: Anchor,
+}
+
+impl Superblock {
+    /// Returns one copy, padded to whole blocks.
+    fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
+        let Self { identity, state, salt, anchor } = self;
+        let run_count = anchor.history.get_runs().len();
+        let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE) / size_of::<ViewRun>();
+        if run_count > max_run_count {
+            return Err(StorageError::HistoryTooLong { run_count, max_run_count });
+        }
+        let size = HEADER_SIZE + anchor.history.as_bytes().len();
+        let zones = identity.membership.get_zones();
+        let mut header = Header {
+            magic: MAGIC,
+            format_version: FORMAT_VERSION,
+            size: size as u32,
+            sequence,
+            generation: anchor.generation,
+            cluster: identity.cluster,
+            salt: *salt,
+            position: anchor.position,
+            segment_block_count: anchor.segment_block_count,
+            view: state.view,
+            head: anchor.head,
+            commit: anchor.commit,
+            epoch: identity.membership.get_epoch(),
+            history_run_count: run_count as u32,
+            replica: identity.replica,
+            is_empty: state.is_empty.into(),
+            replica_count: zones.len() as u8,
+            ..Header::new_zeroed()
+        };
+        header.zones[..zones.len()].copy_from_slice(zones);
+
+        let mut blocks = Block::allocate_zeroed(size.div_ceil(BLOCK_SIZE));
+        let bytes = &mut blocks.as_mut_bytes()[..size];
+        bytes[..HEADER_SIZE].copy_from_slice(header.as_bytes());
+        bytes[HEADER_SIZE..].copy_from_slice(anchor.history.as_bytes());
+        let (checksum, content) = bytes.split_at_mut(size_of::<Checksum>());
+        checksum.copy_from_slice(Checksum::compute(content).as_bytes());
+        Ok(blocks)
+    }
+
+    /// Decodes the copy at the start of `blocks`, with its sequence number. A damaged copy is
+    /// `None`; an intact one that this binary does not understand is an error.
+    fn decode_copy(blocks: &[Block]) -> Result<Option<(u64, Self)>, StorageError> {
+        let bytes = blocks.as_bytes();
+        let (header, _) = Header::ref_from_prefix(bytes).expect("a block holds a header");
+        let content = bytes.get(size_of::<Checksum>()..header.size as usize);
+        if header.magic != MAGIC || content.map(Checksum::compute) != Some(header.checksum) {
+            return Ok(None);
+        }
+        if header.format_version != FORMAT_VERSION {
+            let stored = header.format_version;
+            return Err(StorageError::UnsupportedVersion { stored, supported: FORMAT_VERSION });
+        }
+        for (name, field) in [
+            ("replica_roles", &header.replica_roles[..]),
+            ("log_start", &header.log_start),
+            ("checkpoint", &header.checkpoint),
+            ("reserved field", &header.reserved),
+            ("reserved field", &header.unassigned),
+        ] {
+            if field.iter().any(|&byte| byte != 0) {
+                return Err(StorageError::UnsupportedFeature(name));
+            }
+        }
+        let history = bytes
+            .get(HEADER_SIZE..header.size as usize)
+            .filter(|runs| runs.len() == header.history_run_count as usize * size_of::<ViewRun>())
+            .and_then(|runs| ViewHistory::decode(runs).ok())
+            .ok_or(StorageError::UnsupportedFeature("variable-length section"))?;
+        let membership = (header.zones.get(..header.replica_count.into()))
+            .and_then(|zones| Membership::new(header.epoch, zones.to_vec()).ok())
+            .ok_or(StorageError::UnsupportedFeature("replica_count"))?;
+        let Header { cluster, replica, view, salt, generation, head, commit, .. } = *header;
+        let Header { position, segment_block_count, .. } = *header;
+        let superblock = Self {
+            identity: ReplicaIdentity { cluster, replica, membership },
+            state: DurableState { view, is_empty: header.is_empty != 0 },
+            salt,
+            anchor: Anchor { position, segment_block_count, generation, head, commit, history },
+        };
+        Ok(Some((header.sequence, superblock)))
+    }
+}
+
+/// The state of the two files.
+#[derive(Default)]
+pub(crate) struct SuperblockFiles {
+    sequence: u64,
+    block_counts: [usize; 2],
+    /// The number of valid copies of `sequence` in each file.
+    current_copy_counts: [usize; 2],
+}
+
+impl SuperblockFiles {
+    /// Reads all copies, and returns the current superblock if any copy is valid.
+    pub(crate) fn read_copies(disk: &dyn Disk) -> Result<(Self, Option<Superblock>), StorageError> {
+        let (mut files, mut current) = (Self::default(), None);
+        for (file_index, name) in SUPERBLOCK_FILE_NAMES.into_iter().enumerate() {
+            let max_block_count = COPIES_PER_FILE * MAX_COPY_SIZE / BLOCK_SIZE;
+            let block_count = max_block_count.min(count_blocks(disk, name)? as usize);
+            files.block_counts[file_index] = block_count;
+            let mut blocks = Block::allocate_zeroed(block_count);
+            read_surviving_blocks(disk, name, 0, &mut blocks)?;
+            // The size of a damaged first copy is unknown, so any block may start the second.
+            for first_block in 0..block_count {
+                let Some((sequence, copy)) = Superblock::decode_copy(&blocks[first_block..])?
+                else {
+                    continue;
+                };
+                if sequence > files.sequence {
+                    (files.sequence, files.current_copy_counts) = (sequence, [0; 2]);
+                    current = Some(copy);
+                }
+                files.current_copy_counts[file_index] += usize::from(sequence == files.sequence);
+            }
+        }
+        Ok((files, current))
+    }
+
+    /// Learns which files are damaged, so that the next update recreates or overwrites them first.
+    pub(crate) fn reload_copy_counts(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        let (files, _) = Self::read_copies(disk)?;
+        *self = Self { sequence: self.sequence.max(files.sequence), ..files };
+        Ok(())
+    }
+
+    pub(crate) fn has_all_copies(&self) -> bool {
+        self.current_copy_counts == [COPIES_PER_FILE; 2]
+    }
+
+    /// Durably replaces all copies. May be repeated after an error.
+    pub(crate) fn write_copies(
+        &mut self,
+        disk: &dyn Disk,
+        superblock: &Superblock,
+    ) -> Result<(), StorageError> {
+        let sequence = self.sequence + 1;
+        let copy = superblock.encode_copy(sequence)?;
+        let mut blocks = [&copy[..]; COPIES_PER_FILE].concat();
+        self.sequence = sequence;
+
+        // The file with more current copies is written last, so that a crash cannot tear the only
+        // current copy.
+        let first_index = usize::from(self.current_copy_counts[1] < self.current_copy_counts[0]);
+        for file_index in [first_index, 1 - first_index] {
+            let name = SUPERBLOCK_FILE_NAMES[file_index];
+            self.current_copy_counts[file_index] = 0;
+            // The whole file is written, so that no copy of a larger, older superblock remains.
+            let block_count = self.block_counts[file_index].max(COPIES_PER_FILE * copy.len());
+            if self.block_counts[file_index] < block_count {
+                create_file(disk, name, block_count as u64)?;
+                self.block_counts[file_index] = block_count;
+            }
+            blocks.resize(block_count, Block::new_zeroed());
+            disk.write_blocks(name, 0, &blocks).map_err(StorageError::from_io("write", name))?;
+            self.current_copy_counts[file_index] = COPIES_PER_FILE;
+        }
+        Ok(())
+    }
+}
