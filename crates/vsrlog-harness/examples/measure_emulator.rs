@@ -11,15 +11,17 @@ use anyhow::Result;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use vsrlog_harness::emulator::{Emulator, EmulatorConfig, LinkRule, Node, Rules, run_emulator};
 
-const DESTINATION_COUNT: usize = 5;
-const RUN_DURATION: Duration = Duration::from_secs(2);
+const SENDER_COUNT: usize = 5;
+const RUN_DURATION: Duration = Duration::from_secs(1);
 const DELAY: Duration = Duration::from_millis(1);
 const PACKET_SIZE: usize = 1452;
 const BATCH_SIZE: usize = 45 * PACKET_SIZE;
 
-/// Each destination gets `size` bytes once per `interval`, from its own thread.
+/// Each sender thread sends `size` bytes once per `interval`.
 #[derive(Clone, Copy)]
 struct Load {
+    /// A replica sends to five others, on one socket each. Clients send to one replica, on 200.
+    source: Node,
     size: usize,
     packet_size: usize,
     /// The bytes per system call.
@@ -38,7 +40,9 @@ fn bind_socket() -> Result<(UdpSocket, UdpSocketState)> {
 
 /// Every packet starts with the time at which its burst began.
 fn send_bursts(load: Load, destination: SocketAddr, origin: Instant) -> Result<()> {
-    let (socket, state) = bind_socket()?;
+    let socket_count = if matches!(load.source, Node::Clients(_)) { 40 } else { 1 };
+    let sockets: Vec<_> = (0..socket_count).map(|_| bind_socket()).collect::<Result<_>>()?;
+    let mut sockets = sockets.iter().cycle();
     let mut bytes = vec![0; load.size];
     for burst_index in 0..RUN_DURATION.div_duration_f64(load.interval) as u32 {
         thread::sleep((load.interval * burst_index).saturating_sub(origin.elapsed()));
@@ -50,7 +54,8 @@ fn send_bursts(load: Load, destination: SocketAddr, origin: Instant) -> Result<(
             let segment_size = Some(load.packet_size);
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            state.try_send((&socket).into(), &transmit)?;
+            let (socket, state) = sockets.next().expect("the cycle is endless");
+            state.try_send(socket.into(), &transmit)?;
         }
     }
     Ok(())
@@ -72,23 +77,28 @@ fn receive_bursts((socket, state): &(UdpSocket, UdpSocketState), origin: Instant
 
 /// Runs `load` directly if `rule` is `None`, and through an emulator otherwise.
 fn measure_load(load: Load, rule: Option<LinkRule>) -> Result<String> {
-    let sockets: Vec<_> = (0..DESTINATION_COUNT).map(|_| bind_socket()).collect::<Result<_>>()?;
+    let sockets: Vec<_> = (0..=SENDER_COUNT).map(|_| bind_socket()).collect::<Result<_>>()?;
     let addresses: Vec<_> =
         sockets.iter().map(|(socket, _)| socket.local_addr()).collect::<Result<_, _>>()?;
     let mut rules = Rules::default();
-    for replica in (0..DESTINATION_COUNT).map(Node::Replica) {
-        *rules.get_link_mut(Node::Clients(0), replica) = rule.unwrap_or_default();
+    for replica in (0..SENDER_COUNT).map(Node::Replica) {
+        *rules.get_link_mut(load.source, replica) = rule.unwrap_or_default();
     }
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("emulator");
-    let config = EmulatorConfig::new(addresses.clone(), 1, 1);
+    let config = EmulatorConfig::new(addresses.clone(), 3, 1);
     let mut emulator = Emulator::start_process(command, config, &rules)?;
-    let routes = emulator.get_addresses(Node::Clients(0)).to_vec();
+    let addresses = if rule.is_some() { emulator.get_addresses(load.source) } else { &addresses };
+    let destinations = match load.source {
+        Node::Replica(_) => addresses[..SENDER_COUNT].to_vec(),
+        Node::Clients(_) => vec![addresses[0]; SENDER_COUNT],
+    };
     let origin = Instant::now();
     let (mut durations_ns, counters) = thread::scope(|scope| -> Result<_> {
         let receivers: Vec<_> =
             sockets.iter().map(|socket| scope.spawn(|| receive_bursts(socket, origin))).collect();
-        let senders: Vec<_> = (if rule.is_some() { routes } else { addresses }.into_iter())
+        let senders: Vec<_> = destinations
+            .into_iter()
             .map(|destination| scope.spawn(move || send_bursts(load, destination, origin)))
             .collect();
         senders.into_iter().try_for_each(|sender| sender.join().expect("senders do not panic"))?;
@@ -119,6 +129,7 @@ fn main() -> Result<()> {
         return Ok(run_emulator()?);
     }
     let create_load = |size, packet_size, batch_size, interval_us| Load {
+        source: Node::Replica(SENDER_COUNT),
         size,
         packet_size,
         batch_size,
@@ -127,12 +138,21 @@ fn main() -> Result<()> {
     let delayed = LinkRule { delay: DELAY, ..LinkRule::default() };
     let jitter = Duration::from_micros(100);
     for (name, load) in [
-        ("one packet every 3 ms", create_load(100, 100, 100, 3000)),
-        ("512 KiB every 10 ms", create_load(512 << 10, PACKET_SIZE, BATCH_SIZE, 10_000)),
-        ("500 MB/s", create_load(2 * BATCH_SIZE, PACKET_SIZE, BATCH_SIZE, 261)),
-        ("100,000 packets/s", create_load(1000, 100, 100, 100)),
+        ("one packet every 3 ms to each of 5 replicas", create_load(100, 100, 100, 3000)),
+        (
+            "512 KiB every 10 ms to each of 5 replicas",
+            create_load(512 << 10, PACKET_SIZE, BATCH_SIZE, 10_000),
+        ),
+        (
+            "500 MB/s to each of 5 replicas",
+            create_load(2 * BATCH_SIZE, PACKET_SIZE, BATCH_SIZE, 261),
+        ),
+        (
+            "400,000 packets/s from 200 client sockets to one replica",
+            Load { source: Node::Clients(0), ..create_load(800, 100, 100, 100) },
+        ),
     ] {
-        println!("{name}, to each of {DESTINATION_COUNT} destinations:");
+        println!("{name}:");
         for (label, rule) in [
             ("without the emulator", None),
             ("no delay", Some(LinkRule::default())),

@@ -27,7 +27,7 @@ pub struct EmulatorConfig {
     pub zone_count: usize,
     /// The seed of all random decisions.
     pub seed: u64,
-    /// The number of relay threads. With one per node, no two links of a node share a thread.
+    /// The number of relay threads. Client flows are spread over all of them.
     pub thread_count: usize,
     /// The bound on upstream sockets, lowered to fit the hard limit on open files. Each thread has
     /// an equal share, and evicts its least recently active flow to stay within it.

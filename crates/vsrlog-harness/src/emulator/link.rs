@@ -4,7 +4,7 @@
 //! have sent its backlog, so a packet's due time is known as soon as the packet arrives.
 
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -35,11 +35,15 @@ impl Bottleneck {
     }
 }
 
-/// What a link remembers between packets.
+/// What a link remembers between packets. Only rules with bursts or a bandwidth limit lock it.
 #[derive(Default)]
 pub(super) struct LinkState {
     is_in_loss_burst: bool,
     bottleneck: Bottleneck,
+}
+
+fn lock_state<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
+    state.lock().expect("no thread panics with this lock")
 }
 
 /// A packet that will be delivered.
@@ -61,8 +65,8 @@ pub(super) struct Schedule {
 pub(super) struct Link<'a> {
     pub(super) rule: &'a LinkRule,
     pub(super) max_payload_size: usize,
-    pub(super) state: &'a mut LinkState,
-    /// The receiver's ingress limit, which links on other threads share.
+    pub(super) state: &'a Mutex<LinkState>,
+    /// The receiver's ingress limit, which all links to it share.
     pub(super) ingress: Option<(BandwidthLimit, &'a Mutex<Bottleneck>)>,
     /// The due time of the flow's latest ordered packet in this direction.
     pub(super) last_due_ns: &'a mut u64,
@@ -115,10 +119,11 @@ impl Link<'_> {
     fn pass_bottlenecks(&mut self, size: usize, arrival_ns: u64) -> Option<u64> {
         let mut departure_ns = arrival_ns;
         if let Some(limit) = self.rule.bandwidth {
-            departure_ns = self.state.bottleneck.admit_packet(limit, size, arrival_ns)?;
+            departure_ns =
+                lock_state(self.state).bottleneck.admit_packet(limit, size, arrival_ns)?;
         }
         if let Some((limit, bottleneck)) = self.ingress {
-            let mut bottleneck = bottleneck.lock().expect("no thread panics with this lock");
+            let mut bottleneck = lock_state(bottleneck);
             departure_ns = departure_ns.max(bottleneck.admit_packet(limit, size, arrival_ns)?);
         }
         Some(departure_ns)
@@ -126,13 +131,15 @@ impl Link<'_> {
 
     /// Returns whether the current packet falls into a loss burst.
     fn advance_loss_burst(&mut self) -> bool {
-        let probability = match self.rule.burst_loss {
-            None => 0.0,
-            Some(burst) if self.state.is_in_loss_burst => 1.0 - 1.0 / burst.mean_packet_count,
-            Some(burst) => burst.start_probability,
+        let Some(burst) = self.rule.burst_loss else { return false };
+        let mut state = lock_state(self.state);
+        let probability = if state.is_in_loss_burst {
+            1.0 - 1.0 / burst.mean_packet_count
+        } else {
+            burst.start_probability
         };
-        self.state.is_in_loss_burst = self.draw_event(probability);
-        self.state.is_in_loss_burst
+        state.is_in_loss_burst = self.draw_event(probability);
+        state.is_in_loss_burst
     }
 
     /// Returns the size of `packet` after a possible truncation.
@@ -181,7 +188,7 @@ mod tests {
         let mut link = Link {
             rule: &rule,
             max_payload_size: 1472,
-            state: &mut LinkState::default(),
+            state: &Mutex::default(),
             ingress: None,
             last_due_ns: &mut 0,
             random: &mut SmallRng::seed_from_u64(1),

@@ -34,8 +34,11 @@ impl Network {
         let max_flow_count = reserve_descriptors(&config)? / config.thread_count;
         let (routes_by_thread, addresses) =
             bind_routes(&config).map_err(EmulatorError::describe_io("bind a route"))?;
-        let ingress_bottlenecks = (0..config.count_nodes()).map(|_| Mutex::default()).collect();
-        let shared = Arc::new(SharedState { config, rules, ingress_bottlenecks });
+        let nodes = 0..config.count_nodes();
+        let links =
+            nodes.clone().map(|_| nodes.clone().map(|_| Mutex::default()).collect()).collect();
+        let ingress_bottlenecks = nodes.map(|_| Mutex::default()).collect();
+        let shared = Arc::new(SharedState { config, rules, links, ingress_bottlenecks });
         let mut workers = Vec::new();
         for (index, routes) in (0..).zip(routes_by_thread) {
             let seed = shared.config.seed.rotate_left(8) ^ index;
@@ -74,8 +77,9 @@ fn reserve_descriptors(config: &EmulatorConfig) -> Result<usize, EmulatorError> 
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .map_err(EmulatorError::describe_io("raise the limit on open files"))?;
-    let fixed_count = config.count_nodes() * config.replica_addresses.len()
-        + config.thread_count * DESCRIPTORS_PER_THREAD;
+    let replica_count = config.replica_addresses.len();
+    let fixed_count = replica_count * replica_count
+        + config.thread_count * (config.zone_count * replica_count + DESCRIPTORS_PER_THREAD);
     let free_count = maximum.map_or(usize::MAX, |count| count as usize).saturating_sub(fixed_count);
     Ok(config.max_flow_count.min(free_count))
 }
@@ -87,10 +91,20 @@ fn bind_routes(config: &EmulatorConfig) -> std::io::Result<(Vec<Vec<Route>>, Rou
         for (replica_index, address) in config.replica_addresses.iter().enumerate() {
             let socket = RelaySocket::bind_free_port(address.ip(), &config.replica_addresses)?;
             addresses.push(socket.get_address()?);
-            // The sum is symmetric, so both routes between two replicas, which share their links'
-            // state, are on one thread. It also differs for each peer of a node, so whichever
-            // replica is primary, its traffic is spread over the threads.
+            // The sum differs for each peer of a replica, so whichever replica is primary, its
+            // links are on different threads.
             let thread_index = (source_index + replica_index) % config.thread_count;
+            // All clients of a zone send to the primary, which is more than one thread can relay.
+            if source_index >= config.replica_addresses.len() {
+                for other_index in (0..config.thread_count).filter(|&index| index != thread_index) {
+                    let socket = socket.bind_same_port()?;
+                    routes_by_thread[other_index].push(Route {
+                        source_index,
+                        replica_index,
+                        socket,
+                    });
+                }
+            }
             routes_by_thread[thread_index].push(Route { source_index, replica_index, socket });
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::time::{ClockId, clock_gettime};
+use socket2::{Domain, SockRef, Socket, Type};
 
 /// The largest UDP payload over IPv4, and therefore the largest GSO batch.
 pub(super) const MAX_BATCH_SIZE: usize = 65_507;
@@ -73,10 +74,26 @@ impl RelaySocket {
                 rejected_sockets.push(socket);
                 continue;
             }
-            let state = UdpSocketState::new((&socket).into())?;
-            state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_SIZE)?;
-            return Ok(Self { socket, state, reported_drop_count: 0 });
+            return Self::configure_socket(socket);
         }
+    }
+
+    /// Binds another socket to this one's port. The kernel divides senders among such sockets by
+    /// a hash of their address.
+    pub(super) fn bind_same_port(&self) -> io::Result<Self> {
+        // Set only now: with this option, a bind to port 0 may join a port that is in use.
+        SockRef::from(&self.socket).set_reuse_port(true)?;
+        let address = self.get_address()?;
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&address.into())?;
+        Self::configure_socket(socket.into())
+    }
+
+    fn configure_socket(socket: UdpSocket) -> io::Result<Self> {
+        let state = UdpSocketState::new((&socket).into())?;
+        state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_SIZE)?;
+        Ok(Self { socket, state, reported_drop_count: 0 })
     }
 
     pub(super) fn get_address(&self) -> io::Result<SocketAddr> {

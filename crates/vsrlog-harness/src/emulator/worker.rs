@@ -1,6 +1,6 @@
-//! A relay thread. It owns both directions between some pairs of nodes, and sleeps in `epoll` until
-//! a packet arrives or a `timerfd` says that one is due. Unlike the timeout of `epoll` or `ppoll`,
-//! a `timerfd` has no timer slack, which would add 50 microseconds to every delay.
+//! A relay thread. It owns some route sockets and the flows that begin at them, and sleeps in
+//! `epoll` until a packet arrives or a `timerfd` says that one is due. Unlike the timeout of `epoll`
+//! or `ppoll`, a `timerfd` has no timer slack, which would add up to 50 microseconds to a delay.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -37,6 +37,8 @@ const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct SharedState {
     pub(super) config: EmulatorConfig,
     pub(super) rules: RwLock<Arc<RuleTable>>,
+    /// Indexed by sender, then by receiver.
+    pub(super) links: Vec<Vec<Mutex<LinkState>>>,
     /// Indexed by node index.
     pub(super) ingress_bottlenecks: Vec<Mutex<Bottleneck>>,
 }
@@ -80,8 +82,6 @@ pub(super) struct Worker {
     shared: Arc<SharedState>,
     routes: Vec<Route>,
     flows: FlowTable,
-    /// Indexed by sender, then by receiver.
-    links: Vec<Vec<LinkState>>,
     queue: DeliveryQueue,
     schedule: Schedule,
     random: SmallRng,
@@ -120,13 +120,10 @@ impl Worker {
         for (token, route) in (0..).zip(&routes) {
             watch_descriptor(&epoll, &route.socket, token, epoll::EventFlags::empty())?;
         }
-        let node_count = shared.config.count_nodes();
-        let create_row = |_| (0..node_count).map(|_| LinkState::default()).collect();
         let segment_count = routes.first().map_or(1, |route| route.socket.get_max_segment_count());
         let (request_sender, counter_requests) = mpsc::channel();
         let worker = Self {
             flows: FlowTable::new(max_flow_count),
-            links: (0..node_count).map(create_row).collect(),
             queue: DeliveryQueue::new(shared.config.max_queued_bytes_per_thread, segment_count),
             schedule: Schedule::default(),
             random: SmallRng::seed_from_u64(seed),
@@ -258,7 +255,7 @@ impl Worker {
         let mut link = Link {
             rule: &rules.links[sender][receiver],
             max_payload_size: rules.max_payload_size,
-            state: &mut self.links[sender][receiver],
+            state: &self.shared.links[sender][receiver],
             ingress: rules.ingress_limits[receiver].map(|limit| (limit, ingress_bottleneck)),
             last_due_ns: &mut flow.last_due_ns[direction as usize],
             random: &mut self.random,

@@ -1,5 +1,5 @@
-//! The content of requests: decoding a log entry's body as `docs/ledger.md` specifies, and
-//! comparing it with the batch that the client sent.
+//! The content of requests: their encoding as `docs/ledger.md` specifies it, and the comparison
+//! of a log entry with the batch that the client sent.
 
 use super::VerificationError;
 use crate::records::{Account, Batch, RequestId, Transfer};
@@ -7,6 +7,7 @@ use crate::records::{Account, Batch, RequestId, Transfer};
 const VERSION: u8 = 1;
 const CREATE_ACCOUNTS: u8 = 1;
 const CREATE_TRANSFERS: u8 = 2;
+const HEADER_SIZE: usize = 8;
 const ACCOUNT_SIZE: usize = 32;
 const TRANSFER_SIZE: usize = 64;
 const MAX_ITEM_COUNT: usize = 8000;
@@ -17,7 +18,8 @@ fn read_bytes<const N: usize>(item: &[u8], offset: usize) -> [u8; N] {
 
 /// Returns `None` for a body that no [`Batch`] encodes to, which no client of the harness sends.
 pub(super) fn decode_batch(body: &[u8]) -> Option<Batch> {
-    let (&[VERSION, operation, 0, 0, ref count @ ..], items) = body.split_first_chunk::<8>()?
+    let (&[VERSION, operation, 0, 0, ref count @ ..], items) =
+        body.split_first_chunk::<HEADER_SIZE>()?
     else {
         return None;
     };
@@ -56,6 +58,36 @@ fn decode_transfer(item: &[u8; TRANSFER_SIZE]) -> Transfer {
         code: u16::from_le_bytes(read_bytes(item, 60)),
         flags: u16::from_le_bytes(read_bytes(item, 62)),
     }
+}
+
+/// Returns the request body for `batch`, for building logs without the real ledger.
+pub fn encode_batch(batch: &Batch) -> Vec<u8> {
+    let mut body = Vec::with_capacity(HEADER_SIZE + batch.count_items() * TRANSFER_SIZE);
+    let operation = match batch {
+        Batch::Accounts(_) => CREATE_ACCOUNTS,
+        Batch::Transfers(_) => CREATE_TRANSFERS,
+    };
+    body.extend([VERSION, operation, 0, 0]);
+    body.extend((batch.count_items() as u32).to_le_bytes());
+    match batch {
+        Batch::Accounts(accounts) => accounts.iter().for_each(|account| {
+            body.extend(account.id.to_le_bytes());
+            body.extend(account.ledger.to_le_bytes());
+            body.extend(account.code.to_le_bytes());
+            body.extend(account.flags.to_le_bytes());
+            body.extend([0; 8]);
+        }),
+        Batch::Transfers(transfers) => transfers.iter().for_each(|transfer| {
+            body.extend(transfer.id.to_le_bytes());
+            body.extend(transfer.debit_account_id.to_le_bytes());
+            body.extend(transfer.credit_account_id.to_le_bytes());
+            body.extend(transfer.amount.to_le_bytes());
+            body.extend(transfer.ledger.to_le_bytes());
+            body.extend(transfer.code.to_le_bytes());
+            body.extend(transfer.flags.to_le_bytes());
+        }),
+    }
+    body
 }
 
 pub(super) fn describe_item(batch: &Batch, item_index: usize) -> String {

@@ -19,12 +19,15 @@ mod order;
 mod reference;
 mod replay;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
 
+pub use content::encode_batch;
 pub use error::{Operation, VerificationError};
 pub use reference::{ReferenceLedger, compute_balance_digest};
 use vsrlog_core::entry::Entry;
