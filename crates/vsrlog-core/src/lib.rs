@@ -9,10 +9,18 @@
 compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
 
 pub mod client;
+pub mod config;
 pub mod entry;
+pub mod executor;
 pub mod history;
 pub mod message;
 pub mod quorum;
+pub mod replica;
+pub mod session;
 pub mod state_machine;
 pub mod storage;
 pub mod types;
+
+pub use config::ProtocolConfig;
+pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
+pub use replica::{Action, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, WaitReason};

@@ -1,0 +1,133 @@
+//! The limits and timeouts of the protocol. No safety guarantee depends on a timeout.
+
+use serde::{Deserialize, Serialize};
+
+use crate::entry::MAX_PAYLOAD_SIZE;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const ONE_DAY_MS: u64 = 86_400_000;
+
+/// The tunable values of a replica. Give every replica of a cluster the same ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtocolConfig {
+    /// The period of heartbeats, and the resolution of every other timer.
+    pub heartbeat_interval_ms: u64,
+    /// The silence after which a replica is suspected. The effective timeout grows with round-trip
+    /// times and after false suspicions.
+    pub suspicion_timeout_ms: u64,
+    /// How long a replica's disk or state machine may stay behind its peers' before the replica
+    /// avoids being the primary.
+    pub lag_timeout_ms: u64,
+    /// The shortest time for which a working primary stays before it yields to a better one.
+    pub handover_interval_ms: u64,
+    /// The idle time after which a session expires.
+    pub session_timeout_ms: u64,
+    /// The largest distance of an entry's timestamp from the median clock of the replicas.
+    pub max_clock_offset_ms: u64,
+    /// The number of disks that may be silently rolled back at the same time.
+    pub rollback_tolerance: usize,
+    /// The largest request or query.
+    pub max_request_bytes: usize,
+    /// The largest number of sessions.
+    pub max_sessions: usize,
+    /// The largest number of requests that a session may have in flight.
+    pub max_requests_in_flight: u16,
+    /// The total size of the replies that are retained for retries.
+    pub max_retained_reply_bytes: usize,
+    /// The largest number of ops that the primary has prepared and not yet synced and applied.
+    pub max_pipeline_ops: usize,
+    /// The same limit in bytes. It also bounds what a backup has not yet synced.
+    pub max_pipeline_bytes: usize,
+    /// The size of each queue: requests that wait for the pipeline, reads that wait for their
+    /// round, entries that arrived out of order, and entries that wait for the state machine.
+    pub max_queue_bytes: usize,
+    /// The size of the synced entries that are kept in memory.
+    pub log_cache_bytes: usize,
+    /// The size of a range of entries in one message or disk read, unless it is a single entry.
+    pub max_range_bytes: usize,
+    /// The size of the requested entries that may be in flight to one replica.
+    pub repair_window_bytes: usize,
+    /// The number of committed views whose first op is remembered.
+    pub max_history_views: usize,
+    /// The rate at which the log is read to find latent damage.
+    pub scrub_bytes_per_s: usize,
+    /// The pause between two passes of the scrubber.
+    pub scrub_interval_ms: u64,
+}
+
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval_ms: 5,
+            suspicion_timeout_ms: 60,
+            lag_timeout_ms: 400,
+            handover_interval_ms: 1_000,
+            session_timeout_ms: 300_000,
+            max_clock_offset_ms: 500,
+            rollback_tolerance: 1,
+            max_request_bytes: MIB,
+            max_sessions: 65_536,
+            max_requests_in_flight: 256,
+            max_retained_reply_bytes: 256 * MIB,
+            max_pipeline_ops: 131_072,
+            max_pipeline_bytes: 256 * MIB,
+            max_queue_bytes: 64 * MIB,
+            log_cache_bytes: 64 * MIB,
+            max_range_bytes: 512 * KIB,
+            repair_window_bytes: 2 * MIB,
+            max_history_views: 16,
+            scrub_bytes_per_s: 4 * MIB,
+            scrub_interval_ms: 60_000,
+        }
+    }
+}
+
+/// A value of a [`ProtocolConfig`] is outside its range.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{name} is {value}, expected {min} to {max}")]
+pub struct InvalidConfig {
+    name: &'static str,
+    value: u64,
+    min: u64,
+    max: u64,
+}
+
+impl ProtocolConfig {
+    /// Checks that every value is in its range.
+    pub fn validate(&self) -> Result<(), InvalidConfig> {
+        macro_rules! check_ranges {
+            ($($name:ident: $min:expr, $max:expr;)*) => {$(
+                let (value, min, max) = (self.$name as u64, $min as u64, $max as u64);
+                if !(min..=max).contains(&value) {
+                    return Err(InvalidConfig { name: stringify!($name), value, min, max });
+                }
+            )*};
+        }
+        const MAX_BYTES: u64 = 1 << 40;
+        check_ranges! {
+            heartbeat_interval_ms: 1, 60_000;
+            suspicion_timeout_ms: 2 * self.heartbeat_interval_ms, ONE_DAY_MS;
+            lag_timeout_ms: 1, ONE_DAY_MS;
+            handover_interval_ms: 1, ONE_DAY_MS;
+            session_timeout_ms: 1, 365 * ONE_DAY_MS;
+            max_clock_offset_ms: 0, ONE_DAY_MS;
+            rollback_tolerance: 0, crate::quorum::MAX_REPLICA_COUNT;
+            max_request_bytes: 1, MAX_PAYLOAD_SIZE;
+            max_sessions: 1, u32::MAX;
+            max_requests_in_flight: 1, u16::MAX;
+            max_retained_reply_bytes: 1, MAX_BYTES;
+            max_pipeline_ops: 1, u32::MAX;
+            max_pipeline_bytes: 1, MAX_BYTES;
+            max_queue_bytes: 1, MAX_BYTES;
+            log_cache_bytes: 0, MAX_BYTES;
+            max_range_bytes: 1, MAX_PAYLOAD_SIZE;
+            repair_window_bytes: 1, MAX_BYTES;
+            max_history_views: 1, 1024;
+            scrub_bytes_per_s: 1, MAX_BYTES;
+            scrub_interval_ms: 1, 365 * ONE_DAY_MS;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! What a replica asks its environment to do.
+
+use std::collections::VecDeque;
+
+use crate::executor::ExecutorCommand;
+use crate::message::Message;
+use crate::storage::{ReadCommand, WriteCommand};
+use crate::types::{ConnectionId, ReplicaId};
+
+/// An effect. A message is yielded only when everything that it promises is already synced, so the
+/// caller may send it at once. Only the order among writes, and among executor commands, matters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send the message to this replica, which is its receiver or a relay.
+    SendToReplica(ReplicaId, Message),
+    /// Send the message on this client connection.
+    SendToClient(ConnectionId, Message),
+    /// Send the message on every client connection.
+    SendToAllClients(Message),
+    /// Perform this write after all earlier ones.
+    Write(WriteCommand),
+    /// Perform this read.
+    Read(ReadCommand),
+    /// Pass this command to the executor after all earlier ones.
+    Execute(ExecutorCommand),
+    /// An infrequent branch was taken. For logs and coverage reports; it needs no handling.
+    Trace(TraceEvent),
+}
+
+pub(super) type Actions = VecDeque<Action>;
+
+macro_rules! define_trace_events {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// An infrequent branch of the protocol.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum TraceEvent { $($(#[$attribute])* $name,)* }
+
+        impl TraceEvent {
+            /// Every event.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+define_trace_events! {
+    /// The replica began to complain about its view.
+    Complained,
+    /// The primary began to offer its resignation.
+    OfferedResignation,
+    /// A suspected primary was heard again soon afterwards, so the timeout grew.
+    SuspicionWasFalse,
+    /// The replica had a quorum of complaints and entered a view that it would lead.
+    ProposedView,
+    /// The proposed view was not the next one.
+    SkippedViews,
+    /// The new primary waited for more votes because a voter had discarded a torn write.
+    WaitedForAllVotes,
+    /// The set of votes changed during its confirmation.
+    RestartedConfirmation,
+    /// A voter refused a second boot of the primary of its view.
+    RefusedSecondPrimaryBoot,
+    /// The new primary selected another replica's log.
+    SelectedOtherLog,
+    /// The new primary could not fetch the selected log and excluded its holders.
+    ExcludedHolders,
+    /// The replica started a view as its primary.
+    StartedView,
+    /// The view started with an unverified voter in its quorum.
+    StartedViewWithUnverifiedVoter,
+    /// The replica became verified as a confirmed voter or as the primary.
+    VerifiedByViewChange,
+    /// The replica became verified through recovery.
+    VerifiedByRecovery,
+    /// An empty replica completed recovery.
+    RecoveredFromEmpty,
+    /// A divergent suffix of the log was replaced.
+    TruncatedLog,
+    /// Entries older than the view history were accepted because they are committed.
+    AcceptedEntriesBeforeHistory,
+    /// Entries that arrived out of order were dropped because their queue was full.
+    DroppedEarlyEntries,
+    /// A transfer of entries failed or timed out.
+    AbandonedTransfer,
+    /// A read found damaged entries.
+    FoundDamage,
+    /// A read completed after the log had changed under it, and was ignored.
+    IgnoredStaleRead,
+    /// Intact copies of damaged entries were written.
+    RepairedDamage,
+    /// A message of another replica was relayed.
+    RelayedMessage,
+    /// A repeated request or registration was recognized.
+    DeduplicatedRequest,
+    /// A request was refused because the primary's queue was full.
+    RejectedOverload,
+    /// A request was refused because the log was full.
+    RejectedLogFull,
+    /// An idle session was expired.
+    ExpiredSession,
+    /// The primary's clock was too far from the median clock to be used.
+    CorrectedClock,
+}

@@ -1,0 +1,359 @@
+//! Turns clients' submissions into log entries at the primary: each request once, in its session's
+//! order, and no faster than the pipeline drains.
+//!
+//! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
+//! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
+//! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
+//! log never contains it twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use super::action::{Action, TraceEvent};
+use super::window::ByteWindow;
+use super::{Phase, Replica};
+use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use crate::executor::ExecutorCommand;
+use crate::message::{CloseSession, HEADER_SIZE, Register, RejectionReason, Request};
+use crate::session::{Registration, SessionSummary};
+use crate::types::{
+    ClientAddress, ConnectionId, Instant, OpNumber, RequestNumber, SessionId, Timestamp, View,
+};
+
+/// The number of scans for idle sessions per session timeout.
+const EXPIRY_SCAN_COUNT: u32 = 8;
+
+/// A client message that may become an entry.
+#[derive(Clone, Debug)]
+pub(super) enum Submission {
+    Register(Register),
+    Request(Request, Body),
+    Close(CloseSession),
+}
+
+impl Submission {
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Request(_, body) => HEADER_SIZE + body.get_bytes().len(),
+            Self::Register(_) | Self::Close(_) => HEADER_SIZE,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Session {
+    registration: Registration,
+    last_request: RequestNumber,
+    connection: Option<ConnectionId>,
+    active_at: Instant,
+}
+
+/// The sessions as of the head of the log.
+#[derive(Clone, Debug, Default)]
+struct Sessions {
+    by_id: BTreeMap<SessionId, Session>,
+    by_registration: BTreeMap<Registration, SessionId>,
+    next_scan_at: Instant,
+}
+
+impl Sessions {
+    fn insert_session(&mut self, summary: SessionSummary, now: Instant) {
+        let SessionSummary { id, registration, last_request } = summary;
+        self.by_id
+            .insert(id, Session { registration, last_request, connection: None, active_at: now });
+        self.by_registration.insert(registration, id);
+    }
+
+    fn remove_session(&mut self, id: SessionId) -> Option<EntryContent> {
+        self.by_registration.remove(&self.by_id.remove(&id)?.registration);
+        Some(EntryContent {
+            session: id,
+            ..EntryContent::new(EntryKind::Expire, Body::new(Vec::new()))
+        })
+    }
+
+    fn find_owned(&mut self, id: SessionId, client: ClientAddress) -> Option<&mut Session> {
+        self.by_id.get_mut(&id).filter(|session| session.registration.owner == client.identity)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Admission {
+    has_requested_sessions: bool,
+    sessions: Option<Sessions>,
+    queue: VecDeque<(ClientAddress, Submission)>,
+    queued_bytes: usize,
+    /// The entries that are not yet both synced and applied here.
+    pipeline: ByteWindow,
+}
+
+/// The entries of the next `Prepare`.
+struct Batch {
+    entries: Vec<Entry>,
+    bytes: usize,
+    head: LogHead,
+    timestamp: Timestamp,
+}
+
+impl Replica {
+    pub(super) fn queue_submission(&mut self, client: ClientAddress, submission: Submission) {
+        let Phase::Primary(primary) = &mut self.phase else {
+            return self.send_view_notice(client.connection);
+        };
+        let admission = &mut primary.admission;
+        if admission.queued_bytes >= self.config.max_queue_bytes {
+            self.trace_event(TraceEvent::RejectedOverload);
+            return self.reject_submission(client, &submission, RejectionReason::Overloaded);
+        }
+        admission.queued_bytes += submission.get_size();
+        admission.queue.push_back((client, submission));
+    }
+
+    pub(super) fn handle_sessions_loaded(&mut self, view: View, summaries: Vec<SessionSummary>) {
+        let now = self.get_now();
+        if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase) {
+            let sessions = primary.admission.sessions.insert(Sessions::default());
+            summaries.into_iter().for_each(|summary| sessions.insert_session(summary, now));
+        }
+    }
+
+    pub(super) fn advance_admission(&mut self) {
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        if !primary.admission.has_requested_sessions
+            && self.apply_feed.get_sent_op() >= primary.start.view_start_op
+        {
+            primary.admission.has_requested_sessions = true;
+            self.actions
+                .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
+        }
+        // With fewer clocks than this, a wrong one could be the median. Nothing could commit anyway.
+        if self.peers.get_heard().count_replicas() + 1 < self.membership.get_replication_quorum() {
+            return;
+        }
+        let mut admission = std::mem::take(&mut primary.admission);
+        admission.pipeline.release_through(self.get_processed_op());
+        self.admit_submissions(&mut admission);
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission = admission;
+        }
+    }
+
+    fn admit_submissions(&mut self, admission: &mut Admission) {
+        let Admission { sessions: Some(sessions), queue, queued_bytes, pipeline, .. } = admission
+        else {
+            return;
+        };
+        let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
+        if queue.is_empty() && idle_sessions.len() == 0 {
+            return;
+        }
+        let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());
+        let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
+        let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
+        while batch.head.op < last_allowed_op
+            && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
+        {
+            let content = if let Some((client, submission)) = queue.pop_front() {
+                *queued_bytes -= submission.get_size();
+                self.judge_submission(sessions, client, submission, batch.head.op + 1)
+            } else if let Some(id) = idle_sessions.next() {
+                let is_idle =
+                    sessions.by_id.get(&id).is_some_and(|session| self.is_session_idle(session));
+                is_idle.then(|| sessions.remove_session(id)).flatten().inspect(|_| {
+                    self.trace_event(TraceEvent::ExpiredSession);
+                })
+            } else {
+                break;
+            };
+            let Some(content) = content else { continue };
+            let size = ENTRY_HEADER_SIZE + content.body.get_bytes().len();
+            if batch.bytes + size > self.config.max_range_bytes {
+                self.flush_batch(&mut batch, pipeline);
+            }
+            let entry = Entry::new(
+                &batch.head,
+                self.membership.get_epoch(),
+                self.view,
+                batch.timestamp,
+                content,
+            );
+            batch.head = entry.get_header().to_head();
+            batch.bytes += size;
+            batch.entries.push(entry);
+        }
+        self.flush_batch(&mut batch, pipeline);
+    }
+
+    fn flush_batch(&mut self, batch: &mut Batch, pipeline: &mut ByteWindow) {
+        if !batch.entries.is_empty() {
+            pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
+            let entries = EntryRange::new(std::mem::take(&mut batch.entries));
+            let entries = entries.expect("each entry was created from its parent");
+            self.send_prepare(&entries);
+            self.log.append_entries(entries, self.known_commit, &mut self.actions);
+        }
+    }
+
+    fn is_session_idle(&self, session: &Session) -> bool {
+        self.get_now() - session.active_at >= Duration::from_millis(self.config.session_timeout_ms)
+    }
+
+    fn find_idle_sessions(&self, sessions: &mut Sessions) -> Vec<SessionId> {
+        if self.get_now() < sessions.next_scan_at {
+            return Vec::new();
+        }
+        let timeout = Duration::from_millis(self.config.session_timeout_ms);
+        sessions.next_scan_at = self.get_now() + timeout / EXPIRY_SCAN_COUNT;
+        let idle_sessions =
+            sessions.by_id.iter().filter(|(_, session)| self.is_session_idle(session));
+        idle_sessions.map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the entry for `submission` at `op`, or answers it without one.
+    fn judge_submission(
+        &mut self,
+        sessions: &mut Sessions,
+        client: ClientAddress,
+        submission: Submission,
+        op: OpNumber,
+    ) -> Option<EntryContent> {
+        let result = match &submission {
+            Submission::Register(register) => {
+                self.judge_registration(sessions, client, *register, op)
+            }
+            Submission::Request(request, body) => {
+                self.judge_request(sessions, client, *request, body)
+            }
+            Submission::Close(close) => {
+                sessions.find_owned(close.session, client)?;
+                Ok(sessions.remove_session(close.session))
+            }
+        };
+        result.inspect_err(|&reason| self.reject_submission(client, &submission, reason)).ok()?
+    }
+
+    fn judge_registration(
+        &mut self,
+        sessions: &mut Sessions,
+        client: ClientAddress,
+        register: Register,
+        op: OpNumber,
+    ) -> Result<Option<EntryContent>, RejectionReason> {
+        let registration = Registration { nonce: register.nonce, owner: client.identity };
+        let existing_id = sessions.by_registration.get(&registration).copied();
+        let id = existing_id.unwrap_or(SessionId(op.0));
+        if existing_id.is_none() {
+            self.require_space()?;
+            if sessions.by_id.len() >= self.config.max_sessions {
+                return Err(RejectionReason::TooManySessions);
+            }
+            let summary = SessionSummary { id, registration, last_request: RequestNumber(0) };
+            sessions.insert_session(summary, self.get_now());
+        }
+        self.attach_session(
+            id,
+            sessions.by_id.get_mut(&id).expect("both maps hold the session"),
+            client,
+        );
+        if existing_id.is_some() {
+            self.repeat_reply(id, RequestNumber(0));
+            return Ok(None);
+        }
+        Ok(Some(EntryContent::new(
+            EntryKind::Register,
+            Body::new(registration.as_bytes().to_vec()),
+        )))
+    }
+
+    fn judge_request(
+        &mut self,
+        sessions: &mut Sessions,
+        client: ClientAddress,
+        request: Request,
+        body: &Body,
+    ) -> Result<Option<EntryContent>, RejectionReason> {
+        let Request { session: id, number, acknowledged } = request;
+        let session = sessions.find_owned(id, client).ok_or(RejectionReason::SessionExpired)?;
+        self.attach_session(id, session, client);
+        if number <= session.last_request {
+            self.repeat_reply(id, number);
+            return Ok(None);
+        }
+        if number > session.last_request + 1 {
+            // The predecessor was lost or refused. The client resends both, in order.
+            return Ok(None);
+        }
+        let unacknowledged_count = u16::try_from(number.count_since(acknowledged)).unwrap_or(0);
+        if !(1..=self.config.max_requests_in_flight).contains(&unacknowledged_count)
+            || body.get_bytes().len() > self.config.max_request_bytes
+        {
+            return Err(RejectionReason::LimitExceeded);
+        }
+        self.require_space()?;
+        session.last_request = number;
+        let (kind, body) = (EntryKind::Request, body.clone());
+        Ok(Some(EntryContent {
+            kind,
+            session: id,
+            request_number: number,
+            unacknowledged_count,
+            body,
+        }))
+    }
+
+    fn require_space(&mut self) -> Result<(), RejectionReason> {
+        if self.has_space {
+            return Ok(());
+        }
+        self.trace_event(TraceEvent::RejectedLogFull);
+        Err(RejectionReason::LogFull)
+    }
+
+    fn attach_session(&mut self, id: SessionId, session: &mut Session, client: ClientAddress) {
+        session.active_at = self.get_now();
+        let connection = client.connection;
+        if session.connection.replace(connection) != Some(connection) {
+            self.actions.push_back(Action::Execute(ExecutorCommand::RouteReplies {
+                session: id,
+                connection,
+            }));
+        }
+    }
+
+    fn repeat_reply(&mut self, session: SessionId, number: RequestNumber) {
+        self.trace_event(TraceEvent::DeduplicatedRequest);
+        self.actions.push_back(Action::Execute(ExecutorCommand::RepeatReply { session, number }));
+    }
+
+    fn reject_submission(
+        &mut self,
+        client: ClientAddress,
+        submission: &Submission,
+        reason: RejectionReason,
+    ) {
+        match submission {
+            Submission::Register(_) => {
+                self.send_rejection(client.connection, reason, SessionId(0), 0)
+            }
+            Submission::Request(request, _) => {
+                self.send_rejection(client.connection, reason, request.session, request.number.0);
+            }
+            Submission::Close(_) => {}
+        }
+    }
+
+    /// Returns the timestamp for new entries.
+    pub(super) fn compute_timestamp(&mut self) -> Timestamp {
+        let timestamp = self.clock.compute_cluster_time(
+            self.peers.iter_wall_clocks(self.get_now()),
+            self.log.get_head().timestamp,
+            Duration::from_millis(self.config.max_clock_offset_ms),
+        );
+        if timestamp != self.clock.get_machine_time().wall {
+            self.trace_event(TraceEvent::CorrectedClock);
+        }
+        timestamp
+    }
+}

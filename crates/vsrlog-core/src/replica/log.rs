@@ -1,0 +1,340 @@
+//! The replica's view of its own storage: what the log holds, what is synced and what is damaged.
+//!
+//! Every write and read passes through here. A completion may arrive several views after its
+//! command, so each is interpreted against the truncations and repairs since.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+
+use super::action::{Action, Actions, TraceEvent};
+use super::cache::EntryCache;
+use crate::config::ProtocolConfig;
+use crate::entry::{EntryRange, LogHead};
+use crate::history::ViewHistory;
+use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
+use crate::storage::{WriteCommand, WriteOperation};
+use crate::types::{OpNumber, ReplicaId, View};
+
+/// What a write changes once it is synced.
+#[derive(Clone, Debug)]
+enum PendingWrite {
+    State { view: View },
+    Append { last_op: OpNumber, bytes: usize },
+    Repair { first_op: OpNumber, last_op: OpNumber },
+}
+
+/// The user of a read. Each has at most one read in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reader {
+    Executor,
+    Scrubber,
+    Peer { replica: ReplicaId, slot: usize },
+}
+
+#[derive(Clone, Debug)]
+struct PendingRead {
+    reader: Reader,
+    generation: u64,
+}
+
+/// The immediate result of [`Log::load_entries`].
+pub(super) enum Load {
+    Ready(EntryRange),
+    /// A read for this reader is in flight.
+    Pending,
+    /// The first op is damaged or beyond the head.
+    Unavailable,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Log {
+    head: LogHead,
+    history: ViewHistory,
+    commit: OpNumber,
+    synced_op: OpNumber,
+    synced_view: View,
+    unsynced_bytes: usize,
+    cache: EntryCache,
+    /// The ops that cannot be read from disk.
+    damaged_ops: RangeInclusiveSet<u64>,
+    /// The subset of `damaged_ops` for which no repair is being written.
+    missing_ops: RangeInclusiveSet<u64>,
+    pending_writes: VecDeque<(u64, PendingWrite)>,
+    pending_reads: BTreeMap<u64, PendingRead>,
+    write_count: u64,
+    read_count: u64,
+    /// Increases when stored entries are replaced, which invalidates the reads in flight.
+    generation: u64,
+    cache_bytes: usize,
+    max_range_bytes: usize,
+    max_history_views: usize,
+}
+
+impl Log {
+    pub(super) fn new(stored: StoredState, config: &ProtocolConfig) -> Self {
+        assert!(stored.commit <= stored.head.op && stored.head.view <= stored.durable_state.view);
+        let damaged_ops: RangeInclusiveSet<u64> =
+            stored.damaged_ranges.iter().map(|ops| ops.start().0..=ops.end().0).collect();
+        let mut history = stored.history;
+        history.trim_committed(stored.commit, config.max_history_views);
+        Self {
+            head: stored.head,
+            history,
+            commit: stored.commit,
+            synced_op: stored.head.op,
+            synced_view: stored.durable_state.view,
+            unsynced_bytes: 0,
+            cache: EntryCache::default(),
+            missing_ops: damaged_ops.clone(),
+            damaged_ops,
+            pending_writes: VecDeque::new(),
+            pending_reads: BTreeMap::new(),
+            write_count: 0,
+            read_count: 0,
+            generation: 0,
+            cache_bytes: config.log_cache_bytes,
+            max_range_bytes: config.max_range_bytes,
+            max_history_views: config.max_history_views,
+        }
+    }
+
+    pub(super) fn get_head(&self) -> LogHead {
+        self.head
+    }
+
+    pub(super) fn get_history(&self) -> &ViewHistory {
+        &self.history
+    }
+
+    /// Returns the highest op that this log holds and that is known to be committed.
+    pub(super) fn get_commit(&self) -> OpNumber {
+        self.commit
+    }
+
+    pub(super) fn get_synced_op(&self) -> OpNumber {
+        self.synced_op
+    }
+
+    pub(super) fn get_synced_view(&self) -> View {
+        self.synced_view
+    }
+
+    pub(super) fn get_unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    pub(super) fn count_damaged_ops(&self) -> u64 {
+        self.damaged_ops.iter().map(|ops| ops.end() - ops.start() + 1).sum()
+    }
+
+    /// Returns the first damaged op after `op`.
+    pub(super) fn find_damage_after(&self, op: OpNumber) -> Option<OpNumber> {
+        let ops = self.damaged_ops.iter().find(|ops| *ops.end() > op.0)?;
+        Some(OpNumber(*ops.start()).max(op + 1))
+    }
+
+    /// Returns the first op from `op` on that is not known to be damaged.
+    pub(super) fn skip_damage(&self, op: OpNumber) -> OpNumber {
+        self.damaged_ops.get(&op.0).map_or(op, |ops| OpNumber(ops.end() + 1))
+    }
+
+    /// Returns the first range of damaged ops that has to be fetched.
+    pub(super) fn find_missing_ops(&self) -> Option<RangeInclusive<OpNumber>> {
+        self.missing_ops.first().map(|ops| OpNumber(*ops.start())..=OpNumber(*ops.end()))
+    }
+
+    /// Returns the highest op that this replica may count as a synced copy. A damaged entry that
+    /// has not committed is no copy, and acknowledgements are cumulative.
+    pub(super) fn get_durable_op(&self) -> OpNumber {
+        self.find_damage_after(self.commit).map_or(self.synced_op, |op| self.synced_op.min(op - 1))
+    }
+
+    pub(super) fn advance_commit(&mut self, commit: OpNumber) {
+        assert!(commit <= self.head.op);
+        self.commit = self.commit.max(commit);
+        self.history.trim_committed(self.commit, self.max_history_views);
+    }
+
+    pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) {
+        let pending = PendingWrite::State { view: state.view };
+        self.issue_write(WriteOperation::SaveState(state), pending, actions);
+    }
+
+    /// Appends `entries`, which replace any entries from their first op on. `commit` is the highest
+    /// op that is known to be committed in the log to which they belong.
+    pub(super) fn append_entries(
+        &mut self,
+        entries: EntryRange,
+        commit: OpNumber,
+        actions: &mut Actions,
+    ) {
+        let parent_op = entries.get_first_op() - 1;
+        if parent_op < self.head.op {
+            self.truncate_after(parent_op);
+            actions.push_back(Action::Trace(TraceEvent::TruncatedLog));
+        } else {
+            assert!(
+                parent_op == self.head.op
+                    && entries[0].get_header().parent_checksum == self.head.checksum,
+                "{entries:?} does not continue the log at {:?}: the cluster's logs have diverged",
+                self.head
+            );
+        }
+        let bytes = entries.compute_encoded_size();
+        self.head = entries.get_head();
+        self.history.record_append(&entries);
+        self.advance_commit(commit.min(self.head.op));
+        self.unsynced_bytes += bytes;
+        self.cache.push_range(entries.clone());
+        let pending = PendingWrite::Append { last_op: self.head.op, bytes };
+        self.issue_write(WriteOperation::Append { entries, commit: self.commit }, pending, actions);
+    }
+
+    fn truncate_after(&mut self, op: OpNumber) {
+        assert!(op >= self.commit, "truncation after op {op}, below commit {}", self.commit);
+        self.generation += 1;
+        self.synced_op = self.synced_op.min(op);
+        self.cache.truncate_after(op);
+        self.damaged_ops.remove(op.0 + 1..=self.head.op.0);
+        self.missing_ops.remove(op.0 + 1..=self.head.op.0);
+        for (_, write) in &mut self.pending_writes {
+            if let PendingWrite::Append { last_op, .. } | PendingWrite::Repair { last_op, .. } =
+                write
+            {
+                *last_op = op.min(*last_op);
+            }
+        }
+    }
+
+    /// Writes those of `entries` that are copies of damaged entries of this log, and returns
+    /// whether there were any. `entries` must belong to this log.
+    pub(super) fn repair_entries(&mut self, entries: &EntryRange, actions: &mut Actions) -> bool {
+        let offered_ops = entries.get_first_op().0..=entries.get_last_op().0;
+        let copies: Vec<EntryRange> = (self.missing_ops.overlapping(&offered_ops))
+            .filter_map(|ops| entries.slice_ops(OpNumber(*ops.start()), OpNumber(*ops.end())))
+            .collect();
+        self.missing_ops.remove(offered_ops);
+        let has_copies = !copies.is_empty();
+        for entries in copies {
+            let (first_op, last_op) = (entries.get_first_op(), entries.get_last_op());
+            let pending = PendingWrite::Repair { first_op, last_op };
+            self.issue_write(WriteOperation::Repair(entries), pending, actions);
+            actions.push_back(Action::Trace(TraceEvent::RepairedDamage));
+        }
+        has_copies
+    }
+
+    fn issue_write(
+        &mut self,
+        operation: WriteOperation,
+        pending: PendingWrite,
+        actions: &mut Actions,
+    ) {
+        self.write_count += 1;
+        self.pending_writes.push_back((self.write_count, pending));
+        actions.push_back(Action::Write(WriteCommand { id: self.write_count, operation }));
+    }
+
+    pub(super) fn complete_writes(&mut self, last_id: u64) {
+        while let Some((_, write)) = self.pending_writes.pop_front_if(|(id, _)| *id <= last_id) {
+            match write {
+                PendingWrite::State { view } => self.synced_view = view,
+                PendingWrite::Append { last_op, bytes } => {
+                    self.synced_op = self.synced_op.max(last_op);
+                    self.unsynced_bytes -= bytes;
+                }
+                PendingWrite::Repair { first_op, last_op } if first_op <= last_op => {
+                    self.generation += 1;
+                    self.damaged_ops.remove(first_op.0..=last_op.0);
+                    self.missing_ops.remove(first_op.0..=last_op.0);
+                }
+                PendingWrite::Repair { .. } => {}
+            }
+        }
+        self.cache.evict_ranges(self.cache_bytes, self.synced_op);
+    }
+
+    /// Returns one message's worth of entries from `first_op` on if they are cached, and otherwise
+    /// starts to read them.
+    pub(super) fn load_entries(
+        &mut self,
+        reader: Reader,
+        first_op: OpNumber,
+        last_op: OpNumber,
+        actions: &mut Actions,
+    ) -> Load {
+        if self.is_reading(reader) {
+            return Load::Pending;
+        }
+        if let Some(entries) = self.cache.find_entries(first_op, last_op, self.max_range_bytes) {
+            return Load::Ready(entries);
+        }
+        let last_uncached_op = self.cache.get_first_op().map_or(self.head.op, |op| op - 1);
+        if self.start_read(reader, first_op, last_op.min(last_uncached_op), actions) {
+            Load::Pending
+        } else {
+            Load::Unavailable
+        }
+    }
+
+    pub(super) fn is_reading(&self, reader: Reader) -> bool {
+        self.pending_reads.values().any(|read| read.reader == reader)
+    }
+
+    /// Starts a disk read. Returns false if `first_op` is damaged or not synced.
+    pub(super) fn start_read(
+        &mut self,
+        reader: Reader,
+        first_op: OpNumber,
+        last_op: OpNumber,
+        actions: &mut Actions,
+    ) -> bool {
+        let last_intact_op = self.find_damage_after(first_op - 1).map_or(last_op, |op| op - 1);
+        let last_op = last_op.min(last_intact_op).min(self.synced_op);
+        if first_op > last_op {
+            return false;
+        }
+        self.read_count += 1;
+        let (id, max_bytes) = (self.read_count, self.max_range_bytes);
+        self.pending_reads.insert(id, PendingRead { reader, generation: self.generation });
+        actions.push_back(Action::Read(ReadCommand { id, first_op, last_op, max_bytes }));
+        true
+    }
+
+    /// Ends a read. Entries that are returned are entries of the log as it is now. Otherwise the
+    /// reader tries again, and then finds any damage that was recorded.
+    pub(super) fn complete_read(
+        &mut self,
+        id: u64,
+        outcome: ReadOutcome,
+        actions: &mut Actions,
+    ) -> Option<(Reader, EntryRange)> {
+        let read = self.pending_reads.remove(&id)?;
+        if read.generation != self.generation {
+            actions.push_back(Action::Trace(TraceEvent::IgnoredStaleRead));
+            return None;
+        }
+        match outcome {
+            ReadOutcome::Entries(entries) => return Some((read.reader, entries)),
+            ReadOutcome::Damaged(ops) => self.record_damage(ops, actions),
+            ReadOutcome::Truncated => {}
+        }
+        None
+    }
+
+    fn record_damage(&mut self, ops: RangeInclusive<OpNumber>, actions: &mut Actions) {
+        // Storage may still hold, above `synced_op`, a suffix whose truncation is in flight.
+        let (first_op, last_op) = (*ops.start(), self.synced_op.min(*ops.end()));
+        self.damaged_ops.insert(first_op.0..=last_op.0);
+        self.missing_ops.insert(first_op.0..=last_op.0);
+        actions.push_back(Action::Trace(TraceEvent::FoundDamage));
+        let first_cached_op = self.cache.get_first_op().map(|op| op.max(first_op));
+        if let Some(op) = first_cached_op.filter(|&op| op <= last_op)
+            && let Some(entries) = self.cache.find_entries(op, last_op, usize::MAX)
+        {
+            self.repair_entries(&entries, actions);
+        }
+    }
+}

@@ -1,0 +1,388 @@
+//! One replica of the protocol, as a state machine without I/O.
+//!
+//! The `handle_*` methods record events. [`Replica::poll_action`] then derives everything that
+//! follows from the new state, so work that accumulates between two polls is batched without a
+//! timer. Each sub-protocol is an `impl Replica` block in its own file:
+//!
+//! | File | Job |
+//! |---|---|
+//! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
+//! | `admission` | Sessions and backpressure at the primary |
+//! | `heartbeat`, `election` | Complaints, resignation and the choice of the next primary |
+//! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
+//! | `recovery` | How a restarted replica becomes verified |
+//! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
+//! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
+
+mod action;
+mod admission;
+mod apply;
+mod cache;
+mod candidate;
+mod clock;
+mod election;
+mod heartbeat;
+mod log;
+mod normal;
+mod peers;
+mod range_server;
+mod reads;
+mod recovery;
+mod repair;
+mod scrubber;
+mod status;
+mod target;
+mod view_change;
+mod window;
+
+use std::time::Duration;
+
+pub use action::{Action, TraceEvent};
+pub use clock::Now;
+pub use status::{ReplicaStatus, WaitReason};
+
+use self::action::Actions;
+use self::admission::Submission;
+use self::apply::ApplyFeed;
+use self::clock::Clock;
+use self::election::Election;
+use self::log::{Log, Reader};
+use self::normal::{Backup, Primary};
+use self::peers::Peers;
+use self::range_server::RangeServer;
+use self::reads::Reads;
+use self::recovery::RecoveryProgress;
+use self::repair::Repair;
+use self::scrubber::Scrubber;
+use self::view_change::Voter;
+use crate::config::ProtocolConfig;
+use crate::executor::ExecutorEvent;
+use crate::message::{CLIENT, Lane, Message, Payload, Rejection, RejectionReason, Role, Standing};
+use crate::quorum::Membership;
+use crate::storage::{DurableState, ReadOutcome, StoredState};
+use crate::types::{
+    BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
+};
+
+/// The identity and settings of one boot of a replica.
+#[derive(Clone, Debug)]
+pub struct ReplicaOptions {
+    /// The replica.
+    pub id: ReplicaId,
+    /// The cluster's replicas.
+    pub membership: Membership,
+    /// Valid limits and timeouts.
+    pub config: ProtocolConfig,
+    /// A nonzero random number, drawn anew for this boot.
+    pub boot_id: BootId,
+    /// Whether an operator vouches that the disk is not an old copy. The replica's vote then counts
+    /// like a verified one. It has no effect on an empty replica.
+    pub trust_disk: bool,
+}
+
+/// What a replica does in its current view. Entering a view discards this state.
+#[derive(Clone, Debug)]
+enum Phase {
+    /// It has not seen the view start, and may not vote for it.
+    Observer,
+    /// It has not seen the view start, and votes for it.
+    Voter(Voter),
+    Backup(Box<Backup>),
+    Primary(Box<Primary>),
+}
+
+/// The protocol state of one replica.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    id: ReplicaId,
+    boot_id: BootId,
+    membership: Membership,
+    config: ProtocolConfig,
+    view: View,
+    phase: Phase,
+    standing: Standing,
+    has_discarded_tail: bool,
+    has_space: bool,
+    /// The highest op that any replica has reported as committed. The log may not hold it yet.
+    known_commit: OpNumber,
+    log: Log,
+    clock: Clock,
+    peers: Peers,
+    election: Election,
+    recovery: RecoveryProgress,
+    repair: Repair,
+    range_server: RangeServer,
+    scrubber: Scrubber,
+    apply_feed: ApplyFeed,
+    reads: Reads,
+    /// In machine time.
+    next_tick_at: Instant,
+    last_heartbeat_at: Instant,
+    is_heartbeat_due: bool,
+    has_new_events: bool,
+    actions: Actions,
+}
+
+impl Replica {
+    /// Boots a replica from what its storage holds. It starts unverified or empty.
+    pub fn new(options: ReplicaOptions, stored: StoredState, now: Now) -> Self {
+        let ReplicaOptions { id, membership, config, boot_id, trust_disk } = options;
+        assert!(membership.contains(id) && boot_id != BootId(0));
+        config.validate().expect("the configuration is valid");
+        Self {
+            id,
+            boot_id,
+            view: stored.durable_state.view,
+            // The replica may have voted in its stored view, or led it, and forgotten.
+            phase: Phase::Observer,
+            standing: recovery::get_boot_standing(&stored, trust_disk),
+            has_discarded_tail: stored.has_discarded_tail,
+            has_space: true,
+            known_commit: stored.commit,
+            log: Log::new(stored, &config),
+            clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
+            peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
+            election: Election::default(),
+            recovery: RecoveryProgress::default(),
+            repair: Repair::new(boot_id),
+            range_server: RangeServer::default(),
+            scrubber: Scrubber::new(&config),
+            apply_feed: ApplyFeed::default(),
+            reads: Reads::default(),
+            next_tick_at: now.monotonic,
+            last_heartbeat_at: Instant(0),
+            is_heartbeat_due: false,
+            has_new_events: true,
+            actions: Actions::new(),
+            membership,
+            config,
+        }
+    }
+
+    /// Advances the clocks. Call it before each batch of events, and at the next deadline.
+    pub fn handle_time(&mut self, now: Now) {
+        self.clock.advance_to(now);
+        let machine_time = self.clock.get_machine_time().monotonic;
+        if machine_time >= self.next_tick_at {
+            self.next_tick_at =
+                machine_time + Duration::from_millis(self.config.heartbeat_interval_ms);
+            self.peers.handle_tick(self.get_now());
+            self.is_heartbeat_due = true;
+            self.has_new_events = true;
+        }
+    }
+
+    /// Returns the monotonic time at which [`Replica::handle_time`] is due.
+    pub fn get_next_deadline(&self) -> Instant {
+        self.next_tick_at
+    }
+
+    /// Handles a message that arrived from an authenticated replica.
+    pub fn handle_replica_message(&mut self, message: Message) {
+        let Message { epoch, view, sender, receiver, .. } = message;
+        if epoch != self.membership.get_epoch()
+            || !self.membership.contains(sender)
+            || sender == self.id
+        {
+            return;
+        }
+        if receiver != self.id {
+            if self.membership.contains(receiver) && message.payload.get_lane() == Lane::Control {
+                self.trace_event(TraceEvent::RelayedMessage);
+                self.actions.push_back(Action::SendToReplica(receiver, message));
+            }
+            return;
+        }
+        self.has_new_events = true;
+        // Only a quorum of complaints creates a view, so a higher view is proof of one.
+        if view > self.view {
+            self.enter_view(view);
+        }
+        match message.payload {
+            // These are valid whatever view the sender was in.
+            Payload::Heartbeat(heartbeat) => self.handle_heartbeat(sender, view, &heartbeat),
+            Payload::Prepare(prepare, entries) => {
+                self.handle_prepare(sender, view, prepare, &entries)
+            }
+            Payload::Recovery(recovery) => self.handle_recovery(sender, recovery),
+            Payload::RequestRange(request) => self.handle_request_range(sender, request),
+            Payload::RangeUnavailable(failure) => self.handle_range_unavailable(failure),
+            _ if view < self.view => {}
+            Payload::PrepareOk(prepare_ok) => self.handle_prepare_ok(sender, prepare_ok.op),
+            Payload::DoViewChange(vote, history) => {
+                self.handle_do_view_change(sender, *vote, history)
+            }
+            Payload::ConfirmVote(confirmation) => self.handle_confirm_vote(sender, confirmation),
+            Payload::ConfirmVoteOk(confirmation) => {
+                self.handle_confirm_vote_ok(sender, confirmation)
+            }
+            Payload::StartView(start, history) => self.handle_start_view(*start, history),
+            Payload::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
+            Payload::ConfirmView(confirmation) => self.handle_confirm_view(sender, confirmation),
+            Payload::ConfirmViewOk(confirmation) => {
+                self.handle_confirm_view_ok(sender, confirmation)
+            }
+            Payload::RequestReadIndex(request) => self.handle_request_read_index(sender, request),
+            Payload::ReadIndex(index) => self.handle_read_index(index),
+            _ => {}
+        }
+    }
+
+    /// Handles a message from a client. A client's view number is never evidence of anything.
+    pub fn handle_client_message(&mut self, client: ClientAddress, message: Message) {
+        self.has_new_events = true;
+        match message.payload {
+            Payload::Register(register) => {
+                self.queue_submission(client, Submission::Register(register))
+            }
+            Payload::Request(request, body) => {
+                self.queue_submission(client, Submission::Request(request, body))
+            }
+            Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
+            Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
+            _ => {}
+        }
+    }
+
+    /// Tells a new client connection which replica is the primary.
+    pub fn handle_client_connected(&mut self, connection: ConnectionId) {
+        self.send_view_notice(connection);
+    }
+
+    /// Records that every write up to `id` is synced.
+    pub fn handle_write_completed(&mut self, id: u64) {
+        self.has_new_events = true;
+        self.log.complete_writes(id);
+    }
+
+    /// Handles the result of a read.
+    pub fn handle_read_completed(&mut self, id: u64, outcome: ReadOutcome) {
+        self.has_new_events = true;
+        match self.log.complete_read(id, outcome, &mut self.actions) {
+            Some((Reader::Executor, entries)) => self.apply_entries(entries),
+            Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
+            Some((Reader::Peer { replica, slot }, entries)) => {
+                self.send_range(replica, slot, &entries)
+            }
+            None => {}
+        }
+    }
+
+    /// Records whether the log has room for more requests. `ViewStart` entries ignore this.
+    pub fn handle_log_space(&mut self, has_space: bool) {
+        self.has_new_events = true;
+        self.has_space = has_space;
+    }
+
+    /// Handles a report of the executor.
+    pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
+        self.has_new_events = true;
+        match event {
+            ExecutorEvent::Applied(op) => self.apply_feed.record_applied(op),
+            ExecutorEvent::SessionsLoaded { view, sessions } => {
+                self.handle_sessions_loaded(view, sessions)
+            }
+            ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
+        }
+    }
+
+    /// Returns the next action. Call it until it returns `None` after each batch of events.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if std::mem::take(&mut self.has_new_events) {
+            self.advance_election();
+            self.advance_view_change();
+            self.advance_log();
+            self.advance_recovery();
+            self.advance_normal_operation();
+            self.advance_apply_feed();
+            self.advance_admission();
+            self.advance_reads();
+            self.advance_repair();
+            self.advance_range_server();
+            self.advance_scrubber();
+            self.advance_heartbeat();
+        }
+        self.actions.pop_front()
+    }
+
+    fn get_now(&self) -> Instant {
+        self.clock.get_running_time()
+    }
+
+    fn get_primary(&self) -> ReplicaId {
+        self.membership.get_primary(self.view)
+    }
+
+    fn get_role(&self) -> Role {
+        match self.phase {
+            Phase::Observer => Role::Observer,
+            Phase::Voter(_) => Role::Voter,
+            Phase::Backup(_) => Role::Backup,
+            Phase::Primary(_) => Role::Primary,
+        }
+    }
+
+    fn iter_other_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let own_id = self.id;
+        self.membership.iter_replicas().filter(move |&replica| replica != own_id)
+    }
+
+    fn save_state(&mut self) {
+        let state = DurableState { view: self.view, is_empty: self.standing == Standing::Empty };
+        self.log.save_state(state, &mut self.actions);
+    }
+
+    fn trace_event(&mut self, event: TraceEvent) {
+        self.actions.push_back(Action::Trace(event));
+    }
+
+    fn create_message(&self, receiver: ReplicaId, payload: Payload) -> Message {
+        Message {
+            epoch: self.membership.get_epoch(),
+            view: self.view,
+            sender: self.id,
+            receiver,
+            payload,
+        }
+    }
+
+    /// Sends `payload`. A control message takes a relay if the direct link is down.
+    fn send_to_replica(&mut self, receiver: ReplicaId, payload: Payload) {
+        let is_control = payload.get_lane() == Lane::Control;
+        let next_hop = if is_control { self.peers.find_next_hop(receiver) } else { receiver };
+        self.actions
+            .push_back(Action::SendToReplica(next_hop, self.create_message(receiver, payload)));
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, payload: Payload) {
+        self.actions
+            .push_back(Action::SendToClient(connection, self.create_message(CLIENT, payload)));
+    }
+
+    fn send_rejection(
+        &mut self,
+        connection: ConnectionId,
+        reason: RejectionReason,
+        session: SessionId,
+        id: u64,
+    ) {
+        self.send_to_client(connection, Payload::Rejection(Rejection { reason, session, id }));
+    }
+}
+
+/// A timer for a message that is repeated until it is answered.
+#[derive(Clone, Copy, Debug, Default)]
+struct ResendTimer {
+    due_at: Instant,
+}
+
+impl ResendTimer {
+    /// Returns whether the message is due, which it is at first, and if so restarts the timer.
+    fn poll_due(&mut self, now: Instant, interval: Duration) -> bool {
+        let is_due = now >= self.due_at;
+        if is_due {
+            self.due_at = now + interval;
+        }
+        is_due
+    }
+}

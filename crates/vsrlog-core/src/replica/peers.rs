@@ -1,0 +1,200 @@
+//! What a replica knows of the others from their heartbeats, and when it suspects them.
+//!
+//! Nothing here affects safety: it decides only whom to ask, and when to give up.
+
+use std::time::Duration;
+
+use super::clock::Clock;
+use crate::message::Heartbeat;
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+
+/// Round-trip times are the minimum over one to two of these periods, which excludes queueing and
+/// pauses. The growth of the timeout decays once per period.
+const SAMPLING_PERIOD: Duration = Duration::from_secs(1);
+/// The largest ratio of the effective to the configured suspicion timeout.
+const MAX_TIMEOUT_GROWTH: u32 = 16;
+
+#[derive(Clone, Debug)]
+struct Peer {
+    heartbeat: Heartbeat,
+    /// The view in which `heartbeat` was sent.
+    view: View,
+    /// The arrival of `heartbeat`, in running time and in machine time.
+    heard_at: Instant,
+    arrived_at: Instant,
+    /// The minimum round trip of the current and of the previous sampling period.
+    round_trips: [Option<Duration>; 2],
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Peers {
+    own_id: ReplicaId,
+    own_boot_id: BootId,
+    peers: [Option<Box<Peer>>; MAX_REPLICA_COUNT],
+    heard: ReplicaSet,
+    linked: ReplicaSet,
+    base_timeout: Duration,
+    /// Added to `base_timeout` after false suspicions.
+    timeout_growth: Duration,
+    /// The median round trip to the linked peers.
+    round_trip: Duration,
+    next_period_at: Instant,
+}
+
+impl Peers {
+    pub(super) fn new(own_id: ReplicaId, own_boot_id: BootId, base_timeout: Duration) -> Self {
+        Self {
+            own_id,
+            own_boot_id,
+            peers: Default::default(),
+            heard: ReplicaSet::default(),
+            linked: ReplicaSet::default(),
+            base_timeout,
+            timeout_growth: Duration::ZERO,
+            round_trip: Duration::ZERO,
+            next_period_at: Instant(0) + SAMPLING_PERIOD,
+        }
+    }
+
+    /// Returns the suspicion timeout, from which the timeouts of all exchanges derive.
+    pub(super) fn get_timeout(&self) -> Duration {
+        self.base_timeout + self.timeout_growth + self.round_trip
+    }
+
+    /// Returns the time after which a small unanswered message is sent again.
+    pub(super) fn get_resend_interval(&self) -> Duration {
+        self.base_timeout / 8 + self.round_trip * 2
+    }
+
+    pub(super) fn grow_timeout(&mut self) {
+        let growth = self.timeout_growth + (self.base_timeout + self.timeout_growth) / 2;
+        self.timeout_growth = growth.min(self.base_timeout * (MAX_TIMEOUT_GROWTH - 1));
+    }
+
+    /// Returns the replicas whose last heartbeat is more recent than the timeout.
+    pub(super) fn get_heard(&self) -> ReplicaSet {
+        self.heard
+    }
+
+    /// Returns the heard replicas that also hear this one.
+    pub(super) fn get_linked(&self) -> ReplicaSet {
+        self.linked
+    }
+
+    /// Returns the last heartbeat of `replica` if it is recent.
+    pub(super) fn find_heartbeat(&self, replica: ReplicaId) -> Option<&Heartbeat> {
+        self.find_peer(replica).filter(|_| self.heard.contains(replica)).map(|peer| &peer.heartbeat)
+    }
+
+    /// Returns the last heartbeat of `replica` if it is recent and was sent in `view`.
+    pub(super) fn find_heartbeat_in_view(
+        &self,
+        replica: ReplicaId,
+        view: View,
+    ) -> Option<&Heartbeat> {
+        self.find_heartbeat(replica)
+            .filter(|_| self.find_peer(replica).is_some_and(|peer| peer.view == view))
+    }
+
+    pub(super) fn iter_heard(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        self.heard.iter().filter_map(|replica| Some((replica, self.find_heartbeat(replica)?)))
+    }
+
+    pub(super) fn iter_linked(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        self.iter_heard().filter(|&(replica, _)| self.linked.contains(replica))
+    }
+
+    /// Iterates over the wall clocks of the heard replicas, as they should read now.
+    pub(super) fn iter_wall_clocks(&self, now: Instant) -> impl Iterator<Item = Timestamp> {
+        self.heard.iter().filter_map(|replica| self.find_peer(replica)).map(move |peer| {
+            Timestamp(peer.heartbeat.wall_time.0.saturating_add(now.0 - peer.heard_at.0))
+        })
+    }
+
+    /// Returns the round trip within which `peer_count` linked replicas answer.
+    pub(super) fn find_round_trip(&self, peer_count: usize) -> Option<Duration> {
+        let mut round_trips: Vec<Duration> = (self.linked.iter())
+            .filter_map(|replica| self.find_peer(replica)?.round_trips.into_iter().flatten().min())
+            .chain([Duration::ZERO])
+            .collect();
+        round_trips.sort_unstable();
+        round_trips.get(peer_count).copied()
+    }
+
+    /// Returns the replica through which a message reaches `receiver`.
+    pub(super) fn find_next_hop(&self, receiver: ReplicaId) -> ReplicaId {
+        if self.linked.contains(receiver) {
+            return receiver;
+        }
+        let relay = self.iter_linked().find(|(_, heartbeat)| heartbeat.linked.contains(receiver));
+        relay.map_or(receiver, |(replica, _)| replica)
+    }
+
+    /// Returns the `echo` and `echo_boot_id` of a heartbeat to `replica`.
+    pub(super) fn compute_echo(&self, replica: ReplicaId, clock: &Clock) -> (Instant, BootId) {
+        self.find_peer(replica).map_or_else(Default::default, |peer| {
+            let holding_time = clock.get_machine_time().monotonic - peer.arrived_at;
+            (peer.heartbeat.sent_at + holding_time, peer.heartbeat.boot_id)
+        })
+    }
+
+    /// Records `heartbeat`. Returns false if a later one of the same boot has already arrived.
+    pub(super) fn record_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        view: View,
+        heartbeat: &Heartbeat,
+        clock: &Clock,
+    ) -> bool {
+        let previous = self.find_peer(sender);
+        if previous.is_some_and(|Peer { heartbeat: last, .. }| {
+            last.boot_id == heartbeat.boot_id && last.sent_at >= heartbeat.sent_at
+        }) {
+            return false;
+        }
+        let (heard_at, arrived_at) = (clock.get_running_time(), clock.get_machine_time().monotonic);
+        let mut round_trips = previous.map_or([None; 2], |peer| peer.round_trips);
+        if heartbeat.echo_boot_id == self.own_boot_id {
+            let sample = (arrived_at - heartbeat.echo).min(self.base_timeout * MAX_TIMEOUT_GROWTH);
+            round_trips[0] = Some(round_trips[0].map_or(sample, |minimum| minimum.min(sample)));
+        }
+        let peer = Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, round_trips };
+        match &mut self.peers[sender.to_index()] {
+            Some(slot) => **slot = peer,
+            slot => *slot = Some(Box::new(peer)),
+        }
+        self.update_links(heard_at);
+        true
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Instant) {
+        if now >= self.next_period_at {
+            self.next_period_at = now + SAMPLING_PERIOD;
+            self.timeout_growth = self.timeout_growth * 7 / 8;
+            for peer in self.peers.iter_mut().flatten() {
+                peer.round_trips = [None, peer.round_trips[0]];
+            }
+        }
+        self.update_links(now);
+        let median_index = self.linked.count_replicas().div_ceil(2);
+        self.round_trip = self.find_round_trip(median_index).unwrap_or(self.round_trip);
+    }
+
+    fn update_links(&mut self, now: Instant) {
+        let timeout = self.get_timeout();
+        (self.heard, self.linked) = Default::default();
+        for (index, peer) in self.peers.iter().enumerate() {
+            if let Some(peer) = peer.as_ref().filter(|peer| now - peer.heard_at < timeout) {
+                self.heard.insert(ReplicaId(index as u8));
+                if peer.heartbeat.heard.contains(self.own_id) {
+                    self.linked.insert(ReplicaId(index as u8));
+                }
+            }
+        }
+    }
+
+    fn find_peer(&self, replica: ReplicaId) -> Option<&Peer> {
+        self.peers[replica.to_index()].as_deref()
+    }
+}

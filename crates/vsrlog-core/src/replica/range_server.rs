@@ -1,0 +1,86 @@
+//! Serves ranges of the log to peers (see `repair`). Every replica serves, whatever its standing
+//! and view, because the receiver decides which entries it accepts.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use super::log::{Load, Reader};
+use super::repair::TRANSFER_SLOT_COUNT;
+use super::window::ByteWindow;
+use crate::entry::EntryRange;
+use crate::message::{Payload, Prepare, RangeUnavailable, RequestRange};
+use crate::types::{OpNumber, ReplicaId};
+
+#[derive(Clone, Debug, Default)]
+struct Transfer {
+    id: u64,
+    next_op: OpNumber,
+    last_op: OpNumber,
+    in_flight: ByteWindow,
+}
+
+/// The latest transfer of each peer and slot. A finished one stays, so that a late progress report
+/// does not restart it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RangeServer {
+    transfers: BTreeMap<(ReplicaId, usize), Transfer>,
+}
+
+impl Replica {
+    pub(super) fn handle_request_range(&mut self, sender: ReplicaId, request: RequestRange) {
+        let RequestRange { transfer_id: id, first_op, last_op } = request;
+        if id == 0 || first_op == OpNumber(0) {
+            return;
+        }
+        let slot = id as usize % TRANSFER_SLOT_COUNT;
+        let transfer = self.range_server.transfers.entry((sender, slot)).or_default();
+        if transfer.id != id {
+            *transfer = Transfer { id, last_op, ..Transfer::default() };
+        }
+        transfer.next_op = transfer.next_op.max(first_op);
+        transfer.in_flight.release_through(first_op - 1);
+    }
+
+    pub(super) fn advance_range_server(&mut self) {
+        let max_bytes = self.config.repair_window_bytes;
+        let is_ready = |transfer: &Transfer| {
+            transfer.next_op <= transfer.last_op && transfer.in_flight.get_bytes() < max_bytes
+        };
+        let ready_keys: Vec<(ReplicaId, usize)> = self
+            .range_server
+            .transfers
+            .iter()
+            .filter(|(_, transfer)| is_ready(transfer))
+            .map(|(&key, _)| key)
+            .collect();
+        for (replica, slot) in ready_keys {
+            while let Some(transfer) =
+                self.range_server.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
+            {
+                let (reader, op) = (Reader::Peer { replica, slot }, transfer.next_op);
+                match self.log.load_entries(reader, op, transfer.last_op, &mut self.actions) {
+                    Load::Ready(entries) => self.send_range(replica, slot, &entries),
+                    Load::Pending => break,
+                    Load::Unavailable => {
+                        transfer.last_op = op - 1;
+                        let failure = RangeUnavailable { transfer_id: transfer.id, op };
+                        self.send_to_replica(replica, Payload::RangeUnavailable(failure));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends those of `entries`, which are in the current log, that continue the transfer.
+    pub(super) fn send_range(&mut self, replica: ReplicaId, slot: usize, entries: &EntryRange) {
+        if let Some(transfer) = self.range_server.transfers.get_mut(&(replica, slot))
+            && entries.get_first_op() <= transfer.next_op
+            && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
+        {
+            transfer.next_op = entries.get_last_op() + 1;
+            transfer.in_flight.push_range(entries.get_last_op(), entries.compute_encoded_size());
+            let prepare = Prepare { commit: self.log.get_commit(), transfer_id: transfer.id };
+            self.send_to_replica(replica, Payload::Prepare(prepare, entries));
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Linearizable reads, which do not enter the log and do not depend on clocks.
+//!
+//! Reads wait for a round that begins after they arrived. In a round of the primary, R verified
+//! replicas confirm that they are still in its view, so no later view had committed anything when
+//! the round began. In a round of a backup, the primary includes the backup's question in a round
+//! of its own. The reads are answered once the round's op is applied.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::action::Action;
+use super::{Phase, Replica, ResendTimer};
+use crate::entry::Body;
+use crate::executor::ExecutorCommand;
+use crate::message::{HEADER_SIZE, Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
+use crate::message::{Standing, ViewConfirmation};
+use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
+
+#[derive(Clone, Debug)]
+enum PendingRead {
+    Client { connection: ConnectionId, read_id: u64, query: Bytes },
+    Backup { replica: ReplicaId, request: RequestReadIndex },
+}
+
+#[derive(Clone, Debug)]
+struct Round {
+    reads: Vec<PendingRead>,
+    /// At the primary: the op that covers every reply sent before the round began.
+    op: OpNumber,
+    confirmed: ReplicaSet,
+    resend_timer: ResendTimer,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reads {
+    waiting: Vec<PendingRead>,
+    round: Option<Round>,
+    /// The number of the current or last round. Never reused within a boot.
+    round_number: u64,
+    /// Reads of finished rounds, with the op that each waits for.
+    confirmed: VecDeque<(OpNumber, Vec<PendingRead>)>,
+    /// The size of the reads here and at the executor.
+    total_bytes: usize,
+}
+
+impl Reads {
+    pub(super) fn release_read(&mut self, query_bytes: usize) {
+        self.total_bytes -= HEADER_SIZE + query_bytes;
+    }
+
+    fn finish_round(&mut self, op: OpNumber) {
+        if let Some(round) = self.round.take() {
+            self.confirmed.push_back((op, round.reads));
+        }
+    }
+}
+
+impl Replica {
+    fn can_queue_read(&self) -> bool {
+        let is_serving = match self.phase {
+            // A new primary is about to be verified, so its reads wait.
+            Phase::Primary(_) => true,
+            Phase::Backup(_) => self.standing == Standing::Verified,
+            Phase::Observer | Phase::Voter(_) => false,
+        };
+        is_serving && self.reads.total_bytes < self.config.max_queue_bytes
+    }
+
+    pub(super) fn handle_read(
+        &mut self,
+        connection: ConnectionId,
+        Read { read_id }: Read,
+        query: &Body,
+    ) {
+        let query = query.get_bytes().clone();
+        if query.len() > self.config.max_request_bytes {
+            self.send_rejection(connection, RejectionReason::ReadTooLarge, SessionId(0), read_id);
+        } else if self.can_queue_read() {
+            self.reads.total_bytes += HEADER_SIZE + query.len();
+            self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
+        } else {
+            self.send_rejection(
+                connection,
+                RejectionReason::ReadUnavailable,
+                SessionId(0),
+                read_id,
+            );
+        }
+    }
+
+    pub(super) fn handle_request_read_index(
+        &mut self,
+        replica: ReplicaId,
+        request: RequestReadIndex,
+    ) {
+        if matches!(self.phase, Phase::Primary(_)) && self.can_queue_read() {
+            self.reads.total_bytes += HEADER_SIZE;
+            self.reads.waiting.push(PendingRead::Backup { replica, request });
+        }
+    }
+
+    pub(super) fn handle_confirm_view(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        if self.standing == Standing::Verified {
+            self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
+        }
+    }
+
+    pub(super) fn handle_confirm_view_ok(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        if let Some(round) = &mut self.reads.round
+            && confirmation.round == self.reads.round_number
+        {
+            round.confirmed.insert(sender);
+        }
+    }
+
+    pub(super) fn handle_read_index(&mut self, index: ReadIndex) {
+        if index.request
+            == (RequestReadIndex { boot_id: self.boot_id, round: self.reads.round_number })
+        {
+            self.learn_commit(index.op);
+            self.reads.finish_round(index.op);
+        }
+    }
+
+    /// Refuses every read that has not reached the executor, because its view has ended.
+    pub(super) fn reject_reads(&mut self) {
+        let Reads { waiting, round, confirmed, .. } = &mut self.reads;
+        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(_, reads)| reads))
+            .chain(round.take().into_iter().flat_map(|round| round.reads))
+            .chain(waiting.drain(..))
+            .collect();
+        for read in reads {
+            match read {
+                PendingRead::Client { connection, read_id, query } => {
+                    self.reads.release_read(query.len());
+                    self.send_rejection(
+                        connection,
+                        RejectionReason::ReadUnavailable,
+                        SessionId(0),
+                        read_id,
+                    );
+                }
+                PendingRead::Backup { .. } => self.reads.release_read(0),
+            }
+        }
+    }
+
+    pub(super) fn advance_reads(&mut self) {
+        self.finish_confirmed_round();
+        self.begin_round();
+        // With a replication quorum of one, a round is confirmed as it begins.
+        self.finish_confirmed_round();
+        self.send_round();
+        let sent_op = self.apply_feed.get_sent_op();
+        while let Some((op, reads)) = self.reads.confirmed.pop_front_if(|(op, _)| *op <= sent_op) {
+            reads.into_iter().for_each(|read| self.answer_read(read, op));
+        }
+    }
+
+    fn begin_round(&mut self) {
+        if self.reads.round.is_none()
+            && !self.reads.waiting.is_empty()
+            && self.standing == Standing::Verified
+            && let Some((start, _)) = self.find_view_start()
+        {
+            // An earlier primary may have replied for ops that this one does not yet know to be
+            // committed. They all precede `ViewStart`.
+            let op = self.log.get_commit().max(start.view_start_op);
+            let reads = std::mem::take(&mut self.reads.waiting);
+            let confirmed = [self.id].into_iter().collect();
+            self.reads.round_number += 1;
+            self.reads.round =
+                Some(Round { reads, op, confirmed, resend_timer: ResendTimer::default() });
+        }
+    }
+
+    fn finish_confirmed_round(&mut self) {
+        if let (Phase::Primary(_), Some(round)) = (&self.phase, &self.reads.round)
+            && round.confirmed.count_replicas() >= self.membership.get_replication_quorum()
+        {
+            self.reads.finish_round(round.op);
+        }
+    }
+
+    fn send_round(&mut self) {
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        let Some(Round { confirmed, resend_timer, .. }) = &mut self.reads.round else { return };
+        if !resend_timer.poll_due(now, interval) {
+            return;
+        }
+        let (confirmed, round) = (*confirmed, self.reads.round_number);
+        if self.get_primary() == self.id {
+            for replica in
+                self.iter_other_replicas().filter(|&replica| !confirmed.contains(replica))
+            {
+                self.send_to_replica(replica, Payload::ConfirmView(ViewConfirmation { round }));
+            }
+        } else {
+            let request = RequestReadIndex { boot_id: self.boot_id, round };
+            self.send_to_replica(self.get_primary(), Payload::RequestReadIndex(request));
+        }
+    }
+
+    fn answer_read(&mut self, read: PendingRead, op: OpNumber) {
+        match read {
+            PendingRead::Client { connection, read_id, query } => {
+                self.actions.push_back(Action::Execute(ExecutorCommand::Read {
+                    connection,
+                    read_id,
+                    query,
+                }));
+            }
+            PendingRead::Backup { replica, request } => {
+                self.reads.release_read(0);
+                self.send_to_replica(replica, Payload::ReadIndex(ReadIndex { request, op }));
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Fetches entries from peers: those that extend the log towards its target, and copies of damaged
+//! ones. It replaces the state transfer of the 2012 paper (section 5.2), which truncates first.
+//!
+//! A transfer is one request for a range of any length. The source streams it within a window, which
+//! the receiver moves by repeating the request with its progress, so the number of round trips does
+//! not depend on the number of ops. Entries are recognized by their viewstamps (see `target`), so
+//! the choice of a source affects only speed.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::action::TraceEvent;
+use super::{Phase, Replica};
+use crate::message::{Payload, RangeUnavailable, RequestRange};
+use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The number of concurrent transfers to one replica. A transfer's slot is its id modulo this.
+pub(super) const TRANSFER_SLOT_COUNT: usize = 2;
+const EXTENSION_SLOT: usize = 0;
+const DAMAGE_SLOT: usize = 1;
+/// A transfer's timeout doubles at most this many times while no source delivers anything.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+struct Transfer {
+    source: ReplicaId,
+    request: RequestRange,
+    deadline: Instant,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Fetch {
+    transfer: Option<Transfer>,
+    /// Sources that are tried again only after all others.
+    failed_sources: ReplicaSet,
+    timeout_count: u32,
+    not_before: Instant,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Repair {
+    fetches: [Fetch; TRANSFER_SLOT_COUNT],
+    /// The matched op of a backup, and when it last advanced or was the highest one known.
+    last_progress: (OpNumber, Instant),
+    random: fastrand::Rng,
+    pub(super) sent_request_count: u64,
+    pub(super) received_range_count: u64,
+}
+
+impl Repair {
+    pub(super) fn new(boot_id: BootId) -> Self {
+        Self {
+            fetches: Default::default(),
+            last_progress: Default::default(),
+            random: fastrand::Rng::with_seed(boot_id.0),
+            sent_request_count: 0,
+            received_range_count: 0,
+        }
+    }
+
+    /// Forgets the transfer towards the previous target.
+    pub(super) fn abandon_extension(&mut self) {
+        self.fetches[EXTENSION_SLOT] = Fetch::default();
+    }
+}
+
+/// Ops to fetch, and the op up to which each linked replica seems to hold them.
+struct Demand {
+    ops: RangeInclusive<OpNumber>,
+    sources: Vec<(ReplicaId, OpNumber)>,
+}
+
+impl Replica {
+    pub(super) fn advance_repair(&mut self) {
+        let demand = self.find_extension_demand();
+        self.advance_fetch(EXTENSION_SLOT, demand);
+        let demand = self.log.find_missing_ops().map(|ops| {
+            let sources =
+                self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.head_op));
+            Demand { ops, sources: sources.collect() }
+        });
+        self.advance_fetch(DAMAGE_SLOT, demand);
+    }
+
+    pub(super) fn handle_range_unavailable(&mut self, failure: RangeUnavailable) {
+        let slot = failure.transfer_id as usize % TRANSFER_SLOT_COUNT;
+        let fetch = &mut self.repair.fetches[slot];
+        let Some(transfer) =
+            fetch.transfer.as_mut().filter(|t| t.request.transfer_id == failure.transfer_id)
+        else {
+            return;
+        };
+        fetch.failed_sources.insert(transfer.source);
+        // The entries before the unavailable one may still be on their way.
+        transfer.request.last_op = transfer.request.last_op.min(failure.op - 1);
+        self.trace_event(TraceEvent::AbandonedTransfer);
+    }
+
+    fn find_extension_demand(&mut self) -> Option<Demand> {
+        let (now, primary) = (self.get_now(), self.get_primary());
+        let required_op = match &self.phase {
+            Phase::Backup(backup) => backup.start.view_start_op,
+            Phase::Voter(voter) => voter.candidate.as_ref()?.find_selected_op()?,
+            Phase::Observer | Phase::Primary(_) => return None,
+        };
+        let target = self.phase.find_target()?;
+        let (matched_op, first_queued_op) = (target.get_matched_op(), target.get_first_queued_op());
+        let iter_sources = || {
+            self.peers
+                .iter_linked()
+                .map(|(replica, heartbeat)| (replica, target.find_available_op(heartbeat)))
+        };
+        let last_op = match first_queued_op {
+            Some(op) => op - 1,
+            None => iter_sources().map(|(_, op)| op).fold(required_op, OpNumber::max),
+        };
+        if last_op <= matched_op || self.repair.last_progress.0 != matched_op {
+            self.repair.last_progress = (matched_op, now);
+        }
+        // Heartbeats overtake entries, so a higher head alone is no sign of loss until the entries
+        // from the primary have stopped for a while.
+        let is_needed = matched_op < required_op
+            || first_queued_op.is_some()
+            || self.repair.fetches[EXTENSION_SLOT].transfer.is_some()
+            || !self.peers.get_linked().contains(primary)
+            || now - self.repair.last_progress.1 >= self.peers.get_timeout() / 2;
+        (is_needed && matched_op < last_op).then(|| Demand {
+            ops: matched_op + 1..=last_op,
+            sources: iter_sources()
+                .map(|(replica, op)| (replica, if replica == primary { last_op } else { op }))
+                .collect(),
+        })
+    }
+
+    fn advance_fetch(&mut self, slot: usize, demand: Option<Demand>) {
+        let Some(demand) = demand else {
+            return self.repair.fetches[slot] = Fetch::default();
+        };
+        let (now, first_op) = (self.get_now(), *demand.ops.start());
+        let deadline = now + self.draw_transfer_timeout(slot);
+        let fetch = &mut self.repair.fetches[slot];
+        if let Some(transfer) = &mut fetch.transfer {
+            if !(transfer.request.first_op..=transfer.request.last_op).contains(&first_op) {
+                fetch.transfer = None;
+            } else if self.log.get_unsynced_bytes() > self.config.repair_window_bytes {
+                // The window stays where it is until the disk has caught up.
+                return transfer.deadline = deadline;
+            } else if first_op > transfer.request.first_op {
+                (transfer.request.first_op, transfer.deadline, fetch.timeout_count) =
+                    (first_op, deadline, 0);
+                let transfer = *transfer;
+                return self.send_range_request(transfer);
+            } else if now >= transfer.deadline || !self.peers.get_linked().contains(transfer.source)
+            {
+                fetch.failed_sources.insert(transfer.source);
+                fetch.timeout_count += 1;
+                fetch.transfer = None;
+                self.trace_event(TraceEvent::AbandonedTransfer);
+            } else {
+                return;
+            }
+        }
+        self.start_transfer(slot, &demand, deadline);
+    }
+
+    fn start_transfer(&mut self, slot: usize, demand: &Demand, deadline: Instant) {
+        let (now, primary) = (self.get_now(), self.get_primary());
+        let (first_op, last_op) = (*demand.ops.start(), *demand.ops.end());
+        let zones = self.membership.get_zones();
+        let fetch = &mut self.repair.fetches[slot];
+        if now < fetch.not_before {
+            return;
+        }
+        // Prefer a source that has most of the range, then spare the primary and the links between zones.
+        let middle_op = first_op + last_op.count_since(first_op) / 2;
+        let source = (demand.sources.iter())
+            .filter(|&&(replica, op)| op >= first_op && !fetch.failed_sources.contains(replica))
+            .min_by_key(|&&(replica, op)| {
+                (
+                    op < middle_op,
+                    replica == primary,
+                    zones[replica.to_index()] != zones[self.id.to_index()],
+                )
+            });
+        let Some(&(source, available_op)) = source else {
+            if std::mem::take(&mut fetch.failed_sources) != ReplicaSet::default() {
+                fetch.not_before = now + self.peers.get_resend_interval();
+            }
+            return;
+        };
+        let slot_count = TRANSFER_SLOT_COUNT as u64;
+        let transfer_id =
+            self.repair.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64;
+        let request = RequestRange { transfer_id, first_op, last_op: last_op.min(available_op) };
+        let transfer = *fetch.transfer.insert(Transfer { source, request, deadline });
+        self.send_range_request(transfer);
+    }
+
+    /// The jitter keeps retries from resonating with periodic loss.
+    fn draw_transfer_timeout(&mut self, slot: usize) -> Duration {
+        let backoff = 1 << self.repair.fetches[slot].timeout_count.min(MAX_BACKOFF_EXPONENT);
+        self.peers.get_timeout() * backoff * self.repair.random.u32(50..100) / 100
+    }
+
+    fn send_range_request(&mut self, transfer: Transfer) {
+        self.repair.sent_request_count += 1;
+        self.send_to_replica(transfer.source, Payload::RequestRange(transfer.request));
+    }
+}

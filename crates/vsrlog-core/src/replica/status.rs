@@ -1,0 +1,157 @@
+//! A snapshot of a replica's state for operators, including what it is waiting for.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Phase, Replica};
+use crate::entry::LogHead;
+use crate::message::{Role, Standing};
+use crate::types::{BootId, OpNumber, ReplicaId, View};
+
+/// The state of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct ReplicaStatus {
+    /// The replica.
+    pub id: ReplicaId,
+    /// Its zone.
+    pub zone: u8,
+    /// Its current boot.
+    pub boot_id: BootId,
+    /// Its view.
+    pub view: View,
+    /// The primary of that view, which has started if `role` is primary or backup.
+    pub primary: ReplicaId,
+    /// What it does in the view.
+    pub role: Role,
+    /// How far its state can be relied on.
+    pub standing: Standing,
+    /// The last entry of its log.
+    pub head: LogHead,
+    /// The highest op that it has synced.
+    pub synced_op: OpNumber,
+    /// The highest op that it holds and knows to be committed.
+    pub commit: OpNumber,
+    /// The highest op that it has applied.
+    pub applied_op: OpNumber,
+    /// The number of its entries that are damaged and not yet repaired.
+    pub damaged_op_count: u64,
+    /// The replicas with which it exchanges heartbeats in both directions.
+    pub linked_replicas: Vec<ReplicaId>,
+    /// The number of `RequestRange` messages that it has sent since it started.
+    pub repair_request_count: u64,
+    /// The number of requested ranges of entries that it has received since it started.
+    pub repair_response_count: u64,
+    /// Why it is not fully serving, if it is not.
+    pub wait_reason: Option<WaitReason>,
+}
+
+/// Why a replica is not fully serving. `Display` gives an explanation for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum WaitReason {
+    #[error(
+        "a new view needs {required_count} votes and {vote_count} are reachable: start or \
+         reconnect more replicas that have their data"
+    )]
+    Votes { vote_count: usize, required_count: usize },
+    #[error(
+        "a new view needs {required_count} votes because restarted replicas cannot prove that \
+         their disks are current, and {vote_count} are reachable: start or reconnect another \
+         replica, or restart each unverified one with --trust-disk if its disk is certainly current"
+    )]
+    VotesAfterRestart { vote_count: usize, required_count: usize },
+    #[error(
+        "a commit needs {required_count} verified replicas and {replica_count} are reachable: \
+         start or reconnect more replicas"
+    )]
+    ReplicationQuorum { replica_count: usize, required_count: usize },
+    #[error("op {op} is damaged here and no reachable replica has supplied an intact copy yet")]
+    DamagedEntry { op: OpNumber },
+    #[error("view {view} is being started by replica {primary}")]
+    ViewChange { view: View, primary: ReplicaId },
+    #[error("the new primary is fetching the log up to op {op}, which may have committed")]
+    SelectedLog { op: OpNumber },
+    #[error(
+        "recovery needs answers from {required_count} verified replicas including the primary, \
+         and has {answer_count}"
+    )]
+    RecoveryAnswers { answer_count: usize, required_count: usize },
+    #[error("the replica is verified once it has synced the log up to op {op}")]
+    CatchUp { op: OpNumber },
+    #[error("the log has reached its size limit or the disk is full")]
+    LogSpace,
+}
+
+impl Replica {
+    /// Returns a snapshot of the replica's state.
+    pub fn get_status(&self) -> ReplicaStatus {
+        ReplicaStatus {
+            id: self.id,
+            zone: self.membership.get_zones()[self.id.to_index()],
+            boot_id: self.boot_id,
+            view: self.view,
+            primary: self.get_primary(),
+            role: self.get_role(),
+            standing: self.standing,
+            head: self.log.get_head(),
+            synced_op: self.log.get_synced_op(),
+            commit: self.log.get_commit(),
+            applied_op: self.apply_feed.get_applied_op(),
+            damaged_op_count: self.log.count_damaged_ops(),
+            linked_replicas: self.peers.get_linked().iter().collect(),
+            repair_request_count: self.repair.sent_request_count,
+            repair_response_count: self.repair.received_range_count,
+            wait_reason: self.find_quorum_wait().or_else(|| self.find_local_wait()),
+        }
+    }
+
+    fn find_quorum_wait(&self) -> Option<WaitReason> {
+        let has_working_primary =
+            self.find_view_start().is_some() && !self.election.is_complaining();
+        if has_working_primary {
+            return None;
+        }
+        let (vote_count, required_count) = self.count_reachable_votes();
+        if vote_count < required_count {
+            return Some(if vote_count >= self.membership.get_view_change_quorum() {
+                WaitReason::VotesAfterRestart { vote_count, required_count }
+            } else {
+                WaitReason::Votes { vote_count, required_count }
+            });
+        }
+        let replica_count = match &self.phase {
+            Phase::Primary(primary) => self.count_supporters(&primary.start),
+            _ => self.peers.get_linked().count_replicas() + 1,
+        };
+        let required_count = self.membership.get_replication_quorum();
+        (replica_count < required_count)
+            .then_some(WaitReason::ReplicationQuorum { replica_count, required_count })
+    }
+
+    fn find_local_wait(&self) -> Option<WaitReason> {
+        if let Some(op) = self.log.find_damage_after(OpNumber(0)) {
+            return Some(WaitReason::DamagedEntry { op });
+        }
+        if let Phase::Voter(voter) = &self.phase
+            && let Some(op) =
+                voter.candidate.as_ref().and_then(|candidate| candidate.find_selected_op())
+        {
+            return Some(WaitReason::SelectedLog { op });
+        }
+        if self.find_view_start().is_none() {
+            return Some(WaitReason::ViewChange { view: self.view, primary: self.get_primary() });
+        }
+        if self.standing == Standing::Verified {
+            return (!self.has_space).then_some(WaitReason::LogSpace);
+        }
+        Some(match self.find_verification_op() {
+            Some((op, _)) => WaitReason::CatchUp { op },
+            None => WaitReason::RecoveryAnswers {
+                answer_count: self.recovery.responders.count_replicas(),
+                required_count: self.membership.get_recovery_quorum(),
+            },
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! Makes the local log equal to another one: the log of a started view, or the log that a new
+//! primary has selected.
+//!
+//! Entries may come from any replica, in any order and any number of times. This is the only place
+//! where a replica accepts another's entries into its log. It truncates only where an entry of the
+//! target log replaces a different one, so no short, late or duplicated message shortens the log.
+
+use std::collections::BTreeMap;
+
+use super::action::{Action, Actions, TraceEvent};
+use super::log::Log;
+use crate::config::ProtocolConfig;
+use crate::entry::EntryRange;
+use crate::history::ViewHistory;
+use crate::message::Heartbeat;
+use crate::types::OpNumber;
+
+/// Returns the prefix of `entries` that belongs to the log with viewstamps `history`.
+///
+/// An entry belongs to it if it has the viewstamp that `history` gives its op, or if it precedes
+/// `history` and is at or below `sender_commit`. The hash chain extends that to all before it.
+pub(super) fn find_authentic_prefix(
+    entries: &EntryRange,
+    history: &ViewHistory,
+    sender_commit: OpNumber,
+) -> Option<EntryRange> {
+    let last_header = entries.iter().map(|entry| entry.get_header()).rfind(|header| {
+        history.find_view(header.op).map_or(header.op <= sender_commit, |view| view == header.view)
+    })?;
+    entries.slice_ops(OpNumber(0), last_header.op)
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct TargetLog {
+    history: ViewHistory,
+    /// The head of a selected log. The log of a started view has no end.
+    last_op: OpNumber,
+    /// The local log is known to equal the target up to this op.
+    matched_op: OpNumber,
+    /// Entries of the target above `matched_op`, by their first op.
+    queued_ranges: BTreeMap<OpNumber, EntryRange>,
+    queued_bytes: usize,
+}
+
+impl TargetLog {
+    pub(super) fn new(history: ViewHistory, last_op: OpNumber, log: &Log) -> Self {
+        // Every committed entry is in the log of every later view.
+        let commit = log.get_commit();
+        assert!(commit <= last_op, "the selected log ends at op {last_op}, below commit {commit}");
+        let common_op = log.get_history().find_last_common_op(log.get_head().op, &history, last_op);
+        let matched_op = common_op.unwrap_or_default().max(commit);
+        Self { history, last_op, matched_op, queued_ranges: BTreeMap::new(), queued_bytes: 0 }
+    }
+
+    pub(super) fn get_history(&self) -> &ViewHistory {
+        &self.history
+    }
+
+    pub(super) fn get_matched_op(&self) -> OpNumber {
+        self.matched_op
+    }
+
+    pub(super) fn get_first_queued_op(&self) -> Option<OpNumber> {
+        self.queued_ranges.keys().next().copied()
+    }
+
+    /// Returns the op up to which the sender of `heartbeat` can supply entries that this replica
+    /// will recognize.
+    pub(super) fn find_available_op(&self, heartbeat: &Heartbeat) -> OpNumber {
+        let is_within_history =
+            self.history.find_view(heartbeat.commit.max(self.matched_op) + 1).is_some();
+        let common_op = self.history.find_last_op(heartbeat.head_view, heartbeat.head_op);
+        let common_op = common_op.filter(|_| is_within_history).unwrap_or_default();
+        common_op.max(heartbeat.commit).min(self.last_op)
+    }
+
+    /// Queues those of `entries` that belong to the target and are not yet matched.
+    pub(super) fn queue_entries(
+        &mut self,
+        entries: &EntryRange,
+        sender_commit: OpNumber,
+        config: &ProtocolConfig,
+        actions: &mut Actions,
+    ) {
+        let next_op = self.matched_op + 1;
+        let Some(entries) = (entries.slice_ops(next_op, self.last_op))
+            .and_then(|entries| find_authentic_prefix(&entries, &self.history, sender_commit))
+        else {
+            return;
+        };
+        let first_op = entries.get_first_op();
+        if self.history.find_view(entries.get_last_op()).is_none() {
+            actions.push_back(Action::Trace(TraceEvent::AcceptedEntriesBeforeHistory));
+        }
+        if self.queued_ranges.get(&first_op).is_some_and(|queued| queued.len() >= entries.len()) {
+            return;
+        }
+        if first_op > next_op && self.queued_bytes >= config.max_queue_bytes {
+            return actions.push_back(Action::Trace(TraceEvent::DroppedEarlyEntries));
+        }
+        self.queued_bytes += entries.compute_encoded_size();
+        if let Some(replaced) = self.queued_ranges.insert(first_op, entries) {
+            self.queued_bytes -= replaced.compute_encoded_size();
+        }
+    }
+
+    /// Moves the queued entries that continue the matched prefix into `log`, while its disk keeps
+    /// up, and advances its commit number towards `known_commit`.
+    pub(super) fn extend_log(
+        &mut self,
+        log: &mut Log,
+        known_commit: OpNumber,
+        config: &ProtocolConfig,
+        actions: &mut Actions,
+    ) {
+        while log.get_unsynced_bytes() < config.max_pipeline_bytes
+            && let Some(queued) = self.queued_ranges.first_entry()
+            && *queued.key() <= self.matched_op + 1
+        {
+            let entries = queued.remove();
+            self.queued_bytes -= entries.compute_encoded_size();
+            let last_stored = (entries.iter().map(|entry| entry.get_header())).rfind(|header| {
+                header.op <= log.get_head().op
+                    && log.get_history().find_view(header.op) == Some(header.view)
+            });
+            let first_new_op =
+                self.matched_op.max(last_stored.map_or(OpNumber(0), |header| header.op)) + 1;
+            self.matched_op = self.matched_op.max(entries.get_last_op());
+            if let Some(new_entries) = entries.slice_ops(first_new_op, self.last_op) {
+                log.append_entries(new_entries, known_commit, actions);
+            }
+        }
+        log.advance_commit(known_commit.min(self.matched_op));
+    }
+}

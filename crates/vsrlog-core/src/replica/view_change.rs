@@ -1,0 +1,152 @@
+//! The view change (section 4.2 of the 2012 paper) as every replica sees it. The part of the new
+//! primary is in `candidate`.
+//!
+//! A replica syncs the new view number and then votes with `DoViewChange`. Its log does not change
+//! until it sees `StartView`, after which it follows the log of the new view (see `target`).
+
+use super::action::TraceEvent;
+use super::candidate::Candidate;
+use super::normal::Backup;
+use super::recovery::RecoveryProgress;
+use super::target::TargetLog;
+use super::{Phase, Replica, ResendTimer};
+use crate::history::ViewHistory;
+use crate::message::{
+    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
+};
+use crate::types::{BootId, ConnectionId, OpNumber, ReplicaId, View};
+
+#[derive(Clone, Debug)]
+pub(super) struct Voter {
+    /// The only boot of the view's primary to which this replica confirms its vote.
+    confirmed_boot_id: Option<BootId>,
+    resend_timer: ResendTimer,
+    /// Present on the primary of the view.
+    pub(super) candidate: Option<Box<Candidate>>,
+}
+
+impl Replica {
+    /// Leaves the current view for good. Writes are ordered, so nothing that is stored in the new
+    /// view can be on disk without the new view number.
+    pub(super) fn enter_view(&mut self, view: View) {
+        assert!(view > self.view);
+        self.view = view;
+        self.save_state();
+        self.phase = if self.standing == Standing::Empty {
+            Phase::Observer
+        } else {
+            let candidate = (self.get_primary() == self.id).then(Box::default);
+            Phase::Voter(Voter {
+                confirmed_boot_id: None,
+                resend_timer: ResendTimer::default(),
+                candidate,
+            })
+        };
+        self.recovery = RecoveryProgress::default();
+        self.election.record_new_view(self.get_now());
+        self.repair.abandon_extension();
+        self.reject_reads();
+        self.is_heartbeat_due = true;
+    }
+
+    /// Returns this replica's vote. There is none until the view number is synced, because the
+    /// vote promises not to return to an earlier view.
+    pub(super) fn find_own_vote(&self) -> Option<DoViewChange> {
+        let has_promised =
+            matches!(self.phase, Phase::Voter(_)) && self.log.get_synced_view() == self.view;
+        has_promised.then(|| DoViewChange {
+            boot_id: self.boot_id,
+            head: self.log.get_head(),
+            commit: self.log.get_commit(),
+            standing: self.standing,
+            has_discarded_tail: self.has_discarded_tail,
+            reserved: [0; 6],
+        })
+    }
+
+    /// Returns the number of votes that replicas of these standings have, and the quorum for them.
+    pub(super) fn count_votes(&self, standings: impl Iterator<Item = Standing>) -> (usize, usize) {
+        let (mut vote_count, mut unverified_count) = (0, 0);
+        for standing in standings {
+            vote_count += usize::from(standing != Standing::Empty);
+            unverified_count += usize::from(standing == Standing::Unverified);
+        }
+        (
+            vote_count,
+            self.membership.get_vote_quorum(unverified_count, self.config.rollback_tolerance),
+        )
+    }
+
+    pub(super) fn advance_view_change(&mut self) {
+        let Some(vote) = self.find_own_vote() else { return };
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        let Phase::Voter(voter) = &mut self.phase else { return };
+        if let Some(candidate) = voter.candidate.take() {
+            self.advance_candidate(candidate, vote);
+        } else if voter.resend_timer.poll_due(now, interval) {
+            let history = self.log.get_history().clone();
+            self.send_to_replica(
+                self.get_primary(),
+                Payload::DoViewChange(Box::new(vote), history),
+            );
+        }
+    }
+
+    /// Confirms that the boot which voted is still running, is in this view and has not seen it
+    /// start. A primary that restarts with an old disk may try to start the same view again, with
+    /// another log; any two quorums share a voter that refuses one of its boots.
+    pub(super) fn handle_confirm_vote(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: VoteConfirmation,
+    ) {
+        let is_own_vote =
+            self.find_own_vote().is_some_and(|vote| vote.boot_id == confirmation.voter_boot_id);
+        if is_own_vote
+            && sender == self.get_primary()
+            && let Phase::Voter(voter) = &mut self.phase
+        {
+            let boot_id = confirmation.primary_boot_id;
+            if *voter.confirmed_boot_id.get_or_insert(boot_id) == boot_id {
+                self.send_to_replica(sender, Payload::ConfirmVoteOk(confirmation));
+            } else {
+                self.trace_event(TraceEvent::RefusedSecondPrimaryBoot);
+            }
+        }
+    }
+
+    pub(super) fn handle_start_view(&mut self, start: StartView, history: ViewHistory) {
+        let describes_view = (history.get_runs().last())
+            .is_some_and(|run| run.view == self.view && run.first_op == start.view_start_op);
+        // A restarted primary has forgotten which ops it assigned, so it takes no part in its view.
+        if describes_view && self.find_view_start().is_none() && self.get_primary() != self.id {
+            let target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
+            self.phase = Phase::Backup(Box::new(Backup::new(start, target, self.get_now())));
+            self.is_heartbeat_due = true;
+        }
+    }
+
+    /// Answers a replica that has not seen this view start. A backup does so only for one that
+    /// does not hear the primary.
+    pub(super) fn offer_start_view(&mut self, replica: ReplicaId, heartbeat: &Heartbeat) {
+        let primary = self.get_primary();
+        if primary == self.id || replica != primary && !heartbeat.linked.contains(primary) {
+            self.send_start_view(replica);
+        }
+    }
+
+    pub(super) fn send_start_view(&mut self, replica: ReplicaId) {
+        if let Some((start, history)) = self.find_view_start() {
+            self.send_to_replica(replica, Payload::StartView(Box::new(*start), history.clone()));
+        }
+    }
+
+    pub(super) fn send_view_notice(&mut self, connection: ConnectionId) {
+        if self.find_view_start().is_some() {
+            self.send_to_client(
+                connection,
+                Payload::ViewNotice(ViewNotice { primary: self.get_primary() }),
+            );
+        }
+    }
+}
