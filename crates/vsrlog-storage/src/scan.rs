@@ -197,7 +197,7 @@ impl Replay<'_> {
         log.index.set_head(head.op);
         let last_confirmed_op = log.index.get_extents().iter().rev().find_map(|extent| {
             if extent.view == head.view {
-                return Some(head.op);
+                return Some(extent.get_last_op());
             }
             let last_op_of_view =
                 self.anchor.and_then(|anchor| anchor.history.find_last_op(extent.view, head.op));
