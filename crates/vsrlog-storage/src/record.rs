@@ -44,12 +44,15 @@ pub(crate) struct RecordHeader {
     pub(crate) commit: OpNumber,
     pub(crate) first_op: OpNumber,
     pub(crate) last_entry_checksum: Checksum,
+    /// The checksum of the superblock's history. A rolled-back superblock reuses generations, and
+    /// this tells two uses of one generation apart.
+    pub(crate) history_checksum: Checksum,
     /// The view of all entries.
     pub(crate) view: View,
     /// The total size of the entries in bytes.
     pub(crate) payload_size: u32,
     pub(crate) replica: ReplicaId,
-    pub(crate) reserved: [u8; 39],
+    pub(crate) reserved: [u8; 23],
 }
 
 /// The entries of a record that passed verification.

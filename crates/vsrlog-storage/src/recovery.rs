@@ -59,8 +59,8 @@ pub(crate) fn recover_log(
     identity: Option<&ReplicaIdentity>,
 ) -> Result<RecoveredLog, StorageError> {
     let segments = list_segments(&**disk, file_names)?;
-    let Some(Superblock { mut state, salt, anchor, .. }) = superblock else {
-        let header = find_first_record(&**disk, &segments)?;
+    let header = find_first_record(&**disk, &segments)?;
+    let Some(Superblock { identity: owner, mut state, salt, anchor }) = superblock else {
         if let (Some(header), Some(identity)) = (header, identity) {
             identity.check_owner(header.cluster, header.replica)?;
         }
@@ -69,8 +69,14 @@ pub(crate) fn recover_log(
         return recover_intact_prefix(disk, &segments, DurableState::default(), salt);
     };
 
+    // The salt is drawn after formatting, so under an initial superblock no record would be valid.
+    let header = header.filter(|header| owner.check_owner(header.cluster, header.replica).is_ok());
+    if let Some(header) = header.filter(|header| header.salt != salt) {
+        tracing::warn!("the superblock and the log have different salts; the replica starts empty");
+        return recover_intact_prefix(disk, &segments, state, Some(header.salt));
+    }
     let log = scan_log(&**disk, &segments, salt, Some(&anchor))?;
-    if log.generation > anchor.generation {
+    if log.is_anchor_stale {
         tracing::warn!("the superblock is older than the log; the replica starts empty");
         drop(log);
         return recover_intact_prefix(disk, &segments, state, Some(salt));
@@ -157,7 +163,7 @@ fn finish_recovery(
     segment_block_count: u32,
     history: ViewHistory,
 ) -> RecoveredLog {
-    let ScannedLog { index, head, commit, end: position, generation, discarded_blocks } = log;
+    let ScannedLog { index, head, commit, end: position, generation, discarded_blocks, .. } = log;
     let earlier_segments = segments.iter().filter(|file| file.segment < position.segment);
     let earlier_block_count: u64 = earlier_segments.map(|file| u64::from(file.block_count)).sum();
     RecoveredLog {

@@ -42,11 +42,14 @@ pub(crate) struct ScannedLog {
     pub(crate) end: Position,
     /// The highest generation of the anchor and of all records.
     pub(crate) generation: u64,
+    /// Whether a record depends on a superblock update that the anchor lacks. The other fields are
+    /// then meaningless.
+    pub(crate) is_anchor_stale: bool,
     /// The blocks from `end` to the last nonzero block of its segment.
     pub(crate) discarded_blocks: Range<u32>,
 }
 
-/// Scans `segments`. The result is meaningful only if its generation is not above `anchor`'s.
+/// Scans `segments`, which are in ascending order.
 pub(crate) fn scan_log(
     disk: &dyn Disk,
     segments: &[SegmentFile],
@@ -157,6 +160,11 @@ impl Replay<'_> {
     }
 
     fn replay_record(&mut self, header: RecordHeader, entries: VerifiedEntries) {
+        self.log.is_anchor_stale |= self.anchor.is_some_and(|anchor| {
+            header.generation > anchor.generation
+                || (header.generation == anchor.generation
+                    && header.history_checksum != anchor.compute_history_checksum())
+        });
         self.restore_head(header.previous_head, header.commit, header.position, header.generation);
         if entries.is_complete {
             self.apply_record(&header, &entries.extents);

@@ -82,6 +82,12 @@ pub(crate) struct Anchor {
     pub(crate) history: ViewHistory,
 }
 
+impl Anchor {
+    pub(crate) fn compute_history_checksum(&self) -> Checksum {
+        Checksum::compute(self.history.as_bytes())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Superblock {
     pub(crate) identity: ReplicaIdentity,

@@ -325,6 +325,7 @@ impl LogWriter {
             replica: identity.replica,
             position: anchor.position,
             generation: anchor.generation,
+            history_checksum: anchor.compute_history_checksum(),
             previous_head: anchor.head,
             head,
             commit,

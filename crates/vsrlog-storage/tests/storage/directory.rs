@@ -1,0 +1,133 @@
+//! Formatting, identity checks and the frozen format.
+
+use std::sync::Arc;
+
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::{DurableState, StoredState};
+use vsrlog_core::types::{Checksum, Epoch, ReplicaId};
+use vsrlog_storage::memory_disk::MemoryDisk;
+use vsrlog_storage::{
+    Block, Disk, LogIterator, ReplicaIdentity, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
+    StorageOptions, format_directory,
+};
+use zerocopy::IntoBytes;
+
+use crate::fixture::*;
+
+/// Returns the message with which opening fails, and asserts that nothing was written.
+fn get_open_error(disk: &Arc<MemoryDisk>, identity: &ReplicaIdentity) -> String {
+    let write_count = disk.get_write_count();
+    let error = Storage::open(disk.clone(), identity, &create_options()).err().unwrap();
+    assert_eq!(disk.get_write_count(), write_count);
+    error.to_string()
+}
+
+#[test]
+fn initial_replacement_and_erased_directories_differ_only_in_the_empty_mark() {
+    assert_eq!(Fixture::new(create_options()).storage.stored_state, StoredState::default());
+
+    let durable_state = DurableState { is_empty: true, ..DurableState::default() };
+    let expected = StoredState { durable_state, ..StoredState::default() };
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10]);
+    fixture.disk.erase_files();
+    assert_eq!(fixture.restart_storage(), expected);
+    assert_eq!(fixture.restart_storage(), expected);
+
+    fixture.disk.erase_files();
+    format_directory(&*fixture.disk, &create_identity(), durable_state).unwrap();
+    assert_eq!(fixture.restart_storage(), expected);
+}
+
+#[test]
+fn formatting_refuses_a_used_directory() {
+    let disk = Fixture::new(create_options()).disk;
+    let error = format_directory(&*disk, &create_identity(), DurableState::default()).unwrap_err();
+    assert!(matches!(error, StorageError::AlreadyFormatted(_)));
+}
+
+#[test]
+fn iterator_refuses_an_unformatted_directory() {
+    let result = LogIterator::open(Arc::new(MemoryDisk::new(0)));
+    assert!(matches!(result, Err(StorageError::NotFormatted)));
+}
+
+#[test]
+fn directory_of_another_owner_is_refused_even_without_a_superblock() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10]);
+    let membership = Membership::new(Epoch(0), vec![0, 1, 2]).unwrap();
+    let identity = ReplicaIdentity { membership, ..create_identity() };
+    assert!(get_open_error(&fixture.disk, &identity).contains("zones [0, 1, 2] in epoch 0 are"));
+    for _ in 0..2 {
+        let identity = ReplicaIdentity { cluster: 8.into(), ..create_identity() };
+        assert!(get_open_error(&fixture.disk, &identity).contains("belongs to cluster"));
+        let identity = ReplicaIdentity { replica: ReplicaId(3), ..create_identity() };
+        assert!(get_open_error(&fixture.disk, &identity).contains("replica 2, not to replica 3"));
+        SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| fixture.disk.remove_file(name));
+    }
+}
+
+#[test]
+fn newer_format_is_refused() {
+    for (offset, expected_message) in [
+        (24, "has format version 2; this binary supports 1"),
+        (216, "replica_roles requires a newer binary"),
+        (280, "log_start requires a newer binary"),
+        (328, "checkpoint requires a newer binary"),
+    ] {
+        let disk = Fixture::new(create_options()).disk;
+        let mut blocks = Block::allocate_zeroed(1);
+        disk.read_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &mut blocks).unwrap();
+        blocks[0].0[offset] = 2;
+        let checksum = Checksum::compute(&blocks[0].0[16..512]);
+        blocks[0].0[..16].copy_from_slice(&checksum.0);
+        disk.write_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &blocks).unwrap();
+        let message = get_open_error(&disk, &create_identity());
+        assert!(message.contains(expected_message), "{message}");
+    }
+}
+
+#[test]
+fn invalid_options_are_refused() {
+    for (options, option_name) in [
+        (StorageOptions { segment_size: 0, ..create_options() }, "segment_size is 0"),
+        (StorageOptions { segment_size: 5000, ..create_options() }, "segment_size is 5000"),
+        (StorageOptions { spare_segment_count: 0, ..create_options() }, "spare_segment_count"),
+    ] {
+        let result = Storage::open(Arc::new(MemoryDisk::new(0)), &create_identity(), &options);
+        assert!(result.err().unwrap().to_string().contains(option_name));
+    }
+}
+
+#[test]
+fn history_larger_than_a_block_is_stored_and_trimmed_once_committed() {
+    let mut fixture = Fixture::new(create_options());
+    for view in 1..=300 {
+        fixture.append_entries(view, &[0]);
+    }
+    fixture.disk.corrupt_block(SUPERBLOCK_FILE_NAMES[0], 0);
+    fixture.disk.remove_file(SUPERBLOCK_FILE_NAMES[1]);
+    let state = fixture.restart_and_compare();
+    assert!(state.history.get_runs().len() == 300 && !state.durable_state.is_empty);
+    fixture.replace_entries(300, 300, &[0], 300).unwrap();
+    assert_eq!(fixture.restart_and_compare().history.get_runs().len(), 128);
+}
+
+/// A change of this checksum is a change of the disk format, and needs a new `FORMAT_VERSION`.
+#[test]
+fn format_version_1_has_fixed_bytes() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.save_view(2);
+    fixture.append_entries(1, &[0, 0, 0]);
+    fixture.replace_entries(2, 2, &[0], 2).unwrap();
+    fixture.repair_entries(to_op_range(1..=1));
+    fixture.run_idle_steps();
+    let mut bytes = Vec::new();
+    for (name, block) in fixture.disk.list_used_blocks() {
+        let mut blocks = Block::allocate_zeroed(1);
+        fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
+        bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
+    }
+    assert_eq!(Checksum::compute(&bytes).to_string(), "e8b711baa9d4c2828184319e1eae4371");
+}

@@ -1,0 +1,85 @@
+//! Storage on a real file system.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::storage::{DurableState, WriteOperation};
+use vsrlog_core::types::OpNumber;
+use vsrlog_storage::{FileDisk, LogIterator, Storage, StorageError, format_directory};
+
+use crate::fixture::*;
+
+/// The system's temporary directory may be a file system without direct I/O.
+fn create_directory() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn open_storage(path: &Path) -> Storage {
+    let disk = Arc::new(FileDisk::open(path).unwrap());
+    Storage::open(disk, &create_identity(), &create_options()).unwrap()
+}
+
+/// Writes more segments than `FileDisk` keeps open.
+fn write_log(path: &Path) -> EntryRange {
+    let disk = FileDisk::open(path).unwrap();
+    format_directory(&disk, &create_identity(), DurableState::default()).unwrap();
+    drop(disk);
+    let mut storage = open_storage(path);
+    while storage.preparer.run_step().unwrap() {}
+    let entries = create_entries(LogHead::default(), 1, &[30_000; 70]);
+    let operation = WriteOperation::Append { entries: entries.clone(), commit: OpNumber(60) };
+    write_operation(&mut storage.writer, operation).unwrap();
+    entries
+}
+
+#[test]
+fn log_survives_reopening_and_is_iterable_read_only() {
+    let directory = create_directory();
+    let entries = write_log(directory.path());
+    let disk = Arc::new(FileDisk::open_read_only(directory.path()).unwrap());
+    let iterated: Vec<_> = LogIterator::open(disk).unwrap().map(Result::unwrap).collect();
+    assert_eq!(iterated, *entries);
+    let mut storage = open_storage(directory.path());
+    assert_opened_log(&mut storage, &entries);
+    assert!(storage.stored_state.damaged_ranges.is_empty());
+}
+
+#[test]
+fn s6_changed_short_and_missing_files_are_damaged_ranges() {
+    let directory = create_directory();
+    let entries = write_log(directory.path());
+    let open_file = |name| fs::File::options().write(true).open(directory.path().join(name));
+    open_file("wal-0000000001").unwrap().write_all_at(b"damage", 1000).unwrap();
+    open_file("wal-0000000003").unwrap().set_len(40_001).unwrap();
+    fs::remove_file(directory.path().join("wal-0000000005")).unwrap();
+    open_file("superblock-a").unwrap().set_len(100).unwrap();
+    let mut storage = open_storage(directory.path());
+    assert_opened_log(&mut storage, &entries);
+    assert_eq!(storage.stored_state.damaged_ranges, [1..=1, 6..=6, 9..=10].map(to_op_range));
+    assert!(!storage.stored_state.durable_state.is_empty);
+}
+
+#[test]
+fn directory_is_locked_until_its_disk_is_dropped() {
+    let directory = create_directory();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    for result in [FileDisk::open(directory.path()), FileDisk::open_read_only(directory.path())] {
+        assert!(
+            matches!(result, Err(StorageError::DirectoryLocked(path)) if path == directory.path())
+        );
+    }
+    drop(disk);
+    FileDisk::open(directory.path()).unwrap();
+}
+
+#[test]
+fn missing_directory_opens_as_an_empty_replica_but_not_read_only() {
+    let directory = create_directory();
+    let path = directory.path().join("missing/replica-2");
+    assert!(FileDisk::open_read_only(&path).unwrap_err().to_string().contains("replica-2"));
+    assert!(open_storage(&path).stored_state.durable_state.is_empty);
+}

@@ -1,0 +1,11 @@
+//! Tests of vsrlog-storage through its public API.
+
+mod crash;
+mod damage;
+mod directory;
+mod file_disk;
+mod fixture;
+mod memory_disk;
+mod model;
+mod read_write;
+mod space;

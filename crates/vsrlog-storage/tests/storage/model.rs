@@ -1,0 +1,301 @@
+//! Seeded comparison with a model, under power losses at random disk operations.
+//!
+//! The model is a tree of logs, as a cluster produces it: each view is a branch, and the replica
+//! moves between branches, also back to lower views, without ever leaving its committed prefix.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use vsrlog_core::entry::{Entry, EntryRange};
+use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::types::{OpNumber, View};
+use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
+use vsrlog_storage::{
+    BLOCK_SIZE, Disk, SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions,
+};
+
+use crate::fixture::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Faults {
+    /// Power losses, failed syncs and full disks. Nothing that completed may be lost.
+    Crashes,
+    /// Also any damage to segments, once the superblock has recorded the head. The head survives.
+    SyncedDamage,
+    /// Anything at any time. The log may go back, but only to a log that it once was.
+    Arbitrary,
+}
+
+#[derive(Clone, Default)]
+struct Snapshot {
+    log: Vec<Entry>,
+    state: DurableState,
+    commit: usize,
+}
+
+struct Model {
+    rng: Rng,
+    faults: Faults,
+    /// The longest log of each view; view `n` is at index `n - 1`.
+    branches: Vec<Vec<Entry>>,
+    /// The state after the last completed command, then after each command in `queue`.
+    snapshots: VecDeque<Snapshot>,
+    queue: VecDeque<WriteCommand>,
+    next_id: u64,
+    /// The highest commit that was ever issued.
+    committed_log: Vec<Entry>,
+}
+
+fn count_common_entries(a: &[Entry], b: &[Entry]) -> usize {
+    let pairs = a.iter().zip(b);
+    pairs.take_while(|(a, b)| a.get_header().checksum == b.get_header().checksum).count()
+}
+
+impl Model {
+    fn issue_command(&mut self) {
+        let mut next = self.snapshots.back().unwrap().clone();
+        let operation = match self.rng.u8(..10) {
+            0 => {
+                next.state.view = View(self.branches.len() as u32).max(next.state.view) + 1;
+                next.state.is_empty = self.rng.u8(..4) == 0;
+                WriteOperation::SaveState(next.state)
+            }
+            1 if !next.log.is_empty() => {
+                let start = self.rng.usize(..next.log.len());
+                let end = self.rng.usize(start..next.log.len().min(start + 8));
+                WriteOperation::Repair(EntryRange::new(next.log[start..=end].to_vec()).unwrap())
+            }
+            _ => {
+                let branch = self.extend_branch();
+                let start = count_common_entries(&next.log, &branch);
+                next.log = branch[..self.rng.usize(start + 1..=branch.len())].to_vec();
+                if self.rng.u8(..4) == 0 {
+                    next.commit = self.rng.usize(next.commit..=next.log.len());
+                }
+                if next.commit > self.committed_log.len() {
+                    self.committed_log = next.log[..next.commit].to_vec();
+                }
+                let entries = EntryRange::new(next.log[start..].to_vec()).unwrap();
+                WriteOperation::Append { entries, commit: OpNumber(next.commit as u64) }
+            }
+        };
+        self.next_id += 1;
+        self.queue.push_back(WriteCommand { id: self.next_id, operation });
+        self.snapshots.push_back(next);
+    }
+
+    /// Adds entries to the current branch, an older one or a new one, and returns that branch.
+    fn extend_branch(&mut self) -> Vec<Entry> {
+        let log = &self.snapshots.back().unwrap().log;
+        let commit = self.committed_log.len();
+        let view = match self.rng.u8(..8) {
+            0 => 0,
+            1 => self.rng.usize(..=self.branches.len()),
+            _ => get_head(log).view.0 as usize,
+        };
+        let has_commit = |log: &[Entry]| count_common_entries(log, &self.committed_log) == commit;
+        let view = if view > 0 && has_commit(&self.branches[view - 1]) {
+            view
+        } else {
+            let base = if has_commit(log) { log } else { &self.committed_log };
+            self.branches.push(base[..self.rng.usize(commit..=base.len())].to_vec());
+            self.branches.len()
+        };
+        let body_sizes: Vec<usize> = (0..self.rng.usize(1..5))
+            .map(|_| match self.rng.u8(..40) {
+                0 => self.rng.usize(..80_000),
+                1..10 => self.rng.usize(..6000),
+                _ => self.rng.usize(..100),
+            })
+            .collect();
+        let branch = &mut self.branches[view - 1];
+        branch.extend_from_slice(&create_entries(get_head(branch), view as u32, &body_sizes));
+        branch.clone()
+    }
+
+    fn run_step(&mut self, storage: &mut Storage, disk: &MemoryDisk) -> Result<(), StorageError> {
+        match self.rng.u8(..20) {
+            0..9 => self.issue_command(),
+            9..15 => {
+                let first_id = self.next_id + 1 - self.queue.len() as u64;
+                let completed_id = storage.writer.write_batch(&mut self.queue)?;
+                self.snapshots.drain(..completed_id.map_or(0, |id| id + 1 - first_id) as usize);
+                assert_eq!(self.snapshots.len(), self.queue.len() + 1);
+            }
+            15 => drop(storage.writer.run_idle_step()?),
+            16 => drop(storage.preparer.run_step()?),
+            17 => {
+                let damaged_ops = storage.scrubber.run_step()?;
+                assert!(self.faults != Faults::Crashes || damaged_ops.is_none());
+            }
+            18 => {
+                let faults = [WriteFault::NoSpace, WriteFault::NoSpace, WriteFault::FailedSync];
+                disk.schedule_write_fault(self.rng.u64(..6), self.rng.choice(faults).unwrap());
+            }
+            _ if self.queue.is_empty() => {
+                // A read must not consume the scheduled power loss.
+                disk.restore_power();
+                let damaged_ops = compare_entries(&mut storage.reader, &self.snapshots[0].log);
+                assert!(self.faults != Faults::Crashes || damaged_ops.is_empty());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks what a restart found, and continues from it.
+    fn check_restart(&mut self, storage: &mut Storage) {
+        let stored = storage.stored_state.clone();
+        let length = stored.head.op.0 as usize;
+        let log = match stored.head.view.0 as usize {
+            0 => Vec::new(),
+            view => self.branches[view - 1][..length].to_vec(),
+        };
+        assert_opened_log(storage, &log);
+        let commit = stored.commit.0 as usize;
+        assert!(count_common_entries(&log, &self.committed_log) >= commit, "{stored:?}");
+
+        if self.faults != Faults::Arbitrary {
+            let completed = &self.snapshots[0];
+            let is_between = |before: &Snapshot, after: &Snapshot| {
+                count_common_entries(&log, &after.log) == length
+                    && length >= count_common_entries(&before.log, &after.log)
+            };
+            let mut pairs = self.snapshots.iter().zip(self.snapshots.iter().skip(1));
+            assert!(log == completed.log || pairs.any(|(before, after)| is_between(before, after)));
+            assert!(commit >= completed.commit);
+            assert!(self.snapshots.iter().any(|snapshot| {
+                snapshot.state.is_empty == stored.durable_state.is_empty
+                    && snapshot.state.view <= stored.durable_state.view
+            }));
+            assert!(stored.durable_state.view >= completed.state.view);
+        }
+        assert!(self.faults != Faults::Crashes || stored.damaged_ranges.is_empty());
+        self.queue.clear();
+        self.snapshots = VecDeque::from([Snapshot { log, state: stored.durable_state, commit }]);
+    }
+
+    fn damage_disk(&mut self, disk: &MemoryDisk, old_copy: &MemoryDisk) {
+        let mut used_blocks = disk.list_used_blocks();
+        if self.faults == Faults::SyncedDamage {
+            used_blocks.retain(|(name, _)| name != SUPERBLOCK_FILE_NAMES[0]);
+        }
+        for _ in 0..self.rng.usize(..6) {
+            let Some((name, block)) = self.rng.choice(&used_blocks).cloned() else { return };
+            if disk.get_block_count(&name).unwrap_or(0) <= block {
+                continue;
+            }
+            match self.rng.u8(..if self.faults == Faults::Arbitrary { 8 } else { 3 }) {
+                0 => disk.corrupt_block(&name, block),
+                1 => disk.mark_unreadable(&name, block),
+                2 | 3 => disk.flip_bit(&name, block as usize * BLOCK_SIZE + self.rng.usize(..600)),
+                4 => disk.truncate_file(&name, block),
+                5 => disk.remove_file(&name),
+                6 if old_copy.get_block_count(&name).is_ok() => disk.restore_file(&name, old_copy),
+                _ => {
+                    for name in SUPERBLOCK_FILE_NAMES {
+                        if self.rng.bool() && old_copy.get_block_count(name).is_ok() {
+                            disk.restore_file(name, old_copy);
+                        } else {
+                            disk.remove_file(name);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn run_seed(seed: u64, faults: Faults) {
+    let mut rng = Rng::with_seed(seed);
+    let options = StorageOptions {
+        segment_size: BLOCK_SIZE as u64 * rng.u64(1..40),
+        spare_segment_count: rng.usize(1..3),
+        max_history_run_count: rng.choice([0, 2, 128]).unwrap(),
+        ..create_options()
+    };
+    let Fixture { disk, mut storage, .. } = Fixture::new(options.clone());
+    disk.set_seed(seed);
+    let mut model = Model {
+        rng: rng.fork(),
+        faults,
+        branches: Vec::new(),
+        snapshots: VecDeque::from([Snapshot::default()]),
+        queue: VecDeque::new(),
+        next_id: 0,
+        committed_log: Vec::new(),
+    };
+    let mut old_copy = MemoryDisk::clone(&disk);
+    for _ in 0..8 {
+        disk.schedule_power_loss(rng.u64(..60));
+        if faults == Faults::Arbitrary {
+            let (lost_write, misdirected_write) = (rng.f64() * 0.1, rng.f64() * 0.05);
+            let probabilities =
+                FaultProbabilities { lost_write, misdirected_write, ..Default::default() };
+            disk.set_fault_probabilities(probabilities);
+        }
+        let has_failed = (0..50)
+            .any(|_| model.run_step(&mut storage, &disk).is_err_and(|error| !error.is_retryable()));
+        // Otherwise only the process ends, and unsynced data stays readable.
+        if rng.bool() {
+            disk.cut_power();
+        }
+        disk.restore_power();
+        if faults == Faults::SyncedDamage && !has_failed {
+            while storage.writer.run_idle_step().unwrap() {}
+        }
+        if faults == Faults::Arbitrary || (faults == Faults::SyncedDamage && !has_failed) {
+            model.damage_disk(&disk, &old_copy);
+        }
+        if rng.u8(..3) == 0 {
+            old_copy = MemoryDisk::clone(&disk);
+        }
+        // A misdirected write of `open` could damage entries after it has reported them as intact.
+        let lost_write = if faults == Faults::Arbitrary { 0.05 } else { 0.0 };
+        disk.set_fault_probabilities(FaultProbabilities { lost_write, ..Default::default() });
+        storage = open_with_crashes(&disk, &options, &mut rng);
+        model.check_restart(&mut storage);
+    }
+}
+
+fn open_with_crashes(disk: &Arc<MemoryDisk>, options: &StorageOptions, rng: &mut Rng) -> Storage {
+    loop {
+        if rng.bool() {
+            disk.schedule_power_loss(rng.u64(..60));
+        }
+        let options = StorageOptions { salt: Some(rng.u64(..)), ..options.clone() };
+        let result = Storage::open(disk.clone(), &create_identity(), &options);
+        let has_power = disk.has_power();
+        disk.restore_power();
+        match result {
+            Ok(storage) => return storage,
+            Err(error) => assert!(!has_power, "open failed: {error}"),
+        }
+    }
+}
+
+/// `STORAGE_SEEDS=first..end` selects other seeds than the default ones.
+fn run_seeds(faults: Faults) {
+    let seeds = std::env::var("STORAGE_SEEDS").unwrap_or_else(|_| "0..500".to_owned());
+    let (first_seed, end_seed) = seeds.split_once("..").expect("STORAGE_SEEDS is first..end");
+    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+        let result = std::panic::catch_unwind(|| run_seed(seed, faults));
+        assert!(result.is_ok(), "{faults:?} failed with STORAGE_SEEDS={seed}..{}", seed + 1);
+    }
+}
+
+#[test]
+fn crashes_lose_no_completed_write() {
+    run_seeds(Faults::Crashes);
+}
+
+#[test]
+fn damage_to_synced_data_keeps_the_head_and_the_history() {
+    run_seeds(Faults::SyncedDamage);
+}
+
+#[test]
+fn arbitrary_faults_never_yield_a_wrong_entry_or_a_failed_open() {
+    run_seeds(Faults::Arbitrary);
+}

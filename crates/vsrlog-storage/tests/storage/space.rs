@@ -1,0 +1,74 @@
+//! Size limits and full disks.
+
+use vsrlog_core::storage::WriteOperation;
+use vsrlog_core::types::OpNumber;
+use vsrlog_storage::StorageOptions;
+use vsrlog_storage::memory_disk::WriteFault;
+
+use crate::fixture::*;
+
+#[test]
+fn p14_writes_continue_beyond_the_soft_limit() {
+    let mut fixture = Fixture::new(StorageOptions { max_log_size: 100 << 10, ..create_options() });
+    for _ in 0..25 {
+        assert!(fixture.storage.writer.has_space());
+        fixture.append_entries(1, &[10]);
+    }
+    assert!(!fixture.storage.writer.has_space());
+    fixture.append_entries(2, &[0]);
+    fixture.restart_and_compare();
+    assert!(!fixture.storage.writer.has_space());
+    assert_eq!(fixture.storage.writer.get_log_size(), 104 << 10);
+}
+
+#[test]
+fn full_disk_ends_admission_first_then_writes_and_damages_nothing() {
+    let mut fixture = Fixture::new(create_options());
+    while fixture.storage.preparer.run_step().unwrap() {}
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes());
+    assert!(fixture.storage.writer.has_space());
+    for _ in 0..32 {
+        fixture.append_entries(1, &[10]);
+        assert!(!fixture.storage.preparer.run_step().unwrap());
+        assert!(!fixture.storage.writer.has_space());
+    }
+    assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+
+    let entries = create_entries(get_head(&fixture.log), 1, &[10]);
+    fixture.log.extend_from_slice(&entries);
+    let mut queue = create_queue([WriteOperation::Append { entries, commit: OpNumber(0) }]);
+    assert!(fixture.storage.writer.write_batch(&mut queue).unwrap_err().is_retryable());
+    assert!(!fixture.storage.writer.has_space());
+
+    fixture.disk.set_capacity(u64::MAX);
+    assert_eq!(fixture.storage.writer.write_batch(&mut queue).unwrap(), Some(1));
+    assert!(fixture.storage.writer.has_space());
+    assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+}
+
+#[test]
+fn each_write_of_a_truncation_can_be_retried_after_no_space() {
+    for write_count in 0..3 {
+        let mut fixture = Fixture::new(create_options());
+        fixture.append_entries(1, &[10, 10]);
+        fixture.log.truncate(1);
+        let entries = create_entries(get_head(&fixture.log), 2, &[9000]);
+        fixture.log.extend_from_slice(&entries);
+        let mut queue = create_queue([WriteOperation::Append { entries, commit: OpNumber(0) }]);
+        fixture.disk.schedule_write_fault(write_count, WriteFault::NoSpace);
+        assert!(fixture.storage.writer.write_batch(&mut queue).unwrap_err().is_retryable());
+        assert_eq!(fixture.storage.writer.write_batch(&mut queue).unwrap(), Some(1));
+        assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+    }
+}
+
+#[test]
+fn preparer_never_writes_to_a_segment_that_the_writer_took_unfinished() {
+    let mut fixture = Fixture::new(StorageOptions { segment_size: 1 << 20, ..create_options() });
+    for _ in 0..3 {
+        assert!(fixture.storage.preparer.run_step().unwrap());
+    }
+    fixture.append_entries(1, &[900_000]);
+    while fixture.storage.preparer.run_step().unwrap() {}
+    assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+}
