@@ -1,1 +1,18 @@
-//! A replicated payments ledger on vsrlog.
+//! A replicated double-entry payments ledger on [`vsrlog`].
+//!
+//! [`Ledger`] is the state machine that each replica runs. `docs/ledger.md` specifies its records,
+//! requests and results.
+
+mod ledger;
+mod records;
+mod results;
+mod table;
+pub mod wire;
+
+pub use ledger::{Ledger, LedgerLimits};
+pub use records::{
+    Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id,
+    generate_transfer_id, get_id_time_ms,
+};
+pub use results::{AccountResult, Refusal, TransferResult};
+pub use wire::MAX_BATCH_SIZE;

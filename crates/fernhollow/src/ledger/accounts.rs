@@ -1,0 +1,146 @@
+//! The account table: two dense columns in creation order, and an index from ids to their rows.
+//!
+//! The columns are the state, and are the same on every replica. Only the totals change, so a
+//! checkpoint can keep the other column. The index depends on the hash key and can be rebuilt.
+
+use std::io;
+
+use zerocopy::FromZeros;
+
+use crate::records::{Account, AccountState};
+use crate::table::{Column, HashIndex, IdHash, IndexPool, PrefetchQueue};
+
+/// The position of an account in creation order.
+pub(super) type AccountRow = u32;
+
+/// The immutable fields of an account, in 24 bytes.
+#[derive(Clone, Copy, FromZeros)]
+#[repr(C, packed(8))]
+pub(super) struct AccountFields {
+    pub(super) id: u128,
+    pub(super) ledger: u32,
+    pub(super) code: u16,
+    pub(super) flags: u16,
+}
+
+#[derive(Clone, Copy, FromZeros)]
+pub(super) struct Totals {
+    pub(super) debits: u128,
+    pub(super) credits: u128,
+}
+
+/// A lookup on its way through the stages of the pipeline.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AccountLookup {
+    pub(super) hash: IdHash,
+    /// A row whose id has `hash`.
+    candidate: Option<AccountRow>,
+}
+
+pub(super) struct AccountTable {
+    fields: Column<AccountFields>,
+    totals: Column<Totals>,
+    index: HashIndex,
+    index_pool: IndexPool,
+}
+
+impl AccountTable {
+    pub(super) fn new(capacity: usize) -> io::Result<Self> {
+        let mut index_pool = IndexPool::new(capacity, 1)?;
+        Ok(Self {
+            fields: Column::new(capacity)?,
+            totals: Column::new(capacity)?,
+            index: HashIndex::new(&mut index_pool, capacity),
+            index_pool,
+        })
+    }
+
+    pub(super) fn count_accounts(&self) -> usize {
+        self.fields.len()
+    }
+
+    /// The first stage of a lookup: starts loading the index bucket.
+    #[inline(always)]
+    pub(super) fn begin_lookup(&self, hash: IdHash, queue: &mut PrefetchQueue) -> AccountLookup {
+        self.index.prefetch_bucket(&self.index_pool, hash, queue);
+        AccountLookup { hash, candidate: None }
+    }
+
+    /// The second stage: reads the bucket, and starts loading the row or the next bucket.
+    #[inline(always)]
+    pub(super) fn probe_first_bucket(&self, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
+        lookup.candidate =
+            self.index.probe_first_bucket(&self.index_pool, lookup.hash, queue, |row, queue| {
+                self.prefetch_row(row, queue)
+            });
+    }
+
+    /// The third stage, for the few accounts that are not in their first bucket.
+    #[inline(always)]
+    pub(super) fn probe_later_buckets(
+        &self,
+        lookup: &mut AccountLookup,
+        queue: &mut PrefetchQueue,
+    ) {
+        if lookup.candidate.is_none() {
+            lookup.candidate = self.index.find_row(&self.index_pool, lookup.hash, |row| {
+                self.prefetch_row(row, queue);
+                true
+            });
+        }
+    }
+
+    /// The last stage: returns the row of `id`. No account may have been created since the second.
+    #[inline(always)]
+    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<AccountRow> {
+        let row = lookup.candidate?;
+        if { self.get_fields(row).id } == id { Some(row) } else { self.find_row(id, lookup.hash) }
+    }
+
+    #[inline(always)]
+    fn prefetch_row(&self, row: AccountRow, queue: &mut PrefetchQueue) {
+        let fields = self.fields.as_ptr().wrapping_add(row as usize);
+        queue.push_address(fields);
+        // A quarter of the rows end in the next cache line.
+        queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
+        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
+    }
+
+    pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {
+        self.index.find_row(&self.index_pool, hash, |row| { self.get_fields(row).id } == id)
+    }
+
+    /// Adds an account whose id is not in the table.
+    pub(super) fn insert_account(&mut self, account: &Account, hash: IdHash) {
+        let &Account { id, ledger, code, flags, .. } = account;
+        let row = self.fields.push_zeroed();
+        self.fields[row] = AccountFields { id, ledger, code, flags };
+        self.totals.push_zeroed();
+        self.index.insert_row(&mut self.index_pool, hash, row as AccountRow);
+    }
+
+    #[inline]
+    pub(super) fn get_fields(&self, row: AccountRow) -> &AccountFields {
+        &self.fields[row as usize]
+    }
+
+    #[inline]
+    pub(super) fn get_totals(&self, row: AccountRow) -> &Totals {
+        &self.totals[row as usize]
+    }
+
+    #[inline]
+    pub(super) fn get_totals_mut(&mut self, row: AccountRow) -> &mut Totals {
+        &mut self.totals[row as usize]
+    }
+
+    pub(super) fn get_account(&self, row: AccountRow) -> Account {
+        let &AccountFields { id, ledger, code, flags } = self.get_fields(row);
+        Account { id, ledger, code, flags, reserved: 0 }
+    }
+
+    pub(super) fn get_state(&self, row: AccountRow) -> AccountState {
+        let &Totals { debits, credits } = self.get_totals(row);
+        AccountState { account: self.get_account(row), debits, credits }
+    }
+}

@@ -1,0 +1,196 @@
+//! The rules of `create_transfers`, in the order of `docs/ledger.md`.
+
+use vsrlog::OpNumber;
+use zerocopy::Unalign;
+
+use super::accounts::{AccountLookup, AccountRow};
+use super::history::TransferRecord;
+use super::pipeline::{Stages, run_stages};
+use super::{Ledger, digest};
+use crate::records::{Account, Transfer};
+use crate::results::TransferResult;
+use crate::table::IdHash;
+use crate::table::PrefetchQueue;
+use crate::wire::begin_reply;
+
+#[derive(Clone, Copy, Default)]
+struct TransferLookup {
+    id_hash: IdHash,
+    debit: AccountLookup,
+    credit: AccountLookup,
+}
+
+impl Ledger {
+    pub(super) fn create_transfers(
+        &mut self,
+        op: OpNumber,
+        transfers: &[Unalign<Transfer>],
+    ) -> Vec<u8> {
+        self.history.advance_window(self.timestamp_ns / 1_000_000, transfers.len());
+        self.batch_count = self.batch_count.saturating_add(1);
+        self.transfer_count = self.transfer_count.saturating_add(transfers.len() as u64);
+        let mut reply = begin_reply::<TransferResult>(self.get_time(), transfers.len());
+        run_stages(
+            TransferBatch { ledger: self, op, transfers, reply: &mut reply },
+            transfers.len(),
+        );
+        reply
+    }
+
+    #[inline]
+    fn create_transfer(
+        &mut self,
+        op: OpNumber,
+        item_index: usize,
+        transfer: &Transfer,
+        lookup: &TransferLookup,
+    ) -> TransferResult {
+        if !self.history.is_in_window(transfer.id) {
+            return TransferResult::IdOutOfWindow;
+        }
+        if let Some(record) = self.history.find_record(transfer.id, lookup.id_hash) {
+            return self.compare_with_record(transfer, record);
+        }
+        let (result, (debit_row, credit_row)) = match self.move_amount(transfer, lookup) {
+            Ok(rows) => (TransferResult::Ok, rows),
+            Err(failure) => (failure, (0, 0)),
+        };
+        let record = TransferRecord {
+            id: transfer.id,
+            op: op.0,
+            amount: transfer.amount,
+            debit_row,
+            credit_row,
+            item_index: item_index as u32,
+            code: transfer.code,
+            result: result as u8,
+        };
+        self.history.insert_record(record, lookup.id_hash);
+        result
+    }
+
+    #[inline]
+    fn compare_with_record(&self, transfer: &Transfer, record: &TransferRecord) -> TransferResult {
+        if record.result != TransferResult::Ok as u8 {
+            return TransferResult::IdAlreadyFailed;
+        }
+        let debit_account = self.accounts.get_fields(record.debit_row);
+        let original = Transfer {
+            id: record.id,
+            debit_account_id: debit_account.id,
+            credit_account_id: self.accounts.get_fields(record.credit_row).id,
+            amount: record.amount,
+            ledger: debit_account.ledger,
+            code: record.code,
+            flags: 0,
+        };
+        if original == *transfer {
+            TransferResult::Exists
+        } else {
+            TransferResult::ExistsWithDifferentFields
+        }
+    }
+
+    /// Updates the totals and returns the rows of the debit and the credit account, or changes nothing.
+    #[inline]
+    fn move_amount(
+        &mut self,
+        transfer: &Transfer,
+        lookup: &TransferLookup,
+    ) -> Result<(AccountRow, AccountRow), TransferResult> {
+        let &Transfer { debit_account_id, credit_account_id, .. } = transfer;
+        if transfer.flags != 0 {
+            return Err(TransferResult::ReservedFlag);
+        }
+        if debit_account_id == credit_account_id {
+            return Err(TransferResult::AccountsMustBeDifferent);
+        }
+        if transfer.amount == 0 {
+            return Err(TransferResult::AmountMustNotBeZero);
+        }
+        let accounts = &mut self.accounts;
+        let debit_row = accounts
+            .finish_lookup(debit_account_id, &lookup.debit)
+            .ok_or(TransferResult::DebitAccountNotFound)?;
+        let credit_row = accounts
+            .finish_lookup(credit_account_id, &lookup.credit)
+            .ok_or(TransferResult::CreditAccountNotFound)?;
+        let debit_account = accounts.get_fields(debit_row);
+        if debit_account.ledger != transfer.ledger
+            || accounts.get_fields(credit_row).ledger != transfer.ledger
+        {
+            return Err(TransferResult::LedgerMismatch);
+        }
+        let add_amount =
+            |total: u128| total.checked_add(transfer.amount.into()).ok_or(TransferResult::Overflow);
+        let total_amount = add_amount(self.total_amount)?;
+        let debits = add_amount(accounts.get_totals(debit_row).debits)?;
+        let credits = add_amount(accounts.get_totals(credit_row).credits)?;
+        let is_limited = debit_account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
+        if is_limited & (debits > accounts.get_totals(debit_row).credits) {
+            return Err(TransferResult::ExceedsCredits);
+        }
+
+        accounts.get_totals_mut(debit_row).debits = debits;
+        accounts.get_totals_mut(credit_row).credits = credits;
+        self.total_amount = total_amount;
+        self.ok_transfer_count = self.ok_transfer_count.saturating_add(1);
+        let term =
+            digest::compute_transfer_term(debit_account_id, credit_account_id, transfer.amount);
+        self.balance_digest = self.balance_digest.wrapping_add(term);
+        Ok((debit_row, credit_row))
+    }
+}
+
+struct TransferBatch<'a> {
+    ledger: &'a mut Ledger,
+    op: OpNumber,
+    transfers: &'a [Unalign<Transfer>],
+    reply: &'a mut Vec<u8>,
+}
+
+impl Stages for TransferBatch<'_> {
+    type Lookup = TransferLookup;
+
+    #[inline]
+    fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> TransferLookup {
+        let Ledger { hasher, accounts, history, .. } = &*self.ledger;
+        let transfer = self.transfers[item_index].get();
+        let id_hash = hasher.hash_id(transfer.id);
+        history.prefetch_bucket(transfer.id, id_hash, queue);
+        TransferLookup {
+            id_hash,
+            debit: accounts.begin_lookup(hasher.hash_id(transfer.debit_account_id), queue),
+            credit: accounts.begin_lookup(hasher.hash_id(transfer.credit_account_id), queue),
+        }
+    }
+
+    #[inline]
+    fn probe_first_buckets(
+        &self,
+        item_index: usize,
+        lookup: &mut TransferLookup,
+        queue: &mut PrefetchQueue,
+    ) {
+        self.ledger.history.probe_first_bucket(
+            self.transfers[item_index].get().id,
+            lookup.id_hash,
+            queue,
+        );
+        self.ledger.accounts.probe_first_bucket(&mut lookup.debit, queue);
+        self.ledger.accounts.probe_first_bucket(&mut lookup.credit, queue);
+    }
+
+    #[inline]
+    fn probe_later_buckets(&self, lookup: &mut TransferLookup, queue: &mut PrefetchQueue) {
+        self.ledger.accounts.probe_later_buckets(&mut lookup.debit, queue);
+        self.ledger.accounts.probe_later_buckets(&mut lookup.credit, queue);
+    }
+
+    #[inline]
+    fn execute_item(&mut self, item_index: usize, lookup: &TransferLookup) {
+        let transfer = self.transfers[item_index].get();
+        let result = self.ledger.create_transfer(self.op, item_index, &transfer, lookup);
+        self.reply.push(result as u8);
+    }
+}

@@ -1,0 +1,93 @@
+//! The reads of `docs/ledger.md`. They run on the apply thread, so they too must be short.
+
+use vsrlog::OpNumber;
+use zerocopy::{IntoBytes, Unalign};
+
+use super::Ledger;
+use super::accounts::AccountLookup;
+use super::pipeline::{Stages, run_stages};
+use crate::records::{AccountState, Summary, TransferState, TransferStateRecord, get_id_time_ms};
+use crate::results::TransferResult;
+use crate::table::PrefetchQueue;
+use crate::wire::begin_reply;
+
+impl Ledger {
+    /// Returns the counters and the balance digest, in constant time.
+    pub fn get_summary(&self) -> Summary {
+        Summary {
+            total_debits: self.total_amount,
+            total_credits: self.total_amount,
+            account_count: self.accounts.count_accounts() as u64,
+            batch_count: self.batch_count,
+            transfer_count: self.transfer_count,
+            ok_transfer_count: self.ok_transfer_count,
+            remembered_id_count: self.history.count_records() as u64,
+            balance_digest: self.balance_digest,
+        }
+    }
+
+    pub(super) fn encode_summary(&self) -> Vec<u8> {
+        let mut reply = begin_reply::<Summary>(self.get_time(), 1);
+        reply.extend_from_slice(self.get_summary().as_bytes());
+        reply
+    }
+
+    pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
+        let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
+        run_stages(AccountLookups { ledger: self, ids, reply: &mut reply }, ids.len());
+        reply
+    }
+
+    pub(super) fn lookup_transfers(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
+        let mut reply = begin_reply::<TransferStateRecord>(self.get_time(), ids.len());
+        for id in ids {
+            reply.extend_from_slice(self.lookup_transfer(id.get()).to_record().as_bytes());
+        }
+        reply
+    }
+
+    fn lookup_transfer(&self, id: u128) -> TransferState {
+        if get_id_time_ms(id) < self.get_time().window_start_ms {
+            return TransferState::BelowWindow;
+        }
+        let Some(record) = self.history.find_record(id, self.hasher.hash_id(id)) else {
+            return TransferState::NotFound;
+        };
+        TransferState::Found {
+            op: OpNumber(record.op),
+            item_index: record.item_index,
+            result: TransferResult::from_code(record.result).expect("a record holds a result code"),
+        }
+    }
+}
+
+struct AccountLookups<'a> {
+    ledger: &'a Ledger,
+    ids: &'a [Unalign<u128>],
+    reply: &'a mut Vec<u8>,
+}
+
+impl Stages for AccountLookups<'_> {
+    type Lookup = AccountLookup;
+
+    fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> AccountLookup {
+        self.ledger
+            .accounts
+            .begin_lookup(self.ledger.hasher.hash_id(self.ids[item_index].get()), queue)
+    }
+
+    fn probe_first_buckets(&self, _: usize, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
+        self.ledger.accounts.probe_first_bucket(lookup, queue);
+    }
+
+    fn probe_later_buckets(&self, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
+        self.ledger.accounts.probe_later_buckets(lookup, queue);
+    }
+
+    fn execute_item(&mut self, item_index: usize, lookup: &AccountLookup) {
+        let accounts = &self.ledger.accounts;
+        let row = accounts.finish_lookup(self.ids[item_index].get(), lookup);
+        let state = row.map(|row| accounts.get_state(row)).unwrap_or_default();
+        self.reply.extend_from_slice(state.as_bytes());
+    }
+}

@@ -1,0 +1,188 @@
+//! The records of requests and replies. Each has the same layout in memory and on the wire.
+
+use serde::Serialize;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::results::TransferResult;
+
+const _: () = {
+    assert!(cfg!(target_endian = "little"));
+    assert!(size_of::<Account>() == 32);
+    assert!(size_of::<Transfer>() == 64);
+    assert!(size_of::<AccountState>() == 64);
+    assert!(size_of::<TransferStateRecord>() == 16);
+    assert!(size_of::<Summary>() == 80);
+};
+
+/// The number of bits below the time in a transfer id.
+const ID_TIME_SHIFT: u32 = 80;
+
+/// The immutable fields of an account.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct Account {
+    /// Chosen by the user. Not zero.
+    pub id: u128,
+    /// The currency. Money moves only between accounts of one ledger.
+    pub ledger: u32,
+    /// Free for the user.
+    pub code: u16,
+    /// Zero or [`Account::DEBITS_MUST_NOT_EXCEED_CREDITS`].
+    pub flags: u16,
+    /// Zero.
+    pub reserved: u64,
+}
+
+impl Account {
+    /// The flag of an account that cannot be overdrawn.
+    pub const DEBITS_MUST_NOT_EXCEED_CREDITS: u16 = 1;
+}
+
+/// A movement of money between two accounts.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct Transfer {
+    /// A UUIDv7 or ULID, such as [`generate_transfer_id`] returns. An id takes effect at most once.
+    pub id: u128,
+    /// The account that pays.
+    pub debit_account_id: u128,
+    /// The account that receives.
+    pub credit_account_id: u128,
+    /// Not zero.
+    pub amount: u64,
+    /// The ledger of both accounts.
+    pub ledger: u32,
+    /// Free for the user.
+    pub code: u16,
+    /// Zero.
+    pub flags: u16,
+}
+
+/// An account and its totals.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct AccountState {
+    /// The account as it was created.
+    pub account: Account,
+    /// The sum of the amounts that the account has paid.
+    pub debits: u128,
+    /// The sum of the amounts that the account has received.
+    pub credits: u128,
+}
+
+/// What the ledger knows of a transfer id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferState {
+    /// No transfer with the id has been decided.
+    NotFound,
+    /// A transfer with the id has been decided.
+    Found {
+        /// The op that decided it.
+        op: vsrlog::OpNumber,
+        /// Its index in the request of that op.
+        item_index: u32,
+        /// Its first result.
+        result: TransferResult,
+    },
+    /// The id is older than the id window, so the ledger cannot tell.
+    BelowWindow,
+}
+
+/// The wire form of [`TransferState`].
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct TransferStateRecord {
+    op: u64,
+    item_index: u32,
+    presence: u8,
+    result: u8,
+    reserved: u16,
+}
+
+impl TransferState {
+    pub(crate) fn to_record(self) -> TransferStateRecord {
+        let empty = TransferStateRecord::default();
+        match self {
+            Self::NotFound => empty,
+            Self::Found { op, item_index, result } => TransferStateRecord {
+                op: op.0,
+                item_index,
+                presence: 1,
+                result: result as u8,
+                ..empty
+            },
+            Self::BelowWindow => TransferStateRecord { presence: 2, ..empty },
+        }
+    }
+
+    /// Decodes an item of a `lookup_transfers` reply.
+    pub fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
+        let record: TransferStateRecord = zerocopy::transmute!(bytes);
+        match record.presence {
+            0 => Some(Self::NotFound),
+            1 => Some(Self::Found {
+                op: vsrlog::OpNumber(record.op),
+                item_index: record.item_index,
+                result: TransferResult::from_code(record.result)?,
+            }),
+            2 => Some(Self::BelowWindow),
+            _ => None,
+        }
+    }
+}
+
+/// Counters and a digest of the whole ledger. Replicas that have applied the same ops return equal
+/// summaries.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[repr(C)]
+pub struct Summary {
+    /// The sum of the debits of all accounts.
+    pub total_debits: u128,
+    /// The sum of the credits of all accounts.
+    pub total_credits: u128,
+    /// Accounts created.
+    pub account_count: u64,
+    /// Batches of transfers applied.
+    pub batch_count: u64,
+    /// Transfers in those batches, with any result.
+    pub transfer_count: u64,
+    /// Transfers with the result [`TransferResult::Ok`].
+    pub ok_transfer_count: u64,
+    /// Transfer ids in the id history.
+    pub remembered_id_count: u64,
+    /// A digest of the ids and totals of all accounts.
+    pub balance_digest: u64,
+}
+
+/// Returns a new transfer id: a UUIDv7 with the current time.
+pub fn generate_transfer_id() -> u128 {
+    uuid::Uuid::now_v7().as_u128()
+}
+
+/// Builds a transfer id from the low 48 bits of `time_ms` and the low 80 bits of `suffix`.
+pub fn compose_transfer_id(time_ms: u64, suffix: u128) -> u128 {
+    u128::from(time_ms) << ID_TIME_SHIFT | suffix & ((1 << ID_TIME_SHIFT) - 1)
+}
+
+/// Returns the time in a transfer id, in Unix milliseconds.
+pub fn get_id_time_ms(id: u128) -> u64 {
+    (id >> ID_TIME_SHIFT) as u64
+}

@@ -1,0 +1,171 @@
+//! An append-only array that never moves and does not take page faults as it grows.
+//!
+//! A column reserves address space for its maximum length and asks for huge pages. Memory is
+//! committed only a little ahead of the length, by a background thread: the first touch of a huge
+//! page takes longer than a whole batch of transfers. `journal/ledger-tables.md` has the figures.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+use std::sync::{Arc, mpsc};
+
+use memmap2::{MmapOptions, MmapRaw};
+use zerocopy::FromZeros;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// The committed memory beyond the length is a quarter of the length, within these bounds.
+const MIN_LEAD_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+const MAX_LEAD_BYTES: usize = 16 * HUGE_PAGE_BYTES;
+
+/// An array of at most `capacity` rows.
+pub(crate) struct Column<T> {
+    /// The start of `mapping`, cached to save a load on each access.
+    start: NonNull<u8>,
+    row_count: usize,
+    capacity: usize,
+    /// The length in bytes at which more memory is requested.
+    next_request_bytes: usize,
+    /// Carries the offset up to which the background thread commits memory.
+    commit_requests: mpsc::Sender<usize>,
+    mapping: Arc<MmapRaw>,
+    row_type: PhantomData<T>,
+}
+
+// SAFETY: `start` points into a mapping whose contents only this column accesses, so the column owns
+// its rows as a `Vec<T>` does. The background thread passes addresses to the kernel and never reads or
+// writes the contents.
+unsafe impl<T: Send> Send for Column<T> {}
+// SAFETY: as above; a shared column yields only shared rows.
+unsafe impl<T: Sync> Sync for Column<T> {}
+
+impl<T: FromZeros + Copy> Column<T> {
+    /// Reserves address space for `capacity` rows and starts the background thread.
+    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
+        const { assert!(align_of::<T>() <= 4096) };
+        let size = capacity
+            .max(1)
+            .checked_mul(size_of::<T>())
+            .and_then(|size| size.checked_next_multiple_of(HUGE_PAGE_BYTES))
+            .ok_or(io::ErrorKind::OutOfMemory)?;
+        let mapping = MmapOptions::new().len(size).no_reserve_swap().map_anon()?;
+        let mapping = Arc::new(MmapRaw::from(mapping));
+        let (commit_requests, receiver) = mpsc::channel();
+        let thread_mapping = Arc::clone(&mapping);
+        advise_huge_pages(&mapping);
+        std::thread::Builder::new()
+            .name("ledger-prefault".into())
+            .spawn(move || serve_commit_requests(&thread_mapping, &receiver))?;
+        let mut column = Self {
+            start: NonNull::new(mapping.as_mut_ptr()).ok_or(io::ErrorKind::OutOfMemory)?,
+            row_count: 0,
+            capacity,
+            next_request_bytes: 0,
+            commit_requests,
+            mapping,
+            row_type: PhantomData,
+        };
+        column.request_memory();
+        Ok(column)
+    }
+
+    /// Appends a row of zero bytes and returns its index. The caller keeps within the capacity.
+    #[inline]
+    pub(crate) fn push_zeroed(&mut self) -> usize {
+        assert!(self.row_count < self.capacity, "a column of {} rows is full", self.capacity);
+        self.row_count += 1;
+        if self.row_count * size_of::<T>() >= self.next_request_bytes {
+            self.request_memory();
+        }
+        self.row_count - 1
+    }
+
+    #[cold]
+    fn request_memory(&mut self) {
+        let used_bytes = self.row_count * size_of::<T>();
+        let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
+        self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
+        // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
+        let _ = self.commit_requests.send((used_bytes + lead_bytes).min(self.mapping.len()));
+    }
+}
+
+impl<T: FromZeros + Copy> Deref for Column<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: the mapping is page-aligned, lives as long as `self`, and holds `capacity` rows,
+        // which is at least `row_count`. Each row is either all zeros, which is a valid `T`, or was
+        // written as a `T`.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr().cast(), self.row_count) }
+    }
+}
+
+impl<T: FromZeros + Copy> DerefMut for Column<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the rows.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.row_count) }
+    }
+}
+
+fn serve_commit_requests(mapping: &MmapRaw, requests: &mpsc::Receiver<usize>) {
+    let mut committed_bytes = 0;
+    for end in requests {
+        // One huge page per call: the call holds the lock that every `mmap` of the process needs.
+        while committed_bytes < end {
+            if let Err(error) = commit_huge_page(mapping, committed_bytes) {
+                tracing::debug!(%error, "cannot commit ledger memory ahead of its use");
+                return;
+            }
+            committed_bytes += HUGE_PAGE_BYTES;
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn advise_huge_pages(mapping: &MmapRaw) {
+    if let Err(error) = mapping.advise(memmap2::Advice::HugePage) {
+        tracing::debug!(%error, "transparent huge pages are unavailable");
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn commit_huge_page(mapping: &MmapRaw, offset: usize) -> io::Result<()> {
+    mapping.advise_range(memmap2::Advice::PopulateWrite, offset, HUGE_PAGE_BYTES)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn advise_huge_pages(_: &MmapRaw) {}
+
+#[cfg(not(target_os = "linux"))]
+fn commit_huge_page(_: &MmapRaw, _: usize) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_keep_their_values_while_memory_is_committed_ahead() {
+        let row_count = 3 * HUGE_PAGE_BYTES / 8 + 1;
+        let mut column = Column::<u64>::new(row_count).unwrap();
+        for expected_index in 0..row_count {
+            assert_eq!(column.push_zeroed(), expected_index);
+            assert_eq!(column[expected_index], 0);
+            column[expected_index] = expected_index as u64;
+        }
+        assert!(column.iter().copied().eq(0..row_count as u64));
+    }
+
+    #[test]
+    fn capacity_beyond_the_address_space_is_an_error() {
+        assert!(Column::<u64>::new(usize::MAX).is_err());
+        assert!(Column::<u64>::new(usize::MAX / 32).is_err());
+    }
+}

@@ -1,0 +1,12 @@
+//! In-memory tables that grow without a pause. They contain no ledger rules.
+
+mod column;
+mod hash_index;
+mod intrinsics;
+mod page_pool;
+mod prefetch_queue;
+
+pub(crate) use column::Column;
+pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
+pub(crate) use page_pool::{PageId, PagePool};
+pub(crate) use prefetch_queue::PrefetchQueue;

@@ -1,0 +1,55 @@
+//! Fixed-size pages that many small tables share. Released pages are reused and never unmapped.
+
+use std::io;
+use std::ops::{Index, IndexMut};
+
+use zerocopy::FromZeros;
+
+use super::Column;
+
+/// The index of a page in its pool.
+pub(crate) type PageId = u32;
+
+pub(crate) struct PagePool<T> {
+    pages: Column<T>,
+    /// A released table's list is kept whole, so releasing takes constant time.
+    free_lists: Vec<Vec<PageId>>,
+}
+
+impl<T: FromZeros + Copy> PagePool<T> {
+    /// Creates a pool of which at most `page_count` pages are in use at a time.
+    pub(crate) fn new(page_count: usize) -> io::Result<Self> {
+        Ok(Self { pages: Column::new(page_count)?, free_lists: Vec::new() })
+    }
+
+    /// Returns a page with unspecified contents.
+    pub(crate) fn allocate_page(&mut self) -> PageId {
+        while let Some(free_list) = self.free_lists.last_mut() {
+            if let Some(page) = free_list.pop() {
+                return page;
+            }
+            self.free_lists.pop();
+        }
+        self.pages.push_zeroed() as PageId
+    }
+
+    pub(crate) fn release_pages(&mut self, pages: Vec<PageId>) {
+        self.free_lists.push(pages);
+    }
+}
+
+impl<T: FromZeros + Copy> Index<PageId> for PagePool<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, page: PageId) -> &T {
+        &self.pages[page as usize]
+    }
+}
+
+impl<T: FromZeros + Copy> IndexMut<PageId> for PagePool<T> {
+    #[inline]
+    fn index_mut(&mut self, page: PageId) -> &mut T {
+        &mut self.pages[page as usize]
+    }
+}

@@ -1,0 +1,205 @@
+//! The encoding of requests and replies: a header and an array of fixed-size items.
+//!
+//! Requests are stored in the log, so the meaning of a version never changes. A body can start at
+//! any address, which is why decoded items are [`Unalign`]ed.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
+
+use crate::records::{Account, Transfer};
+use crate::results::Refusal;
+
+/// The maximum number of items in one request.
+pub const MAX_BATCH_SIZE: usize = 8_000;
+
+const VERSION: u8 = 1;
+
+/// The kind of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Operation {
+    /// A write whose items are [`Account`]s.
+    CreateAccounts = 1,
+    /// A write whose items are [`Transfer`]s.
+    CreateTransfers = 2,
+    /// A read whose items are account ids.
+    LookupAccounts = 3,
+    /// A read whose items are transfer ids.
+    LookupTransfers = 4,
+    /// A read without items.
+    GetSummary = 5,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct RequestHeader {
+    version: u8,
+    operation: u8,
+    reserved: u16,
+    item_count: u32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct ReplyHeader {
+    version: u8,
+    status: u8,
+    reserved: u16,
+    item_count: u32,
+    time: LedgerTime,
+}
+
+/// The log time and the id window, as every reply reports them.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct LedgerTime {
+    /// The log timestamp of the latest write that was not refused, in Unix nanoseconds.
+    pub timestamp_ns: u64,
+    /// The first id time in the id window, in Unix milliseconds.
+    pub window_start_ms: u64,
+    /// The last id time in the id window, in Unix milliseconds.
+    pub window_end_ms: u64,
+}
+
+/// Encodes a request. `items` is not validated.
+pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T]) -> Vec<u8> {
+    let header = RequestHeader {
+        version: VERSION,
+        operation: operation as u8,
+        reserved: 0,
+        item_count: u32::try_from(items.len()).unwrap_or(u32::MAX),
+    };
+    [header.as_bytes(), items.as_bytes()].concat()
+}
+
+/// A valid request that changes the ledger.
+pub enum Write<'a> {
+    /// Creates accounts.
+    CreateAccounts(&'a [Unalign<Account>]),
+    /// Executes transfers.
+    CreateTransfers(&'a [Unalign<Transfer>]),
+}
+
+impl<'a> Write<'a> {
+    /// Validates and decodes the body of a log entry.
+    pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
+        let (header, items) = decode_request_header(body)?;
+        if header.operation == Operation::CreateAccounts as u8 {
+            decode_batch(&header, items).map(Self::CreateAccounts)
+        } else if header.operation == Operation::CreateTransfers as u8 {
+            decode_batch(&header, items).map(Self::CreateTransfers)
+        } else {
+            Err(Refusal::UnsupportedOperation)
+        }
+    }
+}
+
+/// A valid request that only reads the ledger.
+pub(crate) enum Query<'a> {
+    LookupAccounts(&'a [Unalign<u128>]),
+    LookupTransfers(&'a [Unalign<u128>]),
+    GetSummary,
+}
+
+impl<'a> Query<'a> {
+    pub(crate) fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
+        let (header, items) = decode_request_header(body)?;
+        if header.operation == Operation::LookupAccounts as u8 {
+            decode_batch(&header, items).map(Self::LookupAccounts)
+        } else if header.operation == Operation::LookupTransfers as u8 {
+            decode_batch(&header, items).map(Self::LookupTransfers)
+        } else if header.operation != Operation::GetSummary as u8 {
+            Err(Refusal::UnsupportedOperation)
+        } else if header.item_count != 0 {
+            Err(Refusal::ItemCountOutOfRange)
+        } else if !items.is_empty() {
+            Err(Refusal::SizeMismatch)
+        } else {
+            Ok(Self::GetSummary)
+        }
+    }
+}
+
+fn decode_request_header(body: &[u8]) -> Result<(RequestHeader, &[u8]), Refusal> {
+    let (header, items) =
+        RequestHeader::read_from_prefix(body).map_err(|_| Refusal::HeaderTruncated)?;
+    if header.version != VERSION {
+        return Err(Refusal::UnsupportedVersion);
+    }
+    if header.reserved != 0 {
+        return Err(Refusal::ReservedField);
+    }
+    Ok((header, items))
+}
+
+fn decode_batch<'a, T: FromBytes + Immutable>(
+    header: &RequestHeader,
+    items: &'a [u8],
+) -> Result<&'a [Unalign<T>], Refusal> {
+    let item_count = header.item_count as usize;
+    if !(1..=MAX_BATCH_SIZE).contains(&item_count) {
+        return Err(Refusal::ItemCountOutOfRange);
+    }
+    FromBytes::ref_from_bytes_with_elems(items, item_count).map_err(|_| Refusal::SizeMismatch)
+}
+
+/// Returns a reply header in a buffer that has capacity for the `item_count` items of type `T` that
+/// the caller appends.
+pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
+    let header = ReplyHeader {
+        version: VERSION,
+        status: 0,
+        reserved: 0,
+        item_count: item_count as u32,
+        time,
+    };
+    let mut reply = Vec::with_capacity(size_of::<ReplyHeader>() + item_count * size_of::<T>());
+    reply.extend_from_slice(header.as_bytes());
+    reply
+}
+
+pub(crate) fn encode_refusal(time: LedgerTime, refusal: Refusal) -> Vec<u8> {
+    ReplyHeader { version: VERSION, status: refusal as u8, reserved: 0, item_count: 0, time }
+        .as_bytes()
+        .to_vec()
+}
+
+/// The reason for which a reply yields no items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplyError {
+    /// The ledger refused the request, which changed nothing.
+    #[error("the ledger refused the request: {0}")]
+    Refused(Refusal),
+    /// The reply is not a ledger reply to this request. The request may have executed.
+    #[error("the reply of {size} bytes is not a version {VERSION} ledger reply to this request")]
+    Malformed {
+        /// The size of the reply in bytes.
+        size: usize,
+    },
+}
+
+/// Decodes a reply of `item_count` items of wire type `T`, and converts each with `convert_item`.
+pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
+    body: &[u8],
+    item_count: usize,
+    convert_item: impl Fn(T) -> Option<U>,
+) -> Result<(LedgerTime, Vec<U>), ReplyError> {
+    let malformed = ReplyError::Malformed { size: body.len() };
+    let (header, items) = ReplyHeader::read_from_prefix(body).map_err(|_| malformed)?;
+    if header.version != VERSION || header.reserved != 0 {
+        return Err(malformed);
+    }
+    if header.status != 0 {
+        return Err(Refusal::from_code(header.status).map_or(malformed, ReplyError::Refused));
+    }
+    let items = <[Unalign<T>]>::ref_from_bytes(items).map_err(|_| malformed)?;
+    if header.item_count as usize != item_count || items.len() != item_count {
+        return Err(malformed);
+    }
+    let mut converted = Vec::with_capacity(item_count);
+    for item in items {
+        converted.push(convert_item(item.get()).ok_or(malformed)?);
+    }
+    Ok((header.time, converted))
+}
