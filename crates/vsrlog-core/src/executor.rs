@@ -43,6 +43,8 @@ pub enum ExecutorEvent {
     SessionsLoaded { view: View, sessions: Vec<SessionSummary> },
     /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
     ReadAnswered { query_bytes: usize },
+    /// A [`ExecutorCommand::RouteReplies`] or [`ExecutorCommand::RepeatReply`] was performed.
+    SessionCommandDone,
 }
 
 /// A result of a command.
@@ -95,6 +97,12 @@ impl<S: StateMachine> Executor<S> {
         command: ExecutorCommand,
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
+        if matches!(
+            command,
+            ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. }
+        ) {
+            emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+        }
         match command {
             ExecutorCommand::Apply(entries) => {
                 entries.iter().for_each(|entry| self.apply_entry(entry, emit));

@@ -153,6 +153,7 @@ impl Replica {
         let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while batch.head.op < last_allowed_op
+            && self.apply_feed.session_command_count < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
         {
             let content = if let Some((client, submission)) = queue.pop_front() {
@@ -315,16 +316,13 @@ impl Replica {
         session.active_at = self.get_now();
         let connection = client.connection;
         if session.connection.replace(connection) != Some(connection) {
-            self.actions.push_back(Action::Execute(ExecutorCommand::RouteReplies {
-                session: id,
-                connection,
-            }));
+            self.send_session_command(ExecutorCommand::RouteReplies { session: id, connection });
         }
     }
 
     fn repeat_reply(&mut self, session: SessionId, number: RequestNumber) {
         self.trace_event(TraceEvent::DeduplicatedRequest);
-        self.actions.push_back(Action::Execute(ExecutorCommand::RepeatReply { session, number }));
+        self.send_session_command(ExecutorCommand::RepeatReply { session, number });
     }
 
     fn reject_submission(

@@ -13,6 +13,8 @@ pub(super) struct ApplyFeed {
     sent_op: OpNumber,
     applied_op: OpNumber,
     window: ByteWindow,
+    /// The session commands that the executor has not performed yet.
+    pub(super) session_command_count: usize,
 }
 
 impl ApplyFeed {
@@ -35,6 +37,11 @@ impl Replica {
     /// Returns the highest op that is both synced and applied here.
     pub(super) fn get_processed_op(&self) -> OpNumber {
         self.apply_feed.applied_op.min(self.log.get_synced_op())
+    }
+
+    pub(super) fn send_session_command(&mut self, command: ExecutorCommand) {
+        self.apply_feed.session_command_count += 1;
+        self.actions.push_back(Action::Execute(command));
     }
 
     pub(super) fn advance_apply_feed(&mut self) {

@@ -282,6 +282,7 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, sessions } => {
                 self.handle_sessions_loaded(view, sessions)
             }
+            ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
             ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
         }
     }

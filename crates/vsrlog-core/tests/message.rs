@@ -1,0 +1,216 @@
+//! Every kind of message survives a round trip, and no damaged message is accepted.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_core::history::ViewHistory;
+use vsrlog_core::message::*;
+use vsrlog_core::types::*;
+
+const CLUSTER: ClusterId = ClusterId([7; 16]);
+const BODY_SIZE_OFFSET: usize = 48;
+const VERSION_OFFSET: usize = 60;
+const COMMAND_OFFSET: usize = 62;
+
+fn create_entries(body_sizes: &[usize]) -> EntryRange {
+    let mut head = LogHead::default();
+    let entries = body_sizes.iter().map(|&size| {
+        let content = EntryContent::new(EntryKind::Request, Body::new(vec![9; size]));
+        let entry = Entry::new(&head, Epoch(0), View(3), Timestamp(5), content);
+        head = entry.get_header().to_head();
+        entry
+    });
+    EntryRange::new(entries.collect()).unwrap()
+}
+
+fn wrap_payload(payload: Payload) -> Message {
+    Message {
+        epoch: Epoch(1),
+        view: View(3),
+        sender: ReplicaId(2),
+        receiver: ReplicaId(4),
+        payload,
+    }
+}
+
+fn create_samples() -> Vec<Message> {
+    let (boot_id, op, session, number) =
+        (BootId(11), OpNumber(12), SessionId(13), RequestNumber(14));
+    let (nonce, body) = (RegistrationNonce::from(15), Body::new(&b"body"[..]));
+    let entries = create_entries(&[0, 5]);
+    let mut history = ViewHistory::default();
+    history.record_append(&entries);
+    let confirmation =
+        VoteConfirmation { primary_boot_id: boot_id, voter_boot_id: BootId(1), nonce: 2 };
+    let read_index_request = RequestReadIndex { boot_id, round: 3 };
+    let standing = Standing::Unverified;
+    let heartbeat = Heartbeat {
+        boot_id,
+        sent_at: Instant(1),
+        echo: Instant(2),
+        echo_boot_id: BootId(3),
+        wall_time: Timestamp(4),
+        head_op: op,
+        commit: OpNumber(5),
+        acknowledged_op: OpNumber(6),
+        processed_op: OpNumber(7),
+        head_view: View(2),
+        heard: ReplicaSet(3),
+        linked: ReplicaSet(1),
+        quorum_round_trip_us: 8,
+        standing,
+        role: Role::Backup,
+        is_complaining: true,
+        can_lead: false,
+        has_space: true,
+        is_lagging: false,
+        reserved: [0; 2],
+    };
+    let vote = DoViewChange {
+        boot_id,
+        head: entries.get_head(),
+        commit: op,
+        standing,
+        has_discarded_tail: true,
+        reserved: [0; 6],
+    };
+    let payloads = vec![
+        Payload::Heartbeat(Box::new(heartbeat)),
+        Payload::Prepare(Prepare { commit: op, transfer_id: 1 }, entries),
+        Payload::PrepareOk(PrepareOk { op }),
+        Payload::DoViewChange(Box::new(vote), history.clone()),
+        Payload::ConfirmVote(confirmation),
+        Payload::ConfirmVoteOk(confirmation),
+        Payload::StartView(
+            Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 9] }),
+            history,
+        ),
+        Payload::Recovery(Recovery { boot_id }),
+        Payload::RecoveryResponse(RecoveryResponse { boot_id, head_op: op }),
+        Payload::RequestRange(RequestRange { transfer_id: 2, first_op: op, last_op: op + 1 }),
+        Payload::RangeUnavailable(RangeUnavailable { transfer_id: 2, op }),
+        Payload::ConfirmView(ViewConfirmation { round: 1 }),
+        Payload::ConfirmViewOk(ViewConfirmation { round: 1 }),
+        Payload::RequestReadIndex(read_index_request),
+        Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
+        Payload::Register(Register { nonce }),
+        Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),
+        Payload::CloseSession(CloseSession { session }),
+        Payload::Read(Read { read_id: 1 }, body.clone()),
+        Payload::RequestStatus(StatusQuery { query_id: 1 }),
+        Payload::Registered(Registered {
+            nonce,
+            session,
+            session_timeout_ms: 1,
+            max_request_bytes: 2,
+            max_requests_in_flight: 3,
+        }),
+        Payload::Reply(Reply { session, number, op }, body.clone()),
+        Payload::ReadReply(ReadReply { read_id: 1, op }, body.clone()),
+        Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
+        Payload::ViewNotice(ViewNotice { primary: ReplicaId(2) }),
+        Payload::StatusReply(StatusQuery { query_id: 1 }, body),
+    ];
+    payloads.into_iter().map(wrap_payload).collect()
+}
+
+/// Decodes `message` after `change` has altered its header and the header checksum is recomputed.
+fn decode_resealed(
+    message: &Message,
+    change: impl FnOnce(&mut [u8]),
+) -> Result<Message, DecodeError> {
+    let mut bytes = message.encode(CLUSTER).to_vec();
+    change(&mut bytes);
+    let checksum = Checksum::compute(&bytes[16..HEADER_SIZE]);
+    bytes[..16].copy_from_slice(&checksum.0);
+    Message::decode(bytes.into(), CLUSTER)
+}
+
+#[test]
+fn every_message_round_trips_under_its_own_command() {
+    let samples = create_samples();
+    let commands: BTreeSet<u8> =
+        samples.iter().map(|message| message.encode(CLUSTER)[COMMAND_OFFSET]).collect();
+    assert_eq!(commands.len(), samples.len());
+    for message in &samples {
+        assert_eq!(Message::decode(message.encode(CLUSTER), CLUSTER).as_ref(), Ok(message));
+    }
+    for command in (0..=u8::MAX).filter(|command| !commands.contains(command)) {
+        let result = decode_resealed(&samples[2], |bytes| bytes[COMMAND_OFFSET] = command);
+        assert_eq!(result, Err(DecodeError::UnknownCommand(command)), "a command has no sample");
+    }
+}
+
+#[test]
+fn every_bit_flip_and_truncation_is_rejected() {
+    for message in create_samples() {
+        let bytes = message.encode(CLUSTER);
+        for bit_index in 0..bytes.len() * 8 {
+            let mut damaged = bytes.to_vec();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(
+                Message::decode(damaged.into(), CLUSTER).is_err(),
+                "{message:?}, bit {bit_index}"
+            );
+        }
+        for size in 0..bytes.len() {
+            assert!(
+                Message::decode(bytes.slice(..size), CLUSTER).is_err(),
+                "{message:?}, {size} bytes"
+            );
+        }
+    }
+}
+
+#[test]
+fn invalid_header_with_a_valid_checksum_is_rejected() {
+    let message = wrap_payload(Payload::PrepareOk(PrepareOk { op: OpNumber(1) }));
+    assert_eq!(decode_resealed(&message, |bytes| bytes[65] = 1), Err(DecodeError::ReservedBytes));
+    assert_eq!(decode_resealed(&message, |bytes| bytes[127] = 1), Err(DecodeError::ReservedBytes));
+    assert_eq!(
+        decode_resealed(&message, |bytes| bytes[VERSION_OFFSET] = 9),
+        Err(DecodeError::UnsupportedVersion(9))
+    );
+    assert_eq!(
+        decode_resealed(&message, |bytes| bytes[BODY_SIZE_OFFSET + 3] = 1),
+        Err(DecodeError::BodyTooLarge(1 << 24))
+    );
+    let expected = ClusterId::from(1);
+    assert_eq!(
+        Message::decode(message.encode(CLUSTER), expected),
+        Err(DecodeError::WrongCluster { expected, actual: CLUSTER })
+    );
+}
+
+#[test]
+fn spliced_entries_are_rejected() {
+    let (left, right) = (create_entries(&[1, 1]), create_entries(&[2, 1]));
+    assert_eq!(
+        EntryRange::new(vec![left[0].clone(), right[1].clone()]),
+        Err(DecodeError::BrokenChain)
+    );
+    let encode_prepare = |entries| {
+        wrap_payload(Payload::Prepare(Prepare { commit: OpNumber(0), transfer_id: 0 }, entries))
+            .encode(CLUSTER)
+    };
+    let (left, right) =
+        (encode_prepare(create_entries(&[1, 2])), encode_prepare(create_entries(&[2, 1])));
+    let spliced = Bytes::from([&left[..HEADER_SIZE], &right[HEADER_SIZE..]].concat());
+    assert_eq!(Message::decode(spliced, CLUSTER), Err(DecodeError::BodyChecksum));
+}
+
+#[test]
+fn large_body_is_shared_instead_of_copied() {
+    let entries = create_entries(&[10, 100_000, 10]);
+    let message = wrap_payload(Payload::Prepare(
+        Prepare { commit: OpNumber(0), transfer_id: 0 },
+        entries.clone(),
+    ));
+    let mut encoded = EncodedMessages::default();
+    encoded.push_message(&message, CLUSTER);
+    let chunks = encoded.take_chunks();
+    assert_eq!(chunks.len(), 3);
+    assert_eq!(chunks[1].as_ptr(), entries[1].get_body().as_ptr());
+    assert_eq!(Message::decode(chunks.concat().into(), CLUSTER), Ok(message));
+}
