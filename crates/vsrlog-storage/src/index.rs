@@ -46,7 +46,7 @@ impl Extent {
     }
 
     /// Returns the part from `first_op` to `last_op`, if there is one.
-    fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
+    pub(crate) fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
         let (first_op, last_op) = (first_op.max(self.first_op), last_op.min(self.get_last_op()));
         (first_op <= last_op).then(|| Self {
             first_op,

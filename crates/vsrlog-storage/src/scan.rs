@@ -57,7 +57,13 @@ pub(crate) fn scan_log(
     anchor: Option<&Anchor>,
 ) -> Result<ScannedLog, StorageError> {
     let log = ScannedLog::default();
-    let mut replay = Replay { log, anchor, unreached_anchor: anchor, incomplete_record: None };
+    let mut replay = Replay {
+        log,
+        anchor,
+        unreached_anchor: anchor,
+        incomplete_record: None,
+        may_mix_branches: false,
+    };
     let mut buffer = Vec::new();
     let mut used_ends = Vec::new();
     for &file in segments {
@@ -127,6 +133,9 @@ struct Replay<'a> {
     unreached_anchor: Option<&'a Anchor>,
     /// The latest record, if it is incomplete and not yet known to have been synced.
     incomplete_record: Option<(RecordHeader, Vec<Extent>)>,
+    /// Whether entries were kept because the final log has them, although a missing record may have
+    /// replaced them for a time.
+    may_mix_branches: bool,
 }
 
 impl Replay<'_> {
@@ -167,16 +176,22 @@ impl Replay<'_> {
         });
         self.restore_head(header.previous_head, header.commit, header.position, header.generation);
         if entries.is_complete {
-            self.apply_record(&header, &entries.extents);
+            self.apply_record(&header, entries.extents);
         } else {
             self.incomplete_record = Some((header, entries.extents));
         }
     }
 
-    fn apply_record(&mut self, header: &RecordHeader, extents: &[Extent]) {
-        self.log.index.insert_extents(extents, header.head.op);
+    fn apply_record(&mut self, header: &RecordHeader, mut extents: Vec<Extent>) {
         (self.log.head, self.log.commit) = (header.head, header.commit);
         self.log.end = header.get_end();
+        // A repair inserts entries before others, which `restore_head` would take as proof of them.
+        if self.may_mix_branches && header.head == header.previous_head {
+            let clip =
+                |extent: &Extent| extent.slice_ops(extent.first_op, self.find_final_op(extent));
+            extents = extents.iter().filter_map(clip).collect();
+        }
+        self.log.index.insert_extents(&extents, header.head.op);
     }
 
     fn apply_anchor(&mut self) {
@@ -198,22 +213,27 @@ impl Replay<'_> {
         generation: u64,
     ) {
         if let Some((header, extents)) = self.incomplete_record.take() {
-            self.apply_record(&header, &extents);
+            self.apply_record(&header, extents);
         }
-        let log = &mut self.log;
-        let committed_op = self.anchor.map_or(log.commit, |anchor| anchor.commit.min(log.commit));
-        log.index.set_head(head.op);
-        let last_confirmed_op = log.index.get_extents().iter().rev().find_map(|extent| {
-            if extent.view == head.view {
-                return Some(extent.get_last_op());
-            }
-            let last_op_of_view =
-                self.anchor.and_then(|anchor| anchor.history.find_last_op(extent.view, head.op));
-            let last_op = committed_op.max(last_op_of_view.unwrap_or_default());
-            (last_op >= extent.first_op).then(|| last_op.min(extent.get_last_op()))
+        self.log.index.set_head(head.op);
+        let last_confirmed = self.log.index.get_extents().iter().rev().find_map(|extent| {
+            let last_op =
+                if extent.view == head.view { head.op } else { self.find_final_op(extent) };
+            extent.slice_ops(extent.first_op, last_op)
         });
-        log.index.remove_ops_after(last_confirmed_op.unwrap_or_default());
+        let log = &mut self.log;
+        self.may_mix_branches |= self.anchor.is_some()
+            && last_confirmed
+                .is_some_and(|last| last.view != head.view && last.get_last_op() > log.commit);
+        log.index.remove_ops_after(last_confirmed.map_or(OpNumber(0), |last| last.get_last_op()));
         (log.head, log.commit, log.end) = (head, commit.min(head.op), position);
         log.generation = log.generation.max(generation);
+    }
+
+    /// Returns the op up to which `extent` is known to be in the log at the end of the replay.
+    fn find_final_op(&self, extent: &Extent) -> OpNumber {
+        let Some(anchor) = self.anchor else { return self.log.commit };
+        let last_op_of_view = anchor.history.find_last_op(extent.view, extent.get_last_op());
+        anchor.commit.min(self.log.commit).max(last_op_of_view.unwrap_or_default())
     }
 }

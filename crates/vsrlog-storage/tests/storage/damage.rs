@@ -2,7 +2,7 @@
 
 use vsrlog_core::storage::{DurableState, ReadOutcome, WriteOperation};
 use vsrlog_core::types::{OpNumber, View};
-use vsrlog_storage::memory_disk::MemoryDisk;
+use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
 use vsrlog_storage::{
     BLOCK_SIZE, LogIterator, SUPERBLOCK_FILE_NAMES, StorageError, StorageOptions,
 };
@@ -248,4 +248,18 @@ fn s6_superblock_of_a_reused_generation_opens_as_empty() {
         rolled_back.disk.restore_file(name, &fixture.disk);
     }
     assert!(rolled_back.restart_and_compare().durable_state.is_empty);
+}
+
+#[test]
+fn s5_repair_on_an_abandoned_branch_is_not_joined_to_the_log() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10; 5]);
+    // Views 2 and 1 replace each other from op 2 on, and both truncating records are lost.
+    fixture.disk.schedule_write_fault(2, WriteFault::Lost);
+    fixture.replace_entries(1, 2, &[20; 4], 0).unwrap();
+    fixture.repair_entries(to_op_range(2..=2));
+    fixture.disk.schedule_write_fault(2, WriteFault::Lost);
+    fixture.replace_entries(1, 1, &[10; 4], 0).unwrap();
+    fixture.run_idle_steps();
+    assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
 }
