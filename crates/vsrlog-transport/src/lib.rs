@@ -1,1 +1,36 @@
 //! The QUIC transport of vsrlog, with mutual TLS.
+//!
+//! A replica starts a [`ReplicaTransport`], which owns its threads. A client connects a
+//! [`ClientTransport`], which runs on the caller's tokio runtime. Both send without blocking and
+//! deliver verified messages to a callback. Delivery is at most once: a message is dropped when
+//! its peer is disconnected or its queue is full, and the protocol resends what matters.
+//!
+//! Both are made of *drivers*. A driver is one UDP socket, one QUIC endpoint and its connections,
+//! owned by one thread or task, and other threads reach it only through its mailbox.
+//! `docs/wire-format.md` describes what is sent.
+
+mod certificates;
+mod client;
+mod congestion;
+mod connection;
+mod dialer;
+mod driver;
+mod error;
+mod link;
+mod mailbox;
+mod profile;
+mod replica;
+mod routing;
+mod socket;
+mod statistics;
+mod worker;
+
+pub use certificates::{
+    CertificateAuthority, CertificateError, Credentials, Identity, IssuedCertificate,
+};
+pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig};
+pub use connection::MessageBatch;
+pub use error::{ConnectionError, TransportError};
+pub use profile::NetworkOptions;
+pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
+pub use statistics::TransportStatistics;

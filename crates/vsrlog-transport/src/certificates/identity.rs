@@ -1,0 +1,78 @@
+//! The mapping between identities and the DNS names in certificates.
+
+use std::fmt;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use rustls::pki_types::CertificateDer;
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::{ClientIdentity, ReplicaId};
+
+const DOMAIN_SUFFIX: &str = ".vsrlog.internal";
+
+/// A second name of every replica. Dialers verify this name in TLS and the replica id afterwards,
+/// so that they can report which replica they reached instead of a TLS alert.
+pub(crate) const ANY_REPLICA_NAME: &str = "vsrlog.internal";
+
+/// The owner of a certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Identity {
+    /// A replica.
+    Replica(ReplicaId),
+    /// A client. The name has 1 to 63 lowercase letters, digits and inner hyphens.
+    Client(String),
+    /// An operator, who may also do what a client may. The name is restricted like a client's.
+    Operator(String),
+}
+
+impl Identity {
+    /// Returns the owner of the sessions of this identity. It depends only on the role and the
+    /// name, so sessions survive the replacement of a certificate.
+    pub fn to_client_identity(&self) -> ClientIdentity {
+        let hash = digest(&SHA256, self.to_dns_name().as_bytes());
+        ClientIdentity(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
+    }
+
+    pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        certificate.valid_dns_names().find_map(Self::from_dns_name)
+    }
+
+    pub(super) fn to_dns_name(&self) -> String {
+        match self {
+            Self::Replica(replica) => format!("{replica}.replica{DOMAIN_SUFFIX}"),
+            Self::Client(name) => format!("{name}.client{DOMAIN_SUFFIX}"),
+            Self::Operator(name) => format!("{name}.operator{DOMAIN_SUFFIX}"),
+        }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        match self {
+            Self::Replica(replica) => replica.to_index() < MAX_REPLICA_COUNT,
+            Self::Client(name) | Self::Operator(name) => {
+                (1..=63).contains(&name.len())
+                    && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+                    && name.trim_matches('-') == name
+            }
+        }
+    }
+
+    fn from_dns_name(dns_name: &str) -> Option<Self> {
+        let identity = match dns_name.strip_suffix(DOMAIN_SUFFIX)?.split_once('.')? {
+            (id, "replica") => Self::Replica(ReplicaId(id.parse().ok()?)),
+            (name, "client") => Self::Client(name.into()),
+            (name, "operator") => Self::Operator(name.into()),
+            _ => return None,
+        };
+        identity.is_valid().then_some(identity)
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(replica) => write!(formatter, "replica {replica}"),
+            Self::Client(name) => write!(formatter, "client {name:?}"),
+            Self::Operator(name) => write!(formatter, "operator {name:?}"),
+        }
+    }
+}

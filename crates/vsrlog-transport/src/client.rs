@@ -1,0 +1,283 @@
+//! The transport of a client.
+//!
+//! A client has its own connection to every replica, but shares a socket, and the tokio task that
+//! drives it, with other clients of its [`ClientSocketPool`]. A socket is opened when a client
+//! needs it and closed with its last client.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::{Duration, Instant};
+
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use vsrlog_core::message::Message;
+use vsrlog_core::types::{ClusterId, ReplicaId};
+
+use crate::certificates::{Credentials, Identity};
+use crate::connection::MessageBatch;
+use crate::driver::{Driver, DriverConfig, NextStep};
+use crate::error::{ConnectionError, TransportError};
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_addresses};
+use crate::mailbox::{Command, Mailbox};
+use crate::profile::{NetworkOptions, Profile};
+use crate::routing::{CLIENT_ROUTE_COUNT, FIRST_CLIENT_ROUTE};
+use crate::socket::{PacketSocket, select_dial_address};
+use crate::statistics::{Counters, TransportStatistics};
+
+/// A busy driver lets the runtime's other tasks run after this long.
+const TIME_SLICE: Duration = Duration::from_micros(200);
+
+/// The parameters of a [`ClientTransport`].
+#[derive(Clone, Debug)]
+pub struct ClientTransportConfig {
+    /// The cluster. Replicas and messages of any other cluster are rejected.
+    pub cluster_id: ClusterId,
+    /// The address of each replica, indexed by id.
+    pub replica_addresses: Vec<SocketAddr>,
+    /// The credentials of a client or an operator.
+    pub credentials: Credentials,
+    /// Packet and buffer sizes.
+    pub network: NetworkOptions,
+}
+
+impl ClientTransportConfig {
+    /// Returns a configuration with default network options.
+    pub fn new(
+        cluster_id: ClusterId,
+        replica_addresses: Vec<SocketAddr>,
+        credentials: Credentials,
+    ) -> Self {
+        Self { cluster_id, replica_addresses, credentials, network: NetworkOptions::default() }
+    }
+
+    fn validate(&self) -> Result<(), TransportError> {
+        self.network.validate()?;
+        validate_addresses(&self.replica_addresses, 0)?;
+        match self.credentials.get_identity() {
+            actual @ Identity::Replica(_) => Err(TransportError::WrongCertificate {
+                expected: "a client or an operator".into(),
+                actual: actual.clone(),
+            }),
+            Identity::Client(_) | Identity::Operator(_) => Ok(()),
+        }
+    }
+}
+
+/// What a [`ClientTransport`] tells its sink.
+#[derive(Debug)]
+pub enum ClientEvent {
+    /// Messages from a replica.
+    Messages(ReplicaId, MessageBatch),
+    /// The replica accepted a new connection. Messages sent earlier may have been dropped.
+    Connected(ReplicaId),
+    /// The connection ended, or a dial failed for a new reason. The transport reconnects by itself.
+    Disconnected(ReplicaId, ConnectionError),
+}
+
+/// UDP sockets that clients share. Clones refer to the same sockets.
+///
+/// A socket is driven by the tokio runtime of the first client that uses it, so the clients of one
+/// pool should run on one runtime.
+#[derive(Clone)]
+pub struct ClientSocketPool(Arc<Mutex<PoolState>>);
+
+struct PoolState {
+    socket_count: usize,
+    sockets: Vec<(SocketKey, Weak<SharedSocket>)>,
+    client_count: usize,
+    next_link: LinkId,
+    /// Random, so that single clients in many processes spread over a replica's threads.
+    first_route: u8,
+    counters: Arc<Counters>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct SocketKey {
+    index: usize,
+    local_address: SocketAddr,
+    options: NetworkOptions,
+}
+
+/// The handle of a driver task. Dropping it stops the task.
+struct SharedSocket(Arc<Mailbox>);
+
+impl Drop for SharedSocket {
+    fn drop(&mut self) {
+        self.0.push_command(Command::Stop);
+    }
+}
+
+impl Default for ClientSocketPool {
+    /// Returns a pool with one socket per core, and at most 8.
+    fn default() -> Self {
+        Self::new(std::thread::available_parallelism().map_or(1, NonZero::get).min(8))
+    }
+}
+
+impl ClientSocketPool {
+    /// Returns a pool that assigns clients in turn to `socket_count` sockets (at least one).
+    pub fn new(socket_count: usize) -> Self {
+        let mut first_route = [0];
+        aws_lc_rs::rand::fill(&mut first_route).expect("the system has a random number generator");
+        Self(Arc::new(Mutex::new(PoolState {
+            socket_count: socket_count.max(1),
+            sockets: Vec::new(),
+            client_count: 0,
+            next_link: 0,
+            first_route: first_route[0],
+            counters: Arc::default(),
+        })))
+    }
+
+    /// Returns the counters of all connections of the pool's clients.
+    pub fn get_statistics(&self) -> TransportStatistics {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).counters.get_statistics()
+    }
+}
+
+impl PoolState {
+    fn assign_socket(
+        &mut self,
+        config: &ClientTransportConfig,
+    ) -> Result<Arc<SharedSocket>, TransportError> {
+        let key = SocketKey {
+            index: self.client_count % self.socket_count,
+            local_address: select_dial_address(&config.replica_addresses),
+            options: config.network,
+        };
+        self.client_count += 1;
+        // A mailbox is closed if its runtime has shut down.
+        self.sockets.retain(|(_, socket)| socket.upgrade().is_some_and(|it| !it.0.is_closed()));
+        let existing = self.sockets.iter().filter(|(other, _)| *other == key);
+        if let Some(socket) = existing.filter_map(|(_, socket)| socket.upgrade()).next() {
+            return Ok(socket);
+        }
+        let socket = Arc::new(self.spawn_driver(key)?);
+        self.sockets.push((key, Arc::downgrade(&socket)));
+        Ok(socket)
+    }
+
+    fn spawn_driver(&self, key: SocketKey) -> Result<SharedSocket, TransportError> {
+        let runtime = Handle::try_current().map_err(|_| TransportError::NoRuntime)?;
+        let socket = PacketSocket::bind(key.local_address, key.options, |_| Ok(()))?;
+        let readiness = socket
+            .get_udp_socket()
+            .try_clone()
+            .and_then(UdpSocket::from_std)
+            .map_err(|source| TransportError::Socket { address: key.local_address, source })?;
+        let wake_signal = Arc::new(Notify::new());
+        let notifier = wake_signal.clone();
+        let mailbox = Arc::new(Mailbox::new(move || notifier.notify_one()));
+        // All connections of a socket have one route, because receive offload merges the packets
+        // of one source and delivers them to one of the replica's sockets.
+        let route = (usize::from(self.first_route) + key.index) % usize::from(CLIENT_ROUTE_COUNT);
+        let config = DriverConfig {
+            profile: Profile::ClientDialer,
+            options: key.options,
+            route: FIRST_CLIENT_ROUTE + route as u8,
+            mailbox: mailbox.clone(),
+            counters: self.counters.clone(),
+            acceptor: None,
+        };
+        runtime.spawn(run_driver(Driver::new(socket, config), readiness, wake_signal));
+        Ok(SharedSocket(mailbox))
+    }
+}
+
+/// The connections of one client to all replicas. Dropping it closes them.
+pub struct ClientTransport {
+    socket: Arc<SharedSocket>,
+    /// One for each replica, in the order of their ids.
+    links: Range<LinkId>,
+    counters: Arc<Counters>,
+}
+
+impl ClientTransport {
+    /// Starts connecting to every replica and returns at once. Must be called inside a tokio
+    /// runtime with I/O and timers enabled. A task of it calls `sink`, which must not block.
+    pub fn connect(
+        pool: &ClientSocketPool,
+        config: ClientTransportConfig,
+        sink: impl Fn(ClientEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        config.validate()?;
+        let mut state = pool.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let socket = state.assign_socket(&config)?;
+        let first_link = state.next_link;
+        state.next_link += config.replica_addresses.len() as LinkId;
+        let links = first_link..state.next_link;
+
+        let to_replica = move |link| ReplicaId((link - first_link) as u8);
+        let handle_event = move |link, event: LinkEvent<'_>| {
+            sink(match event {
+                LinkEvent::Messages(_, batch) => ClientEvent::Messages(to_replica(link), batch),
+                LinkEvent::Connected(_) => ClientEvent::Connected(to_replica(link)),
+                LinkEvent::Disconnected(error) => {
+                    ClientEvent::Disconnected(to_replica(link), error)
+                }
+            });
+        };
+        let ClientTransportConfig { cluster_id, credentials, replica_addresses, .. } = config;
+        let owner = Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) });
+        for (link, address) in links.clone().zip(replica_addresses) {
+            let (replica, owner) = (to_replica(link), owner.clone());
+            socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
+        }
+        Ok(Self { socket, links, counters: state.counters.clone() })
+    }
+
+    /// Queues `message` for `replica`. Never blocks, and may be called from any thread. The
+    /// message is dropped if the replica is not connected or its queue is full.
+    pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
+        let link = self.links.clone().nth(replica.to_index());
+        if !link.is_some_and(|link| self.socket.0.push_command(Command::Send(link, message))) {
+            self.counters.dropped_message_count.add(1);
+        }
+    }
+}
+
+impl Drop for ClientTransport {
+    fn drop(&mut self) {
+        for link in self.links.clone() {
+            self.socket.0.push_command(Command::RemoveLink(link));
+        }
+    }
+}
+
+async fn run_driver(mut driver: Driver, readiness: UdpSocket, wake_signal: Arc<Notify>) {
+    let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+    loop {
+        let slice_end = Instant::now() + TIME_SLICE;
+        let deadline = loop {
+            match driver.run_turn() {
+                NextStep::RunTurn if Instant::now() < slice_end => {}
+                NextStep::RunTurn => break None,
+                NextStep::Wait(deadline) => break Some(deadline),
+                NextStep::Stop => return,
+            }
+        };
+        let Some(deadline) = deadline else {
+            tokio::task::yield_now().await;
+            continue;
+        };
+        if let Some(deadline) = deadline {
+            timer.as_mut().reset(deadline.into());
+        }
+        let is_send_blocked = driver.get_socket().is_send_blocked();
+        let ready = tokio::select! {
+            ready = readiness.readable() => ready.map(|()| Interest::READABLE),
+            ready = readiness.writable(), if is_send_blocked => ready.map(|()| Interest::WRITABLE),
+            () = wake_signal.notified() => continue,
+            () = &mut timer, if deadline.is_some() => continue,
+        };
+        // This fails only when the runtime shuts down.
+        let Ok(interest) = ready else { return };
+        // Clears the readiness before the turn that drains the socket, so no packet is missed.
+        let _ = readiness.try_io(interest, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+    }
+}

@@ -1,0 +1,95 @@
+//! Backpressure on received messages.
+//!
+//! A delivered [`MessageBatch`] is charged to a [`Budget`] until it is dropped. While a budget is
+//! exhausted its streams are not read, and QUIC's flow control stops the sender.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fmt, vec};
+
+use vsrlog_core::message::Message;
+
+use crate::mailbox::{Command, Mailbox};
+
+pub(crate) struct Budget {
+    used_bytes: AtomicUsize,
+    limit_bytes: usize,
+    /// The budget of the whole driver, which is charged too.
+    parent: Option<Arc<Budget>>,
+    mailbox: Arc<Mailbox>,
+}
+
+impl Budget {
+    pub(crate) fn new(limit_bytes: usize, mailbox: Arc<Mailbox>) -> Arc<Self> {
+        Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes, parent: None, mailbox })
+    }
+
+    pub(super) fn create_child(self: &Arc<Self>, limit_bytes: usize) -> Arc<Self> {
+        let (parent, mailbox) = (Some(self.clone()), self.mailbox.clone());
+        Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes, parent, mailbox })
+    }
+
+    /// If this returns false, the driver receives [`Command::ResumeReading`] when that changes.
+    pub(super) fn has_room(&self) -> bool {
+        self.iterate_ancestry().all(|it| it.used_bytes.load(Ordering::Acquire) < it.limit_bytes)
+    }
+
+    fn iterate_ancestry(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |budget| budget.parent.as_deref())
+    }
+}
+
+struct Charge {
+    budget: Arc<Budget>,
+    size: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        for budget in self.budget.iterate_ancestry() {
+            let used_bytes = budget.used_bytes.fetch_sub(self.size, Ordering::AcqRel);
+            if used_bytes >= budget.limit_bytes && used_bytes - self.size < budget.limit_bytes {
+                budget.mailbox.push_command(Command::ResumeReading);
+            }
+        }
+    }
+}
+
+/// Verified messages of one lane from one peer, in the order in which they were sent.
+///
+/// The batch counts against the transport's inbound limits until it is dropped, so it may pass
+/// through an unbounded channel. It is an iterator over its messages.
+pub struct MessageBatch {
+    messages: vec::IntoIter<Message>,
+    _charge: Charge,
+}
+
+impl MessageBatch {
+    pub(super) fn new(messages: Vec<Message>, encoded_size: usize, budget: Arc<Budget>) -> Self {
+        let size = encoded_size + messages.capacity() * size_of::<Message>();
+        for budget in budget.iterate_ancestry() {
+            budget.used_bytes.fetch_add(size, Ordering::AcqRel);
+        }
+        Self { messages: messages.into_iter(), _charge: Charge { budget, size } }
+    }
+}
+
+impl Iterator for MessageBatch {
+    type Item = Message;
+
+    fn next(&mut self) -> Option<Message> {
+        self.messages.next()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.messages.size_hint()
+    }
+}
+
+impl ExactSizeIterator for MessageBatch {}
+
+impl fmt::Debug for MessageBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.messages.as_slice().fmt(formatter)
+    }
+}

@@ -1,0 +1,181 @@
+//! Messages on a QUIC stream: one byte that names the lane, then encoded messages back to back.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use quinn_proto::{Dir, StreamId, VarInt, WriteError};
+use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, Lane, Message};
+use vsrlog_core::types::ClusterId;
+
+use crate::profile::{Profile, get_lane_limits};
+
+/// The error code of a stream that failed a check.
+pub(super) const STREAM_REJECTED: VarInt = VarInt::from_u32(1);
+
+/// Indexed by the first byte of a stream.
+const STREAM_LANES: [Lane; 5] =
+    [Lane::Control, Lane::Replication, Lane::Bulk, Lane::FromClient, Lane::ToClient];
+
+/// Why received bytes are discarded.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum FramingError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("stream type {0} is not permitted on this connection")]
+    ForbiddenStream(u8),
+    #[error("a message of lane {actual:?} arrived on lane {expected:?}")]
+    WrongLane { expected: Lane, actual: Lane },
+}
+
+pub(super) fn require_lane(message: Message, expected: Lane) -> Result<Message, FramingError> {
+    match message.payload.get_lane() {
+        actual if actual == expected => Ok(message),
+        actual => Err(FramingError::WrongLane { expected, actual }),
+    }
+}
+
+/// The outbound queue of one lane, and the stream that drains it.
+pub(super) struct StreamWriter {
+    pub(super) lane: Lane,
+    stream: Option<StreamId>,
+    encoder: EncodedMessages,
+    chunks: VecDeque<Bytes>,
+    /// The size of `encoder` and `chunks`; that of `encoder` is an estimate.
+    encoder_bytes: usize,
+    chunk_bytes: usize,
+}
+
+impl StreamWriter {
+    pub(super) fn new(lane: Lane) -> Self {
+        let (encoder, chunks) = Default::default();
+        Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0 }
+    }
+
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.encoder_bytes + self.chunk_bytes
+    }
+
+    /// Returns false if the queue is full.
+    pub(super) fn push_message(&mut self, message: &Message, cluster_id: ClusterId) -> bool {
+        let has_room = self.get_queued_bytes() < get_lane_limits(self.lane).outbound_bytes;
+        if has_room {
+            self.encoder_bytes += message.estimate_size();
+            self.encoder.push_message(message, cluster_id);
+        }
+        has_room
+    }
+
+    /// Moves as much of the queue into the stream as flow control allows, without copying.
+    pub(super) fn write_queue(&mut self, quic: &mut quinn_proto::Connection) {
+        if mem::take(&mut self.encoder_bytes) > 0 {
+            let chunks = self.encoder.take_chunks();
+            self.chunk_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
+            self.chunks.extend(chunks);
+        }
+        while !self.chunks.is_empty() {
+            let Some(stream) = self.stream.or_else(|| self.open_stream(quic)) else { return };
+            match quic.send_stream(stream).write_chunks(self.chunks.as_mut_slices().0) {
+                Ok(written) => {
+                    self.chunk_bytes -= written.bytes;
+                    self.chunks.drain(..written.chunks);
+                }
+                Err(WriteError::Blocked) => return,
+                Err(_) => self.handle_stopped(quic, stream),
+            }
+        }
+    }
+
+    /// Abandons `stream` if it is this writer's. The next message opens a new one.
+    pub(super) fn handle_stopped(&mut self, quic: &mut quinn_proto::Connection, stream: StreamId) {
+        if self.stream == Some(stream) {
+            let _ = quic.send_stream(stream).reset(STREAM_REJECTED);
+            self.stream = None;
+            // The queue may start in the middle of a message.
+            self.chunks.clear();
+            self.chunk_bytes = 0;
+        }
+    }
+
+    fn open_stream(&mut self, quic: &mut quinn_proto::Connection) -> Option<StreamId> {
+        let stream = quic.streams().open(Dir::Uni)?;
+        let _ = quic.send_stream(stream).set_priority((self.lane == Lane::Control).into());
+        let tag = STREAM_LANES.iter().position(|&lane| lane == self.lane);
+        self.chunks.push_front(vec![tag.expect("the lane uses a stream") as u8].into());
+        self.chunk_bytes += 1;
+        self.stream = Some(stream);
+        self.stream
+    }
+}
+
+/// Turns the bytes of one inbound stream into verified messages.
+pub(super) struct StreamDecoder {
+    lane: Option<Lane>,
+    header_bytes: [u8; HEADER_SIZE],
+    header_size: usize,
+    /// A verified header and the part of its body that has arrived. Each body has an allocation
+    /// of its exact size, so retaining a message retains nothing else.
+    partial_message: Option<(Header, Vec<u8>)>,
+}
+
+impl StreamDecoder {
+    pub(super) fn new() -> Self {
+        Self { lane: None, header_bytes: [0; HEADER_SIZE], header_size: 0, partial_message: None }
+    }
+
+    pub(super) fn get_lane(&self) -> Option<Lane> {
+        self.lane
+    }
+
+    /// Consumes `bytes`, and appends the messages that they complete to `messages`. Returns the
+    /// encoded size of those through `message_bytes`, also on an error.
+    pub(super) fn decode_bytes(
+        &mut self,
+        mut bytes: &[u8],
+        profile: Profile,
+        cluster_id: ClusterId,
+        messages: &mut Vec<Message>,
+        message_bytes: &mut usize,
+    ) -> Result<(), FramingError> {
+        let lane = match self.lane {
+            Some(lane) => lane,
+            None => {
+                let Some(&tag) = bytes.split_off_first() else { return Ok(()) };
+                let lane = STREAM_LANES.get(usize::from(tag)).copied();
+                let lane = lane.filter(|&lane| profile.can_receive(lane));
+                *self.lane.insert(lane.ok_or(FramingError::ForbiddenStream(tag))?)
+            }
+        };
+        loop {
+            let (header, body) = match &mut self.partial_message {
+                Some(partial_message) => partial_message,
+                None => {
+                    let part = take_prefix(&mut bytes, HEADER_SIZE - self.header_size);
+                    self.header_bytes[self.header_size..][..part.len()].copy_from_slice(part);
+                    self.header_size += part.len();
+                    if self.header_size < HEADER_SIZE {
+                        return Ok(());
+                    }
+                    self.header_size = 0;
+                    let header = Header::decode(&self.header_bytes, cluster_id)?;
+                    let body = Vec::with_capacity(header.get_body_size());
+                    self.partial_message.insert((header, body))
+                }
+            };
+            body.extend_from_slice(take_prefix(&mut bytes, header.get_body_size() - body.len()));
+            if body.len() < header.get_body_size() {
+                return Ok(());
+            }
+            let message = Message::decode_body(header, mem::take(body).into())?;
+            messages.push(require_lane(message, lane)?);
+            *message_bytes += HEADER_SIZE + header.get_body_size();
+            self.partial_message = None;
+        }
+    }
+}
+
+fn take_prefix<'a>(bytes: &mut &'a [u8], max_size: usize) -> &'a [u8] {
+    let (prefix, remainder) = bytes.split_at(max_size.min(bytes.len()));
+    *bytes = remainder;
+    prefix
+}

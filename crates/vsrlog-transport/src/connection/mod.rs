@@ -1,0 +1,312 @@
+//! One QUIC connection, from its handshake to its close.
+//!
+//! A connection goes through TLS, then the greeting, and is then *established*: it belongs to a
+//! link and carries messages. Each lane has one unidirectional stream per direction, except
+//! heartbeats, which are datagrams. The driver calls the `poll_*` methods after every event.
+
+mod credit;
+mod framing;
+mod greeting;
+mod prober;
+mod receiver;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub(crate) use credit::Budget;
+pub use credit::MessageBatch;
+use framing::StreamWriter;
+use prober::{ProbeAction, Prober};
+use quinn_proto::{Event, StreamEvent};
+pub(crate) use receiver::Backlog;
+use receiver::Receiver;
+use rustls::pki_types::CertificateDer;
+use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::types::ClientIdentity;
+
+use crate::certificates::Identity;
+use crate::congestion::get_path_signals;
+use crate::error::ConnectionError;
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
+use crate::profile::Profile;
+use crate::socket::PacketSocket;
+use crate::statistics::Counters;
+
+/// A dial that receives nothing for this long is replaced, before quinn's timers back off far.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit for a handshake and greeting once the peer has been heard.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
+const SEND_QUANTUM_BATCH_COUNT: usize = 2;
+
+/// What the connections of a driver share.
+pub(crate) struct Context {
+    pub(crate) profile: Profile,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) inbound_budget: Arc<Budget>,
+}
+
+enum Phase {
+    /// `peer` is known once TLS has completed.
+    Opening {
+        peer: Option<Identity>,
+        greeting: Vec<u8>,
+        started_at: Instant,
+        ping_at: Instant,
+    },
+    Established {
+        link: LinkId,
+        peer: ClientIdentity,
+    },
+    Closed,
+}
+
+/// A change that the driver must act on, by establishing or closing the connection.
+pub(crate) enum Transition {
+    Authenticated(Identity),
+    Failed(ConnectionError),
+}
+
+pub(crate) struct Connection {
+    pub(crate) quic: quinn_proto::Connection,
+    pub(crate) owner: Arc<LinkOwner>,
+    /// Absent for an accepted connection.
+    pub(crate) target: Option<DialTarget>,
+    phase: Phase,
+    writers: Vec<StreamWriter>,
+    receiver: Receiver,
+    prober: Prober,
+    /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
+    is_next_packet_urgent: bool,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        quic: quinn_proto::Connection,
+        owner: Arc<LinkOwner>,
+        target: Option<DialTarget>,
+        profile: Profile,
+        now: Instant,
+    ) -> Self {
+        let probe_interval = profile.get_max_probe_interval();
+        let ping_at = now + probe_interval;
+        Self {
+            prober: Prober::new(get_path_signals(&quic), probe_interval, now),
+            quic,
+            owner,
+            target,
+            phase: Phase::Opening { peer: None, greeting: Vec::new(), started_at: now, ping_at },
+            writers: Vec::new(),
+            receiver: Receiver::default(),
+            is_next_packet_urgent: false,
+        }
+    }
+
+    /// Returns the link if the connection is established.
+    pub(crate) fn get_link(&self) -> Option<LinkId> {
+        match self.phase {
+            Phase::Established { link, .. } => Some(link),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_opening(&self) -> bool {
+        matches!(self.phase, Phase::Opening { .. })
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
+    }
+
+    pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity) {
+        self.phase = Phase::Established { link, peer: peer.to_client_identity() };
+        if self.target.is_none() {
+            greeting::send_greeting(&mut self.quic, self.owner.cluster_id);
+        }
+    }
+
+    /// Discards the queues and tells the peer about `error`, unless it already knows.
+    pub(crate) fn close(&mut self, now: Instant, error: &ConnectionError) {
+        let (code, reason) = greeting::encode_close(error, self.owner.cluster_id);
+        self.quic.close(now, code, reason);
+        self.phase = Phase::Closed;
+        (self.writers, self.receiver) = Default::default();
+        self.is_next_packet_urgent = true;
+    }
+
+    /// Returns false if the message is dropped.
+    pub(crate) fn queue_message(&mut self, message: &Message) -> bool {
+        let (lane, cluster_id) = (message.payload.get_lane(), self.owner.cluster_id);
+        if lane == Lane::Heartbeat {
+            self.is_next_packet_urgent = true;
+            return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
+        }
+        let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
+            self.writers.push(StreamWriter::new(lane));
+            self.writers.len() - 1
+        });
+        self.writers[index].push_message(message, cluster_id)
+    }
+
+    /// Starts probing if no ACK has arrived for `idle_time`. Returns whether it did.
+    pub(crate) fn probe_if_idle(&mut self, now: Instant, idle_time: Duration) -> bool {
+        let is_started = self.prober.start_idle_probe(now, idle_time);
+        if is_started {
+            self.send_ping(true);
+        }
+        is_started
+    }
+
+    /// Handles QUIC's events and all timers.
+    pub(crate) fn poll_transition(
+        &mut self,
+        now: Instant,
+        context: &Context,
+    ) -> Option<Transition> {
+        self.quic.handle_timeout(now);
+        match self.handle_events().and_then(|()| self.advance_phase(now, context)) {
+            Ok(peer) => peer.map(Transition::Authenticated),
+            Err(_) if matches!(self.phase, Phase::Closed) => None,
+            Err(error) => Some(Transition::Failed(error)),
+        }
+    }
+
+    /// Delivers received messages to the owner.
+    pub(crate) fn poll_receive(&mut self, context: &Context) -> Backlog {
+        let Phase::Established { link, peer } = self.phase else { return Backlog::default() };
+        let deliver = |batch| (self.owner.sink)(link, LinkEvent::Messages(peer, batch));
+        self.receiver.receive_messages(&mut self.quic, context, self.owner.cluster_id, deliver)
+    }
+
+    /// Sends one quantum of packets. Returns whether there may be more to send.
+    pub(crate) fn poll_send(
+        &mut self,
+        now: Instant,
+        socket: &mut PacketSocket,
+        buffer: &mut Vec<u8>,
+    ) -> bool {
+        for writer in &mut self.writers {
+            writer.write_queue(&mut self.quic);
+        }
+        for _ in 0..SEND_QUANTUM_BATCH_COUNT {
+            if socket.is_send_blocked() {
+                break;
+            }
+            let is_urgent = mem::take(&mut self.is_next_packet_urgent);
+            let segment_count = if is_urgent { 1 } else { socket.get_max_segment_count() };
+            buffer.clear();
+            self.prober.set_window_bypassed(is_urgent);
+            let transmit = self.quic.poll_transmit(now, segment_count, buffer);
+            self.prober.set_window_bypassed(false);
+            let Some(transmit) = transmit else { return false };
+            socket.send_batch(&transmit, buffer);
+            self.prober.handle_sent(now, &self.quic.stats());
+            let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
+            if is_dialing || self.prober.should_duplicate(transmit.size) {
+                socket.send_batch(&transmit, buffer);
+            }
+        }
+        true
+    }
+
+    pub(crate) fn get_deadline(&mut self) -> Option<Instant> {
+        let own_deadline = match self.phase {
+            Phase::Opening { ping_at, .. } if self.target.is_some() => Some(ping_at),
+            Phase::Opening { started_at, .. } => Some(started_at + HANDSHAKE_TIMEOUT),
+            Phase::Established { .. } => self.prober.get_deadline(self.quic.rtt()),
+            Phase::Closed => None,
+        };
+        own_deadline.into_iter().chain(self.quic.poll_timeout()).min()
+    }
+
+    fn handle_events(&mut self) -> Result<(), ConnectionError> {
+        while let Some(event) = self.quic.poll() {
+            match event {
+                Event::Connected => self.handle_tls_completed()?,
+                Event::ConnectionLost { reason } => {
+                    return Err(greeting::decode_close(reason, &self.quic, self.owner.cluster_id));
+                }
+                Event::Stream(StreamEvent::Stopped { id, .. }) => {
+                    for writer in &mut self.writers {
+                        writer.handle_stopped(&mut self.quic, id);
+                    }
+                }
+                // The few streams of a connection are polled on every turn.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_tls_completed(&mut self) -> Result<(), ConnectionError> {
+        let Phase::Opening { peer, .. } = &mut self.phase else { return Ok(()) };
+        let identity = (self.quic.crypto_session().peer_identity())
+            .and_then(|chain| chain.downcast::<Vec<CertificateDer<'static>>>().ok())
+            .and_then(|chain| Identity::from_certificate(chain.first()?))
+            .ok_or(ConnectionError::RoleNotPermitted)?;
+        if let Some(DialTarget { replica, address, .. }) = self.target {
+            if identity != Identity::Replica(replica) {
+                let (expected, actual) = (replica, identity);
+                return Err(ConnectionError::WrongReplica { address, expected, actual });
+            }
+            greeting::send_greeting(&mut self.quic, self.owner.cluster_id);
+        }
+        *peer = Some(identity);
+        Ok(())
+    }
+
+    /// Returns the peer when its greeting has been verified.
+    fn advance_phase(
+        &mut self,
+        now: Instant,
+        context: &Context,
+    ) -> Result<Option<Identity>, ConnectionError> {
+        let no_response = ConnectionError::NoResponse(self.quic.remote_address());
+        let is_peer_heard = self.is_opening() && self.is_peer_heard();
+        match &mut self.phase {
+            Phase::Opening { peer, greeting, started_at, ping_at } => {
+                let cluster_id = self.owner.cluster_id;
+                if peer.is_some()
+                    && greeting::receive_greeting(&mut self.quic, greeting, cluster_id)?
+                {
+                    return Ok(peer.take());
+                }
+                if now >= *started_at + if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT }
+                {
+                    return Err(no_response);
+                }
+                // An acceptor does not probe, because the peer's address may be forged.
+                if self.target.is_some() && now >= *ping_at {
+                    *ping_at = now + context.profile.get_max_probe_interval();
+                    self.send_ping(true);
+                }
+            }
+            Phase::Established { .. } => {
+                let lost_count = self.prober.handle_received(now, &self.quic.stats());
+                if lost_count > 0 {
+                    context.counters.lost_packet_count.add(lost_count);
+                }
+                match self.prober.poll_action(now, self.quic.rtt()) {
+                    Some(ProbeAction::SendPing { bypasses_window }) => {
+                        self.send_ping(bypasses_window);
+                    }
+                    Some(ProbeAction::GiveUp) => return Err(no_response),
+                    None => {}
+                }
+            }
+            Phase::Closed => {}
+        }
+        Ok(None)
+    }
+
+    fn is_peer_heard(&self) -> bool {
+        self.target.is_none() || self.quic.stats().udp_rx.datagrams > 0
+    }
+
+    fn send_ping(&mut self, bypasses_window: bool) {
+        self.quic.ping();
+        self.is_next_packet_urgent |= bypasses_window;
+    }
+}

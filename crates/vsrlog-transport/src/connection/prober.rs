@@ -1,0 +1,158 @@
+//! Loss recovery that does not wait for QUIC's probe timeout, which doubles without a useful cap.
+//!
+//! While anything that QUIC must deliver is unacknowledged, the prober sends PINGs at a capped
+//! interval. The ACK of a PING makes quinn retransmit whatever was lost before it, so a lost tail
+//! costs about one round trip, and a connection resumes within one interval after an outage of
+//! any length. A restarted peer answers a PING with a stateless reset. On a lossy path the probes
+//! start earlier, and small batches are sent twice; the receiver discards duplicate packets.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use quinn_proto::ConnectionStats;
+
+use crate::congestion::PathSignals;
+
+/// A peer is given up after this much silence and [`MIN_UNANSWERED_PROBE_COUNT`] probes. The count
+/// keeps a local stall from being blamed on the peer.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_UNANSWERED_PROBE_COUNT: u32 = 50;
+
+const MIN_ACK_ALLOWANCE: Duration = Duration::from_millis(2);
+const MIN_LOSSY_PROBE_INTERVAL: Duration = Duration::from_micros(500);
+
+const LOSS_SAMPLE_PACKET_COUNT: u64 = 16;
+const LOSSY_RATIO: f32 = 0.02;
+const MAX_DUPLICATED_BATCH_BYTES: usize = 24 << 10;
+
+pub(super) struct Prober {
+    signals: Arc<PathSignals>,
+    max_interval: Duration,
+    /// The last packet that must be acknowledged, unless it or a later one has been.
+    awaited_packet: Option<u64>,
+    is_next_packet_awaited: bool,
+    /// The later of the last ACK and the time at which the wait began.
+    silent_since: Instant,
+    last_sent_at: Instant,
+    unanswered_probe_count: u32,
+    /// The last values of quinn's counters.
+    ack_frame_count: u64,
+    reliable_frame_count: u64,
+    sampled_sent_count: u64,
+    sampled_lost_count: u64,
+    loss_ratio: f32,
+}
+
+pub(super) enum ProbeAction {
+    SendPing { bypasses_window: bool },
+    GiveUp,
+}
+
+impl Prober {
+    pub(super) fn new(signals: Arc<PathSignals>, max_interval: Duration, now: Instant) -> Self {
+        Self {
+            signals,
+            max_interval,
+            awaited_packet: None,
+            is_next_packet_awaited: false,
+            silent_since: now,
+            last_sent_at: now,
+            unanswered_probe_count: 0,
+            ack_frame_count: 0,
+            reliable_frame_count: 0,
+            sampled_sent_count: 0,
+            sampled_lost_count: 0,
+            loss_ratio: 0.0,
+        }
+    }
+
+    pub(super) fn set_window_bypassed(&self, is_bypassed: bool) {
+        self.signals.is_window_bypassed.store(is_bypassed, Relaxed);
+    }
+
+    /// Returns whether a PING should be sent because no ACK has arrived for `idle_time`, and if so
+    /// awaits its ACK.
+    pub(super) fn start_idle_probe(&mut self, now: Instant, idle_time: Duration) -> bool {
+        let is_due = self.awaited_packet.is_none() && now >= self.silent_since + idle_time;
+        self.is_next_packet_awaited |= is_due;
+        is_due
+    }
+
+    /// Takes note of ACKs and losses. Returns the number of newly sampled lost packets.
+    pub(super) fn handle_received(&mut self, now: Instant, statistics: &ConnectionStats) -> u64 {
+        if statistics.frame_rx.acks != self.ack_frame_count {
+            self.ack_frame_count = statistics.frame_rx.acks;
+            self.silent_since = now;
+            self.unanswered_probe_count = 0;
+            let largest = self.signals.largest_acknowledged_packet.load(Relaxed);
+            self.awaited_packet.take_if(|&mut packet| packet <= largest);
+        }
+        let sent_count = statistics.path.sent_packets - self.sampled_sent_count;
+        if sent_count < LOSS_SAMPLE_PACKET_COUNT {
+            return 0;
+        }
+        let lost_count = statistics.path.lost_packets - self.sampled_lost_count;
+        self.sampled_sent_count += sent_count;
+        self.sampled_lost_count += lost_count;
+        let sample = (lost_count as f32 / sent_count as f32).min(1.0);
+        self.loss_ratio += (sample - self.loss_ratio) / 8.0;
+        lost_count
+    }
+
+    /// Takes note of one batch of packets. Probes are not awaited, or they would never end.
+    pub(super) fn handle_sent(&mut self, now: Instant, statistics: &ConnectionStats) {
+        let frames = &statistics.frame_tx;
+        let reliable_frame_count = frames.stream
+            + frames.max_stream_data
+            + frames.max_streams_uni
+            + frames.stop_sending
+            + frames.reset_stream;
+        if reliable_frame_count != self.reliable_frame_count || self.is_next_packet_awaited {
+            self.reliable_frame_count = reliable_frame_count;
+            self.is_next_packet_awaited = false;
+            self.last_sent_at = now;
+            if self.awaited_packet.replace(self.signals.last_sent_packet.load(Relaxed)).is_none() {
+                self.silent_since = now;
+            }
+        }
+    }
+
+    pub(super) fn should_duplicate(&self, batch_size: usize) -> bool {
+        self.is_lossy() && batch_size <= MAX_DUPLICATED_BATCH_BYTES
+    }
+
+    pub(super) fn get_deadline(&self, rtt: Duration) -> Option<Instant> {
+        self.awaited_packet?;
+        let min_interval = if self.is_lossy() {
+            (rtt / 4).max(MIN_LOSSY_PROBE_INTERVAL)
+        } else {
+            compute_ack_timeout(rtt)
+        };
+        let silence = self.last_sent_at.saturating_duration_since(self.silent_since);
+        Some(self.last_sent_at + (silence / 4).max(min_interval).min(self.max_interval))
+    }
+
+    pub(super) fn poll_action(&mut self, now: Instant, rtt: Duration) -> Option<ProbeAction> {
+        if now < self.get_deadline(rtt)? {
+            return None;
+        }
+        let silence = now.saturating_duration_since(self.silent_since);
+        if silence >= SILENCE_TIMEOUT && self.unanswered_probe_count >= MIN_UNANSWERED_PROBE_COUNT {
+            return Some(ProbeAction::GiveUp);
+        }
+        self.unanswered_probe_count += 1;
+        self.last_sent_at = now;
+        let ack_timeout = compute_ack_timeout(rtt).min(self.max_interval);
+        Some(ProbeAction::SendPing { bypasses_window: silence >= ack_timeout })
+    }
+
+    /// Redundancy would worsen loss that congestion causes.
+    fn is_lossy(&self) -> bool {
+        self.loss_ratio > LOSSY_RATIO && !self.signals.is_congested.load(Relaxed)
+    }
+}
+
+fn compute_ack_timeout(rtt: Duration) -> Duration {
+    rtt + (rtt / 2).max(MIN_ACK_ALLOWANCE)
+}

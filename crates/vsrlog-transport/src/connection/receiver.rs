@@ -1,0 +1,144 @@
+//! The inbound half of a connection: from QUIC streams and datagrams to batches of messages.
+
+use std::sync::Arc;
+
+use quinn_proto::{Dir, ReadError, StreamId};
+use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::types::ClusterId;
+
+use super::Context;
+use super::credit::{Budget, MessageBatch};
+use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_lane};
+use crate::profile::get_lane_limits;
+
+/// Bytes read from a stream in one turn, which bounds the delay of other streams.
+const READ_QUANTUM_BYTES: usize = 256 << 10;
+
+/// Whether received bytes remain unread.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    /// Some can be read now.
+    pub(crate) is_readable: bool,
+    /// Some wait for a budget.
+    pub(crate) is_blocked: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Receiver {
+    streams: Vec<(StreamId, StreamDecoder)>,
+    budgets: Vec<(Lane, Arc<Budget>)>,
+    rejected_count: u64,
+}
+
+enum StreamState {
+    Drained,
+    Readable,
+    Ended,
+    Failed(FramingError),
+}
+
+impl Receiver {
+    pub(super) fn receive_messages(
+        &mut self,
+        quic: &mut quinn_proto::Connection,
+        context: &Context,
+        cluster_id: ClusterId,
+        deliver: impl Fn(MessageBatch),
+    ) -> Backlog {
+        while let Some(datagram) = quic.datagrams().recv() {
+            let (size, budget) = (datagram.len(), self.get_budget(Lane::Heartbeat, context));
+            let message = Message::decode(datagram, cluster_id).map_err(FramingError::from);
+            match message.and_then(|message| require_lane(message, Lane::Heartbeat)) {
+                Ok(message) if budget.has_room() => {
+                    deliver(MessageBatch::new(vec![message], size, budget));
+                }
+                Ok(_) => context.counters.dropped_message_count.add(1),
+                Err(error) => self.record_rejection(quic, context, &error),
+            }
+        }
+        while let Some(stream) = quic.streams().accept(Dir::Uni) {
+            self.streams.push((stream, StreamDecoder::new()));
+        }
+        let mut backlog = Backlog::default();
+        for index in (0..self.streams.len()).rev() {
+            let lane = self.streams[index].1.get_lane();
+            if lane.is_some_and(|lane| !self.get_budget(lane, context).has_room()) {
+                backlog.is_blocked = true;
+                continue;
+            }
+            match self.read_stream(index, quic, context, cluster_id, &deliver) {
+                StreamState::Drained => {}
+                StreamState::Readable => backlog.is_readable = true,
+                StreamState::Ended => drop(self.streams.remove(index)),
+                StreamState::Failed(error) => {
+                    self.record_rejection(quic, context, &error);
+                    let _ = quic.recv_stream(self.streams.remove(index).0).stop(STREAM_REJECTED);
+                }
+            }
+        }
+        backlog
+    }
+
+    fn read_stream(
+        &mut self,
+        index: usize,
+        quic: &mut quinn_proto::Connection,
+        context: &Context,
+        cluster_id: ClusterId,
+        deliver: impl Fn(MessageBatch),
+    ) -> StreamState {
+        let (stream, decoder) = &mut self.streams[index];
+        let mut stream = quic.recv_stream(*stream);
+        let Ok(mut chunks) = stream.read(true) else { return StreamState::Ended };
+        let (mut messages, mut message_bytes, mut read_bytes) = (Vec::new(), 0, 0);
+        let state = loop {
+            // The byte that names the lane is read alone, so that the lane's budget applies to
+            // all of the stream.
+            let is_lane_known = decoder.get_lane().is_some();
+            let bytes = match chunks.next(if is_lane_known { READ_QUANTUM_BYTES } else { 1 }) {
+                Ok(Some(chunk)) => chunk.bytes,
+                Err(ReadError::Blocked) => break StreamState::Drained,
+                Ok(None) | Err(ReadError::Reset(_)) => break StreamState::Ended,
+            };
+            read_bytes += bytes.len();
+            let profile = context.profile;
+            if let Err(error) =
+                decoder.decode_bytes(&bytes, profile, cluster_id, &mut messages, &mut message_bytes)
+            {
+                break StreamState::Failed(error);
+            }
+            if !is_lane_known || read_bytes >= READ_QUANTUM_BYTES {
+                break StreamState::Readable;
+            }
+        };
+        let _ = chunks.finalize();
+        if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
+            deliver(MessageBatch::new(messages, message_bytes, self.get_budget(lane, context)));
+        }
+        state
+    }
+
+    fn get_budget(&mut self, lane: Lane, context: &Context) -> Arc<Budget> {
+        if let Some((_, budget)) = self.budgets.iter().find(|(other, _)| *other == lane) {
+            return budget.clone();
+        }
+        let budget = context.inbound_budget.create_child(get_lane_limits(lane).inbound_bytes);
+        self.budgets.push((lane, budget.clone()));
+        budget
+    }
+
+    fn record_rejection(
+        &mut self,
+        quic: &quinn_proto::Connection,
+        context: &Context,
+        error: &FramingError,
+    ) {
+        context.counters.rejected_message_count.add(1);
+        self.rejected_count += 1;
+        // A peer must not be able to flood the log.
+        if self.rejected_count.is_power_of_two() {
+            let (address, count) = (quic.remote_address(), self.rejected_count);
+            tracing::warn!("rejected a message from {address} ({count} so far): {error}");
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Decides when the links of one driver dial, and which idle connections are probed.
+//!
+//! Thousands of links may lead to one replica, so the work is per destination and not per link.
+//! While a destination is unreachable, one link dials it continuously and the others wait. While
+//! it is reachable, one connection is probed, and the others only when that one is reset. Idle
+//! and disconnected links thus cost almost nothing, and all of them notice a restart promptly.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use crate::error::ConnectionError;
+use crate::link::{DialTarget, LinkEvent, LinkId};
+
+/// Concurrent handshakes with a reachable destination.
+const MAX_HANDSHAKE_COUNT: usize = 16;
+/// The delay before a link dials a replica that refused it.
+const REFUSAL_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) enum DialAction {
+    Dial(DialTarget),
+    /// Probe the link's connection if no ACK has arrived for this long.
+    Probe(LinkId, Duration),
+}
+
+struct Link {
+    target: DialTarget,
+    /// The last error that the owner was told, so that retries do not repeat it.
+    reported_error: Option<ConnectionError>,
+}
+
+#[derive(Default)]
+struct Destination {
+    waiting: VecDeque<LinkId>,
+    dialing: BTreeSet<LinkId>,
+    connected: BTreeSet<LinkId>,
+    is_reachable: bool,
+    /// Whether a connection was reset since all connections were last probed.
+    may_have_restarted: bool,
+}
+
+pub(crate) struct Dialer {
+    links: HashMap<LinkId, Link>,
+    destinations: HashMap<SocketAddr, Destination>,
+    /// Refused links, in the order of their next dials.
+    delayed: VecDeque<(Instant, LinkId)>,
+    probe_interval: Duration,
+    probe_at: Instant,
+    may_dial: bool,
+}
+
+impl Dialer {
+    pub(crate) fn new(probe_interval: Duration, now: Instant) -> Self {
+        let (links, destinations, delayed) = Default::default();
+        Self { links, destinations, delayed, probe_interval, probe_at: now, may_dial: false }
+    }
+
+    pub(crate) fn add_link(&mut self, target: DialTarget) {
+        self.destinations.entry(target.address).or_default().waiting.push_back(target.link);
+        self.links.insert(target.link, Link { target, reported_error: None });
+        self.may_dial = true;
+    }
+
+    pub(crate) fn remove_link(&mut self, id: LinkId) {
+        let Some((_, destination)) = self.get_link(id) else { return };
+        if !destination.dialing.remove(&id) && !destination.connected.remove(&id) {
+            destination.waiting.retain(|&other| other != id);
+        }
+        self.links.remove(&id);
+        self.destinations.retain(|_, destination| {
+            destination.waiting.len() + destination.dialing.len() + destination.connected.len() > 0
+        });
+    }
+
+    /// Returns false if the link has been removed.
+    pub(crate) fn handle_connected(&mut self, id: LinkId) -> bool {
+        let Some((link, destination)) = self.get_link(id) else { return false };
+        link.reported_error = None;
+        destination.dialing.remove(&id);
+        destination.connected.insert(id);
+        destination.is_reachable = true;
+        true
+    }
+
+    /// Reports the end of a dial or of a connection to the owner, and schedules the next dial.
+    pub(crate) fn handle_failed(&mut self, now: Instant, id: LinkId, error: &ConnectionError) {
+        let Some((link, destination)) = self.get_link(id) else { return };
+        link.report_error(error);
+        let address = link.target.address;
+        destination.dialing.remove(&id);
+        let was_connected = destination.connected.remove(&id);
+        let is_silent = matches!(error, ConnectionError::NoResponse(_));
+        destination.is_reachable = !is_silent && *error != ConnectionError::Closed;
+        destination.may_have_restarted |= was_connected && *error == ConnectionError::Reset;
+        if !was_connected && !is_silent && *error != ConnectionError::Reset {
+            self.delayed.push_back((now + REFUSAL_DELAY, id));
+            return;
+        }
+        destination.waiting.push_back(id);
+        if is_silent && !was_connected && destination.connected.is_empty() {
+            // The dial was made on behalf of all waiting links.
+            for id in &self.destinations[&address].waiting {
+                self.links.get_mut(id).expect("a waiting link exists").report_error(error);
+            }
+        }
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Instant> {
+        let probe_at = (!self.links.is_empty()).then_some(self.probe_at);
+        probe_at.into_iter().chain(self.delayed.front().map(|&(dial_at, _)| dial_at)).min()
+    }
+
+    pub(crate) fn poll_actions(&mut self, now: Instant) -> Vec<DialAction> {
+        let mut actions = Vec::new();
+        while let Some((_, id)) = self.delayed.pop_front_if(|(dial_at, _)| *dial_at <= now) {
+            if let Some((_, destination)) = self.get_link(id) {
+                destination.waiting.push_back(id);
+            }
+        }
+        if std::mem::take(&mut self.may_dial) {
+            for destination in self.destinations.values_mut() {
+                let limit = if destination.is_reachable { MAX_HANDSHAKE_COUNT } else { 1 };
+                while destination.dialing.len() < limit
+                    && let Some(id) = destination.waiting.pop_front()
+                {
+                    destination.dialing.insert(id);
+                    actions.push(DialAction::Dial(self.links[&id].target.clone()));
+                }
+            }
+        }
+        if now >= self.probe_at {
+            self.probe_at = now + self.probe_interval;
+            for destination in self.destinations.values_mut() {
+                let is_restarted = std::mem::take(&mut destination.may_have_restarted);
+                let links = destination.connected.iter();
+                let links = links.take(if is_restarted { usize::MAX } else { 1 });
+                actions.extend(links.map(|&id| DialAction::Probe(id, self.probe_interval / 2)));
+            }
+        }
+        actions
+    }
+
+    /// Every caller changes the state of the link, which may allow a dial.
+    fn get_link(&mut self, id: LinkId) -> Option<(&mut Link, &mut Destination)> {
+        self.may_dial = true;
+        let link = self.links.get_mut(&id)?;
+        let destination = self.destinations.entry(link.target.address).or_default();
+        Some((link, destination))
+    }
+}
+
+impl Link {
+    fn report_error(&mut self, error: &ConnectionError) {
+        if self.reported_error.as_ref() != Some(error) {
+            self.reported_error = Some(error.clone());
+            (self.target.owner.sink)(self.target.link, LinkEvent::Disconnected(error.clone()));
+        }
+    }
+}

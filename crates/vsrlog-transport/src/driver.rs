@@ -1,0 +1,481 @@
+//! The event loop of one socket, without the waiting, which a thread or a tokio task adds.
+//!
+//! A turn receives a batch of packets, takes the mailbox, fires timers, and then gives each
+//! connection that any of these touched one quantum of reading and sending. The cost of a turn
+//! does not depend on the number of idle connections.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig,
+    Incoming, ServerConfig, Side, TransportConfig,
+};
+use vsrlog_core::message::Message;
+
+use crate::certificates::{ANY_REPLICA_NAME, Identity};
+use crate::connection::{Budget, Connection, Context, Transition};
+use crate::dialer::{DialAction, Dialer};
+use crate::error::ConnectionError;
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
+use crate::mailbox::{Command, Mailbox};
+use crate::profile::{NetworkOptions, Profile};
+use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
+use crate::socket::{Packet, PacketSocket, convert_address_family};
+use crate::statistics::Counters;
+
+/// Unauthenticated peers can make a driver hold this many handshakes, and as many first packets.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// The bytes of undropped batches from all clients of one driver.
+const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
+/// Above this many bytes queued for all of its clients, a driver disconnects any client that has
+/// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
+const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
+const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
+
+/// Assigns a link to an authenticated peer, given the number of the driver's connected links.
+pub(crate) type AdmitPeer =
+    Box<dyn FnMut(&Identity, usize) -> Result<LinkId, ConnectionError> + Send>;
+
+/// The part of a driver that accepts connections.
+pub(crate) struct Acceptor {
+    pub(crate) owner: Arc<LinkOwner>,
+    pub(crate) admit_peer: AdmitPeer,
+    pub(crate) routing_table: RoutingTable,
+    /// The mailboxes of the drivers that share the port, and this driver's index among them.
+    pub(crate) mailboxes: Vec<Arc<Mailbox>>,
+    pub(crate) index: usize,
+}
+
+pub(crate) struct DriverConfig {
+    pub(crate) profile: Profile,
+    pub(crate) options: NetworkOptions,
+    /// The route of this driver if it accepts, or of the drivers that it dials.
+    pub(crate) route: u8,
+    pub(crate) mailbox: Arc<Mailbox>,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) acceptor: Option<Acceptor>,
+}
+
+/// What the caller of [`Driver::run_turn`] does next.
+pub(crate) enum NextStep {
+    RunTurn,
+    /// Wait for a packet, a wake-up from the mailbox or the deadline, and for room in the socket
+    /// if it is blocked.
+    Wait(Option<Instant>),
+    Stop,
+}
+
+struct Slot {
+    connection: Connection,
+    /// The key of this slot in `Driver::timers`.
+    deadline: Option<Instant>,
+    /// The share of this slot in `Driver::queued_bytes`.
+    queued_bytes: usize,
+    is_active: bool,
+}
+
+pub(crate) struct Driver {
+    socket: PacketSocket,
+    endpoint: Endpoint,
+    context: Context,
+    mailbox: Arc<Mailbox>,
+    acceptor: Option<Acceptor>,
+    dialer: Dialer,
+    quic_config: Arc<TransportConfig>,
+    route: u8,
+    /// Indexed by connection handle, which quinn keeps dense.
+    slots: Vec<Option<Box<Slot>>>,
+    links: HashMap<LinkId, ConnectionHandle>,
+    /// The connections that get a quantum in the next turn.
+    active: VecDeque<ConnectionHandle>,
+    /// The connections that wait for inbound credit.
+    blocked: BTreeSet<ConnectionHandle>,
+    timers: BTreeSet<(Instant, ConnectionHandle)>,
+    incoming: VecDeque<Incoming>,
+    handshake_count: usize,
+    queued_bytes: usize,
+    /// Allocations that are reused between turns.
+    packets: Vec<Packet>,
+    commands: Vec<Command>,
+    send_buffer: Vec<u8>,
+}
+
+impl Driver {
+    pub(crate) fn new(socket: PacketSocket, config: DriverConfig) -> Self {
+        let DriverConfig { profile, options, route, mailbox, counters, acceptor } = config;
+        let side = if acceptor.is_some() { Side::Server } else { Side::Client };
+        let quic_config = profile.build_quic_config(side, options);
+        let mut endpoint_config = EndpointConfig::default();
+        endpoint_config
+            .cid_generator(move || Box::new(RoutedIdGenerator(route)))
+            // After a restart every peer needs a reset. One is smaller than the packet it answers.
+            .min_reset_interval(Duration::ZERO)
+            .max_udp_payload_size(options.udp_payload_size)
+            .expect("the options were validated");
+        let server_config = acceptor.as_ref().map(|acceptor| {
+            let credentials = &acceptor.owner.credentials;
+            endpoint_config.reset_key(credentials.reset_key.clone());
+            let mut server_config = ServerConfig::with_crypto(credentials.acceptor_tls.clone());
+            server_config
+                .transport_config(quic_config.clone())
+                .migration(false)
+                .max_incoming(MAX_HANDSHAKE_COUNT)
+                .incoming_buffer_size(16 << 10);
+            Arc::new(server_config)
+        });
+        let inbound_limit =
+            if profile == Profile::ClientAcceptor { MAX_CLIENT_INBOUND_BYTES } else { usize::MAX };
+        let inbound_budget = Budget::new(inbound_limit, mailbox.clone());
+        Self {
+            socket,
+            endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
+            context: Context { profile, counters, inbound_budget },
+            mailbox,
+            acceptor,
+            dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),
+            quic_config,
+            route,
+            slots: Vec::new(),
+            links: HashMap::new(),
+            active: VecDeque::new(),
+            blocked: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            incoming: VecDeque::new(),
+            handshake_count: 0,
+            queued_bytes: 0,
+            packets: Vec::new(),
+            commands: Vec::new(),
+            send_buffer: Vec::new(),
+        }
+    }
+
+    pub(crate) fn get_socket(&self) -> &PacketSocket {
+        &self.socket
+    }
+
+    pub(crate) fn run_turn(&mut self) -> NextStep {
+        self.socket.retry_blocked_batch();
+        // Packets come before timers, so that a stall of this thread does not look like silence.
+        let mut packets = mem::take(&mut self.packets);
+        let may_have_packets = self.socket.receive_packets(&mut packets);
+        let now = Instant::now();
+        packets.drain(..).for_each(|packet| self.handle_packet(now, packet));
+        self.packets = packets;
+
+        let mut commands = mem::take(&mut self.commands);
+        self.mailbox.take_commands(&mut commands);
+        for command in commands.drain(..) {
+            if !self.handle_command(now, command) {
+                return NextStep::Stop;
+            }
+        }
+        self.commands = commands;
+
+        while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
+            self.timers.pop_first();
+            self.activate_slot(handle).deadline = None;
+        }
+        for _ in 0..self.active.len() {
+            let handle = self.active.pop_front().expect("counted above");
+            self.run_connection(handle);
+        }
+        // Handshakes come last and one per turn, so that a storm of them delays no request much.
+        let has_accepted = self.accept_connection(now);
+        self.run_dialer(now);
+
+        let can_send = !self.active.is_empty() && !self.socket.is_send_blocked();
+        if may_have_packets || has_accepted || can_send || !self.mailbox.try_park() {
+            return NextStep::RunTurn;
+        }
+        let timer = self.timers.first().map(|&(deadline, _)| deadline);
+        NextStep::Wait(timer.into_iter().chain(self.dialer.get_deadline()).min())
+    }
+
+    fn handle_packet(&mut self, now: Instant, packet: Packet) {
+        if let Some(acceptor) = &self.acceptor
+            && let Some(route) = read_route(&packet.bytes)
+            && let index = acceptor.routing_table.get_driver_index(route)
+            && index != acceptor.index
+        {
+            self.context.counters.forwarded_packet_count.add(1);
+            acceptor.mailboxes[index].push_command(Command::Receive(packet));
+            return;
+        }
+        let Packet { source, local_ip, bytes } = packet;
+        self.send_buffer.clear();
+        match self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                self.activate_slot(handle).connection.quic.handle_event(event);
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.incoming.push_back(incoming),
+            Some(DatagramEvent::Response(reply)) => {
+                self.socket.send_batch(&reply, &self.send_buffer)
+            }
+            None => {}
+        }
+    }
+
+    /// Returns false if the driver has stopped.
+    fn handle_command(&mut self, now: Instant, command: Command) -> bool {
+        match command {
+            Command::Send(link, message) => match self.links.get(&link) {
+                Some(&handle) => self.send_message(now, handle, &message),
+                None => self.context.counters.dropped_message_count.add(1),
+            },
+            Command::SendToAll(message) => {
+                for handle in self.links.values().copied().collect::<Vec<_>>() {
+                    self.send_message(now, handle, &message);
+                }
+            }
+            Command::Receive(packet) => self.handle_packet(now, packet),
+            Command::AddLink(target) => self.dialer.add_link(target),
+            Command::RemoveLink(link) => {
+                self.dialer.remove_link(link);
+                if let Some(&handle) = self.links.get(&link) {
+                    self.flush_and_close(now, handle);
+                }
+            }
+            Command::ProbeLink(link) => self.probe_link(now, link, Duration::ZERO),
+            Command::ResumeReading => {
+                for handle in mem::take(&mut self.blocked) {
+                    self.activate_slot(handle);
+                }
+            }
+            Command::Stop => {
+                for handle in self.links.values().copied().collect::<Vec<_>>() {
+                    self.flush_and_close(now, handle);
+                }
+                return false;
+            }
+        }
+        true
+    }
+
+    fn send_message(&mut self, now: Instant, handle: ConnectionHandle, message: &Message) {
+        let profile = self.context.profile;
+        let is_driver_full = self.queued_bytes > MAX_CLIENT_OUTBOUND_BYTES;
+        let slot = self.activate_slot(handle);
+        let is_client = profile == Profile::ClientAcceptor;
+        // `slot.queued_bytes` excludes this turn's messages, which had no chance to be sent yet.
+        let is_over_share =
+            is_client && is_driver_full && slot.queued_bytes > MIN_SLOW_CLIENT_BYTES;
+        let is_sendable = profile.can_send(message.payload.get_lane());
+        if is_sendable && !is_over_share && slot.connection.queue_message(message) {
+            return;
+        }
+        self.context.counters.dropped_message_count.add(1);
+        if is_sendable && is_client {
+            self.context.counters.slow_client_count.add(1);
+            self.close_connection(now, handle, &ConnectionError::SlowReader);
+        }
+    }
+
+    fn probe_link(&mut self, now: Instant, link: LinkId, idle_time: Duration) {
+        if let Some(&handle) = self.links.get(&link)
+            && get_slot(&mut self.slots, handle).connection.probe_if_idle(now, idle_time)
+        {
+            self.activate_slot(handle);
+        }
+    }
+
+    fn accept_connection(&mut self, now: Instant) -> bool {
+        let Some(acceptor) = &self.acceptor else { return false };
+        if self.handshake_count >= MAX_HANDSHAKE_COUNT {
+            return false;
+        }
+        let Some(incoming) = self.incoming.pop_front() else { return false };
+        self.send_buffer.clear();
+        match self.endpoint.accept(incoming, now, &mut self.send_buffer, None) {
+            Ok((handle, quic)) => {
+                let (owner, profile) = (acceptor.owner.clone(), self.context.profile);
+                self.insert_slot(handle, Connection::new(quic, owner, None, profile, now));
+            }
+            Err(error) => {
+                if let Some(response) = error.response {
+                    self.socket.send_batch(&response, &self.send_buffer);
+                }
+            }
+        }
+        true
+    }
+
+    fn run_dialer(&mut self, now: Instant) {
+        for action in self.dialer.poll_actions(now) {
+            match action {
+                DialAction::Dial(target) => self.dial_target(now, target),
+                DialAction::Probe(link, idle_time) => self.probe_link(now, link, idle_time),
+            }
+        }
+    }
+
+    fn dial_target(&mut self, now: Instant, target: DialTarget) {
+        let route = self.route;
+        let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
+        config
+            .transport_config(self.quic_config.clone())
+            .initial_dst_cid_provider(Arc::new(move || RoutedIdGenerator(route).generate_cid()));
+        let address = convert_address_family(target.address, self.socket.get_local_address());
+        match self.endpoint.connect(now, config, address, ANY_REPLICA_NAME) {
+            Ok((handle, quic)) => {
+                let (owner, profile) = (target.owner.clone(), self.context.profile);
+                self.insert_slot(handle, Connection::new(quic, owner, Some(target), profile, now));
+            }
+            Err(error) => {
+                let error = ConnectionError::Protocol(error.to_string());
+                self.dialer.handle_failed(now, target.link, &error);
+            }
+        }
+    }
+
+    /// Gives a connection its quantum.
+    fn run_connection(&mut self, handle: ConnectionHandle) {
+        // A turn can be long, and a stale send time would inflate the RTT.
+        let now = Instant::now();
+        let connection = &mut get_slot(&mut self.slots, handle).connection;
+        // Reading comes first, because the packets before a close may hold messages.
+        let mut backlog = connection.poll_receive(&self.context);
+        match connection.poll_transition(now, &self.context) {
+            Some(Transition::Authenticated(peer)) => {
+                self.establish_connection(now, handle, &peer);
+                backlog.is_readable = true;
+            }
+            Some(Transition::Failed(error)) => self.close_connection(now, handle, &error),
+            None => {}
+        }
+
+        let slot = get_slot(&mut self.slots, handle);
+        let connection = &mut slot.connection;
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if let Some(event) = self.endpoint.handle_event(handle, event) {
+                connection.quic.handle_event(event);
+            }
+        }
+        let may_send = connection.poll_send(now, &mut self.socket, &mut self.send_buffer);
+        let queued_bytes = connection.get_queued_bytes();
+        self.queued_bytes += queued_bytes;
+        self.queued_bytes -= mem::replace(&mut slot.queued_bytes, queued_bytes);
+
+        let is_drained = connection.quic.is_drained();
+        let deadline = connection.get_deadline().filter(|_| !is_drained);
+        if deadline != slot.deadline {
+            if let Some(previous) = mem::replace(&mut slot.deadline, deadline) {
+                self.timers.remove(&(previous, handle));
+            }
+            self.timers.extend(deadline.map(|deadline| (deadline, handle)));
+        }
+        if is_drained {
+            self.close_connection(now, handle, &ConnectionError::Closed);
+            self.blocked.remove(&handle);
+            self.slots[handle.0] = None;
+            return;
+        }
+        if backlog.is_blocked {
+            self.blocked.insert(handle);
+        }
+        slot.is_active = may_send || backlog.is_readable;
+        if slot.is_active {
+            self.active.push_back(handle);
+        }
+    }
+
+    fn establish_connection(&mut self, now: Instant, handle: ConnectionHandle, peer: &Identity) {
+        let target = &get_slot(&mut self.slots, handle).connection.target;
+        let link = match (target, &mut self.acceptor) {
+            (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
+            (None, Some(acceptor)) => (acceptor.admit_peer)(peer, self.links.len()),
+            _ => Err(ConnectionError::Closed),
+        };
+        let link = match link {
+            Ok(link) => link,
+            Err(error) => return self.close_connection(now, handle, &error),
+        };
+        // A peer dials again only if it has lost its previous connection.
+        if let Some(&previous) = self.links.get(&link) {
+            self.close_connection(now, previous, &ConnectionError::Reset);
+        }
+        self.links.insert(link, handle);
+        self.handshake_count -= 1;
+        self.context.counters.established_connection_count.add(1);
+        let connection = &mut get_slot(&mut self.slots, handle).connection;
+        connection.establish(link, peer);
+        (connection.owner.sink)(link, LinkEvent::Connected(peer));
+    }
+
+    /// Sends one quantum of what is queued, such as a client's `CloseSession`, then the close.
+    fn flush_and_close(&mut self, now: Instant, handle: ConnectionHandle) {
+        let connection = &mut get_slot(&mut self.slots, handle).connection;
+        self.links.remove(&connection.get_link().expect("the connection is established"));
+        connection.poll_send(now, &mut self.socket, &mut self.send_buffer);
+        connection.close(now, &ConnectionError::Closed);
+        connection.poll_send(now, &mut self.socket, &mut self.send_buffer);
+        self.activate_slot(handle);
+    }
+
+    /// Closes a connection, unless it is closed, and reports that to its owner.
+    fn close_connection(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        error: &ConnectionError,
+    ) {
+        let slot = get_slot(&mut self.slots, handle);
+        let connection = &mut slot.connection;
+        let (link, was_opening) = (connection.get_link(), connection.is_opening());
+        if link.is_none() && !was_opening {
+            return;
+        }
+        connection.close(now, error);
+        self.queued_bytes -= mem::take(&mut slot.queued_bytes);
+        self.handshake_count -= usize::from(was_opening);
+        if error.is_permanent() || *error == ConnectionError::TooManyClients {
+            self.context.counters.refused_connection_count.add(1);
+        }
+        if let Some(link) = link {
+            self.links.remove(&link);
+        }
+        match (&connection.target, link) {
+            (Some(target), _) => self.dialer.handle_failed(now, target.link, error),
+            (None, Some(link)) => {
+                (connection.owner.sink)(link, LinkEvent::Disconnected(error.clone()));
+            }
+            (None, None) => {
+                tracing::debug!("no connection with {}: {error}", connection.quic.remote_address());
+            }
+        }
+        self.activate_slot(handle);
+    }
+
+    fn insert_slot(&mut self, handle: ConnectionHandle, connection: Connection) {
+        if self.slots.len() <= handle.0 {
+            self.slots.resize_with(handle.0 + 1, || None);
+        }
+        let slot = Slot { connection, deadline: None, queued_bytes: 0, is_active: false };
+        self.slots[handle.0] = Some(Box::new(slot));
+        self.handshake_count += 1;
+        self.activate_slot(handle);
+    }
+
+    fn activate_slot(&mut self, handle: ConnectionHandle) -> &mut Slot {
+        let slot = get_slot(&mut self.slots, handle);
+        if !mem::replace(&mut slot.is_active, true) {
+            self.active.push_back(handle);
+        }
+        slot
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.mailbox.close();
+        for incoming in self.incoming.drain(..) {
+            self.endpoint.ignore(incoming);
+        }
+    }
+}
+
+fn get_slot(slots: &mut [Option<Box<Slot>>], handle: ConnectionHandle) -> &mut Slot {
+    slots[handle.0].as_mut().expect("a handle is forgotten before its slot is removed")
+}

@@ -1,0 +1,75 @@
+//! Why a transport cannot start, and why a connection fails.
+
+use std::io;
+use std::net::SocketAddr;
+
+use vsrlog_core::message::PROTOCOL_VERSION;
+use vsrlog_core::types::{ClusterId, ReplicaId};
+
+use crate::certificates::Identity;
+
+/// Why a transport cannot start.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum TransportError {
+    #[error("UDP address {0} is already in use; is another replica running on this port?")]
+    AddressInUse(SocketAddr),
+    #[error("cannot open a UDP socket on {address}: {source}")]
+    Socket { address: SocketAddr, source: io::Error },
+    #[error("cannot start a network thread: {0}")]
+    Thread(#[source] io::Error),
+    #[error("the certificate belongs to {actual}, expected the certificate of {expected}")]
+    WrongCertificate { expected: String, actual: Identity },
+    #[error("invalid transport configuration: {0}")]
+    InvalidConfig(String),
+    #[error("a client must be created inside a tokio runtime")]
+    NoRuntime,
+}
+
+/// Why a connection ended or could not be established.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum ConnectionError {
+    #[error("no response from UDP address {0}; is the replica running and reachable?")]
+    NoResponse(SocketAddr),
+    #[error(
+        "the peer's certificate is not valid under the configured certificate authority, so the \
+         peer may belong to another cluster ({0})"
+    )]
+    UntrustedPeer(String),
+    #[error("the peer rejected the local certificate ({0})")]
+    CertificateRejected(String),
+    #[error("the peer belongs to cluster {actual}, expected cluster {expected}")]
+    WrongCluster { expected: ClusterId, actual: ClusterId },
+    #[error("{actual} listens at {address}, expected replica {expected}")]
+    WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
+    #[error("the peer has protocol version {0}, expected {PROTOCOL_VERSION}")]
+    UnsupportedVersion(u16),
+    #[error("the role of the certificate does not permit this connection")]
+    RoleNotPermitted,
+    #[error("the replica has reached its limit of client connections")]
+    TooManyClients,
+    #[error("the replica closed the connection because the client did not read its messages")]
+    SlowReader,
+    #[error("the peer restarted or discarded the connection")]
+    Reset,
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("QUIC error: {0}")]
+    Protocol(String),
+}
+
+impl ConnectionError {
+    /// Returns whether the error persists until a configuration or a certificate is changed.
+    pub fn is_permanent(&self) -> bool {
+        matches!(
+            self,
+            Self::UntrustedPeer(_)
+                | Self::CertificateRejected(_)
+                | Self::WrongCluster { .. }
+                | Self::WrongReplica { .. }
+                | Self::UnsupportedVersion(_)
+                | Self::RoleNotPermitted
+        )
+    }
+}

@@ -1,0 +1,62 @@
+//! Links: what a driver's owner sends to and hears from.
+//!
+//! A link is the sequence of connections to one peer. It has at most one established connection
+//! at a time.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::{ClientIdentity, ClusterId, ReplicaId};
+
+use crate::certificates::{Credentials, Identity};
+use crate::connection::MessageBatch;
+use crate::error::{ConnectionError, TransportError};
+
+/// Identifies a link within its driver.
+pub(crate) type LinkId = u64;
+
+pub(crate) enum LinkEvent<'a> {
+    Connected(&'a Identity),
+    /// The connection ended, or a dial failed with another error than the previous one.
+    Disconnected(ConnectionError),
+    Messages(ClientIdentity, MessageBatch),
+}
+
+/// The local end of links.
+pub(crate) struct LinkOwner {
+    pub(crate) cluster_id: ClusterId,
+    pub(crate) credentials: Credentials,
+    /// Called on the driver's thread.
+    pub(crate) sink: Box<dyn Fn(LinkId, LinkEvent<'_>) + Send + Sync>,
+}
+
+/// A replica to which a driver keeps a link connected.
+#[derive(Clone)]
+pub(crate) struct DialTarget {
+    pub(crate) link: LinkId,
+    pub(crate) replica: ReplicaId,
+    pub(crate) address: SocketAddr,
+    pub(crate) owner: Arc<LinkOwner>,
+}
+
+/// Checks the number of replicas, and that those from `first_dialed_index` on can be dialed.
+pub(crate) fn validate_addresses(
+    addresses: &[SocketAddr],
+    first_dialed_index: usize,
+) -> Result<(), TransportError> {
+    if !(1..=MAX_REPLICA_COUNT).contains(&addresses.len()) {
+        return Err(TransportError::InvalidConfig(format!(
+            "there are {} replica addresses, expected 1 to {MAX_REPLICA_COUNT}",
+            addresses.len()
+        )));
+    }
+    for (index, address) in addresses.iter().enumerate().skip(first_dialed_index) {
+        if address.port() == 0 || address.ip().is_unspecified() {
+            return Err(TransportError::InvalidConfig(format!(
+                "replica {index} has address {address}, expected a specific IP address and port"
+            )));
+        }
+    }
+    Ok(())
+}

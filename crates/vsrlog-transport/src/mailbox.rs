@@ -1,0 +1,101 @@
+//! The queue from other threads to a driver.
+//!
+//! The driver takes everything that has accumulated at once, which batches sends without a timer.
+//! A producer makes a system call only if the driver is parked.
+
+use std::mem;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use vsrlog_core::message::Message;
+
+use crate::link::{DialTarget, LinkId};
+use crate::socket::Packet;
+
+/// Reached only if the driver's thread stalls; the lanes have their own, lower limits.
+const MAX_QUEUED_BYTES: usize = 512 << 20;
+
+pub(crate) enum Command {
+    Send(LinkId, Message),
+    SendToAll(Message),
+    /// A packet that arrived on another driver's socket.
+    Receive(Packet),
+    AddLink(DialTarget),
+    RemoveLink(LinkId),
+    /// Checks now whether the link's connection is alive.
+    ProbeLink(LinkId),
+    /// Inbound credit was returned.
+    ResumeReading,
+    Stop,
+}
+
+#[derive(Default)]
+struct State {
+    commands: Vec<Command>,
+    queued_bytes: usize,
+    is_parked: bool,
+    is_closed: bool,
+}
+
+pub(crate) struct Mailbox {
+    state: Mutex<State>,
+    /// Must make the driver's current or next wait return.
+    wake_driver: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Mailbox {
+    pub(crate) fn new(wake_driver: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { state: Mutex::default(), wake_driver: Box::new(wake_driver) }
+    }
+
+    /// Returns false if the command was dropped. While the driver runs, that happens only to
+    /// messages and packets.
+    pub(crate) fn push_command(&self, command: Command) -> bool {
+        let size = match &command {
+            Command::Send(_, message) | Command::SendToAll(message) => message.estimate_size(),
+            Command::Receive(packet) => size_of::<Command>() + packet.bytes.len(),
+            _ => 0,
+        };
+        let mut state = self.lock_state();
+        if state.is_closed || (size > 0 && state.queued_bytes >= MAX_QUEUED_BYTES) {
+            return false;
+        }
+        state.queued_bytes += size;
+        state.commands.push(command);
+        let was_parked = mem::take(&mut state.is_parked);
+        drop(state);
+        if was_parked {
+            (self.wake_driver)();
+        }
+        true
+    }
+
+    /// Exchanges the queue with `commands`, which must be empty.
+    pub(crate) fn take_commands(&self, commands: &mut Vec<Command>) {
+        let mut state = self.lock_state();
+        mem::swap(&mut state.commands, commands);
+        state.queued_bytes = 0;
+        state.is_parked = false;
+    }
+
+    /// Returns whether the driver may wait. If so, the next command wakes it.
+    pub(crate) fn try_park(&self) -> bool {
+        let mut state = self.lock_state();
+        state.is_parked = state.commands.is_empty();
+        state.is_parked
+    }
+
+    /// Drops all present and future commands.
+    pub(crate) fn close(&self) {
+        self.lock_state().is_closed = true;
+        // Dropped outside the lock, because a command's destructor may push another.
+        self.take_commands(&mut Vec::new());
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.lock_state().is_closed
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,162 @@
+//! The kinds of connections, and every limit and timing that differs between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
+use vsrlog_core::message::Lane;
+
+use crate::congestion::CongestionConfig;
+use crate::error::TransportError;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// Bytes of one stream in flight. quinn closes a connection whose stream has over 1,024 gaps,
+/// which a larger window would reach under heavy loss.
+pub(crate) const STREAM_WINDOW_BYTES: usize = 4 * MIB;
+
+/// Properties of the network and of the hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NetworkOptions {
+    /// The size of a UDP payload, 1,200 to 8,952 bytes; a connection uses the lower value of its
+    /// two ends. The default of 1,452 fits a 1,500-byte MTU. There is no path MTU discovery,
+    /// because random loss would be mistaken for a smaller MTU.
+    pub udp_payload_size: u16,
+    /// The size requested for each socket's send and receive buffer. The default is 4 MiB.
+    pub socket_buffer_size: usize,
+}
+
+impl Default for NetworkOptions {
+    fn default() -> Self {
+        Self { udp_payload_size: 1452, socket_buffer_size: 4 * MIB }
+    }
+}
+
+impl NetworkOptions {
+    pub(crate) fn validate(&self) -> Result<(), TransportError> {
+        match self.udp_payload_size {
+            1200..=8952 => Ok(()),
+            size => Err(TransportError::InvalidConfig(format!(
+                "udp_payload_size is {size}, expected 1200 to 8952"
+            ))),
+        }
+    }
+}
+
+/// What a connection carries, as seen from the local end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Profile {
+    /// Heartbeats, control and replication between two replicas.
+    Replica,
+    /// Repair between two replicas. As a separate connection it shares no congestion window,
+    /// socket buffer or thread with [`Self::Replica`].
+    Bulk,
+    /// The replica's end of a client connection.
+    ClientAcceptor,
+    /// The client's end.
+    ClientDialer,
+}
+
+impl Profile {
+    pub(crate) fn can_send(self, lane: Lane) -> bool {
+        match self {
+            Self::Replica => matches!(lane, Lane::Heartbeat | Lane::Control | Lane::Replication),
+            Self::Bulk => lane == Lane::Bulk,
+            Self::ClientAcceptor => lane == Lane::ToClient,
+            Self::ClientDialer => lane == Lane::FromClient,
+        }
+    }
+
+    pub(crate) fn can_receive(self, lane: Lane) -> bool {
+        match self {
+            Self::Replica | Self::Bulk => self.can_send(lane),
+            Self::ClientAcceptor => Self::ClientDialer.can_send(lane),
+            Self::ClientDialer => Self::ClientAcceptor.can_send(lane),
+        }
+    }
+
+    /// Returns the longest time between probes of a peer that does not acknowledge.
+    pub(crate) fn get_max_probe_interval(self) -> Duration {
+        Duration::from_millis(if self.is_between_replicas() { 10 } else { 50 })
+    }
+
+    /// Returns how often a dialer checks an idle destination for a restart.
+    pub(crate) fn get_idle_probe_interval(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Replica => 25,
+            Self::ClientAcceptor | Self::ClientDialer => 100,
+            // A reconnection of the `Replica` link also triggers a probe.
+            Self::Bulk => 500,
+        })
+    }
+
+    pub(crate) fn build_quic_config(
+        self,
+        side: Side,
+        options: NetworkOptions,
+    ) -> Arc<TransportConfig> {
+        let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
+        let congestion =
+            if self == Self::Bulk { CongestionConfig::BULK } else { CongestionConfig::INTERACTIVE };
+        let mut config = TransportConfig::default();
+        config
+            .max_concurrent_bidi_streams(1u32.into())
+            .max_concurrent_uni_streams(if self == Self::Replica { 4u32 } else { 2 }.into())
+            // Only streams have windows: a connection-wide one would let a lane block another.
+            .stream_receive_window((STREAM_WINDOW_BYTES as u32).into())
+            .receive_window(VarInt::MAX)
+            .send_window(4 * STREAM_WINDOW_BYTES as u64)
+            .datagram_receive_buffer_size((self == Self::Replica).then_some(64 * KIB))
+            .datagram_send_buffer_size(4 * KIB)
+            .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))
+            .initial_mtu(options.udp_payload_size)
+            .min_mtu(options.udp_payload_size)
+            .mtu_discovery_config(None)
+            // Jitter reorders a burst by hundreds of packets, so only time indicates a loss.
+            .packet_threshold(u32::MAX)
+            .time_threshold(1.25)
+            // A dialer's probes drive its handshake. A long initial RTT keeps quinn's timer from
+            // backing off many times while the peer is down.
+            .initial_rtt(Duration::from_millis(if side.is_client() { 100 } else { 5 }))
+            .congestion_controller_factory(Arc::new(congestion));
+        if self == Self::ClientDialer {
+            config.keep_alive_interval(Some(Duration::from_secs(20)));
+        }
+        // Heartbeats keep a `Replica` connection's ACKs flowing. Elsewhere a delayed ACK would
+        // cause a probe, which costs more than the ACK.
+        if self != Self::Replica {
+            let mut acknowledgements = AckFrequencyConfig::default();
+            acknowledgements
+                .ack_eliciting_threshold(0u32.into())
+                .max_ack_delay(Some(Duration::from_millis(5)));
+            config.ack_frequency_config(Some(acknowledgements));
+        }
+        Arc::new(config)
+    }
+
+    fn is_between_replicas(self) -> bool {
+        matches!(self, Self::Replica | Self::Bulk)
+    }
+}
+
+/// The limits of one lane of one connection. Each may be exceeded by one message.
+pub(crate) struct LaneLimits {
+    /// Bytes that wait for the stream's window. Further messages are dropped.
+    pub(crate) outbound_bytes: usize,
+    /// Bytes of undropped [`crate::MessageBatch`]es. The stream is then not read.
+    pub(crate) inbound_bytes: usize,
+}
+
+pub(crate) fn get_lane_limits(lane: Lane) -> LaneLimits {
+    let (outbound_bytes, inbound_bytes) = match lane {
+        Lane::Heartbeat => (0, 64 * KIB),
+        Lane::Control => (4 * MIB, 4 * MIB),
+        Lane::Replication => (128 * MIB, 64 * MIB),
+        Lane::Bulk => (64 * MIB, 16 * MIB),
+        // Queued requests share their memory with the client's copies for retransmission.
+        Lane::FromClient => (256 * MIB, 4 * MIB),
+        Lane::ToClient => (64 * MIB, 4 * MIB),
+    };
+    LaneLimits { outbound_bytes, inbound_bytes }
+}

@@ -1,0 +1,333 @@
+//! The transport of a replica.
+//!
+//! Of two replicas, the one with the lower id dials the other, twice: one connection for bulk
+//! transfers and one for everything else. The threads are:
+//!
+//! - one for each peer, so that a `Prepare` is encrypted for all backups in parallel;
+//! - two for bulk transfers, with the lower and with the higher peers;
+//! - a few for clients.
+//!
+//! Accepting threads share the listening port (see `routing`). Dialing ones have ephemeral ports.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::Arc;
+
+use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId};
+
+use crate::certificates::{Credentials, Identity};
+use crate::connection::MessageBatch;
+use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
+use crate::error::{ConnectionError, TransportError};
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_addresses};
+use crate::mailbox::{Command, Mailbox};
+use crate::profile::{NetworkOptions, Profile};
+use crate::routing::{BULK_ROUTE, RoutingTable};
+use crate::socket::{PacketSocket, select_dial_address};
+use crate::statistics::{Counters, TransportStatistics};
+use crate::worker::Worker;
+
+const MAX_CLIENT_THREAD_COUNT: u8 = 16;
+
+/// The parameters of a [`ReplicaTransport`].
+#[derive(Clone, Debug)]
+pub struct ReplicaTransportConfig {
+    /// The cluster. Peers and messages of any other cluster are rejected.
+    pub cluster_id: ClusterId,
+    /// The local replica.
+    pub replica_id: ReplicaId,
+    /// The UDP address on which replicas and clients are accepted.
+    pub listen_address: SocketAddr,
+    /// The address to dial for each replica, indexed by id. Only those above `replica_id` are used.
+    pub replica_addresses: Vec<SocketAddr>,
+    /// The credentials of `replica_id`.
+    pub credentials: Credentials,
+    /// The number of threads for clients, 1 to 16. The default is one per 8 cores, at most 4.
+    pub client_thread_count: u8,
+    /// The limit of client connections on each client thread. The default is 16,384.
+    pub max_clients_per_thread: usize,
+    /// Packet and buffer sizes.
+    pub network: NetworkOptions,
+}
+
+impl ReplicaTransportConfig {
+    /// Returns a configuration with default limits.
+    pub fn new(
+        cluster_id: ClusterId,
+        replica_id: ReplicaId,
+        listen_address: SocketAddr,
+        replica_addresses: Vec<SocketAddr>,
+        credentials: Credentials,
+    ) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self {
+            cluster_id,
+            replica_id,
+            listen_address,
+            replica_addresses,
+            credentials,
+            client_thread_count: (core_count / 8).clamp(1, 4) as u8,
+            max_clients_per_thread: 16_384,
+            network: NetworkOptions::default(),
+        }
+    }
+
+    fn validate(&self) -> Result<(), TransportError> {
+        self.network.validate()?;
+        let (replica, replica_count) = (self.replica_id, self.replica_addresses.len());
+        if replica.to_index() >= replica_count {
+            return Err(TransportError::InvalidConfig(format!(
+                "replica_id is {replica}, but there are {replica_count} replica addresses"
+            )));
+        }
+        validate_addresses(&self.replica_addresses, replica.to_index() + 1)?;
+        if !(1..=MAX_CLIENT_THREAD_COUNT).contains(&self.client_thread_count) {
+            return Err(TransportError::InvalidConfig(format!(
+                "client_thread_count is {}, expected 1 to {MAX_CLIENT_THREAD_COUNT}",
+                self.client_thread_count
+            )));
+        }
+        let (expected, actual) = (Identity::Replica(replica), self.credentials.get_identity());
+        if *actual != expected {
+            let (expected, actual) = (expected.to_string(), actual.clone());
+            return Err(TransportError::WrongCertificate { expected, actual });
+        }
+        Ok(())
+    }
+}
+
+/// What a [`ReplicaTransport`] tells its sink.
+#[derive(Debug)]
+pub enum ReplicaEvent {
+    /// Messages from the authenticated replica, which may be relaying them for their `sender`.
+    ReplicaMessages(ReplicaId, MessageBatch),
+    /// Messages from a client, all of [`Lane::FromClient`].
+    ClientMessages(ClientAddress, MessageBatch),
+    /// Messages can now be sent to the replica. Those sent earlier may have been dropped.
+    ReplicaConnected(ReplicaId),
+    /// The connection ended, or a dial failed for a new reason. The transport reconnects by itself.
+    ReplicaDisconnected(ReplicaId, ConnectionError),
+    /// A client or an operator connected. This precedes its messages.
+    ClientConnected(ClientAddress, Identity),
+    /// The connection ended. This follows its messages.
+    ClientDisconnected(ConnectionId),
+}
+
+type Sink = Arc<dyn Fn(ReplicaEvent) + Send + Sync>;
+
+/// The connections of one replica to its peers and clients. Dropping it closes them.
+pub struct ReplicaTransport {
+    routing_table: RoutingTable,
+    /// In the order of [`RoutingTable`].
+    acceptors: Vec<Worker>,
+    /// One for each replica with a higher id.
+    dialers: Vec<Worker>,
+    bulk_dialer: Worker,
+    local_address: SocketAddr,
+    counters: Arc<Counters>,
+}
+
+impl ReplicaTransport {
+    /// Binds the port and starts the threads. They call `sink` concurrently; it must not block.
+    pub fn start(
+        config: ReplicaTransportConfig,
+        sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        config.validate()?;
+        let sink: Sink = Arc::new(sink);
+        let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
+        let routing_table = RoutingTable { replica, client_driver_count };
+        let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
+        let create_workers = |count| (0..count).map(|_| Worker::new()).collect::<Result<_, _>>();
+        let mut transport = Self {
+            routing_table,
+            acceptors: create_workers(sockets.len())?,
+            dialers: create_workers(config.replica_addresses.len() - replica.to_index() - 1)?,
+            bulk_dialer: Worker::new()?,
+            local_address: sockets[0].get_local_address(),
+            counters: Arc::default(),
+        };
+        let bulk_mailbox = transport.bulk_dialer.mailbox.clone();
+        let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
+        transport.start_acceptors(&config, sockets, create_owner)?;
+        transport.start_dialers(&config, create_owner)?;
+        Ok(transport)
+    }
+
+    /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
+    /// replica is not connected or the queue of its lane is full.
+    pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
+        let (index, own_index) = (replica.to_index(), self.routing_table.replica.to_index());
+        let worker = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
+            (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer),
+            (Lane::Bulk, None) => Some(&self.acceptors[own_index]),
+            (_, Some(dialer_index)) => self.dialers.get(dialer_index),
+            (_, None) => self.acceptors[..own_index].get(index),
+        };
+        self.push_command(worker, Command::Send(replica.0.into(), message));
+    }
+
+    /// Queues `message` for a client. Never blocks. The message is dropped if the connection has
+    /// ended. A client whose queue is full is disconnected.
+    pub fn send_to_client(&self, connection: ConnectionId, message: Message) {
+        let workers = self.get_client_workers();
+        let worker = workers.get((connection.0 % workers.len() as u64) as usize);
+        self.push_command(worker, Command::Send(connection.0, message));
+    }
+
+    /// Queues `message` for every connected client. Never blocks.
+    pub fn send_to_all_clients(&self, message: Message) {
+        for worker in self.get_client_workers() {
+            self.push_command(Some(worker), Command::SendToAll(message.clone()));
+        }
+    }
+
+    /// Returns the bound address, which tells the port if `listen_address` had port 0.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the counters of all connections.
+    pub fn get_statistics(&self) -> TransportStatistics {
+        self.counters.get_statistics()
+    }
+
+    fn get_client_workers(&self) -> &[Worker] {
+        &self.acceptors[self.routing_table.replica.to_index() + 1..]
+    }
+
+    fn push_command(&self, worker: Option<&Worker>, command: Command) {
+        if !worker.is_some_and(|worker| worker.mailbox.push_command(command)) {
+            self.counters.dropped_message_count.add(1);
+        }
+    }
+
+    fn start_acceptors(
+        &mut self,
+        config: &ReplicaTransportConfig,
+        sockets: Vec<PacketSocket>,
+        create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
+    ) -> Result<(), TransportError> {
+        let (routing_table, own_index) = (self.routing_table, config.replica_id.to_index());
+        let mailboxes: Vec<_> = self.acceptors.iter().map(|it| it.mailbox.clone()).collect();
+        for (index, (worker, socket)) in self.acceptors.iter_mut().zip(sockets).enumerate() {
+            let (name, profile, admit_peer) = match index.checked_sub(own_index) {
+                None => {
+                    (format!("peer-{index}"), Profile::Replica, admit_replicas(index..index + 1))
+                }
+                Some(0) => ("bulk-in".into(), Profile::Bulk, admit_replicas(0..own_index)),
+                Some(number) => {
+                    let name = format!("client-{}", number - 1);
+                    (name, Profile::ClientAcceptor, admit_clients(config, number - 1))
+                }
+            };
+            let (owner, mailboxes) = (create_owner(profile), mailboxes.clone());
+            let driver_config = DriverConfig {
+                profile,
+                options: config.network,
+                route: routing_table.get_route(index),
+                mailbox: worker.mailbox.clone(),
+                counters: self.counters.clone(),
+                acceptor: Some(Acceptor { owner, admit_peer, routing_table, mailboxes, index }),
+            };
+            worker.spawn_thread(format!("net-{name}"), Driver::new(socket, driver_config))?;
+        }
+        Ok(())
+    }
+
+    fn start_dialers(
+        &mut self,
+        config: &ReplicaTransportConfig,
+        create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
+    ) -> Result<(), TransportError> {
+        let start_dialer = |worker: &mut Worker, name, profile, route, peers: Range<usize>| {
+            let local_address = select_dial_address(&config.replica_addresses[peers.clone()]);
+            let socket = PacketSocket::bind(local_address, config.network, |_| Ok(()))?;
+            for index in peers {
+                worker.mailbox.push_command(Command::AddLink(DialTarget {
+                    link: index as LinkId,
+                    replica: ReplicaId(index as u8),
+                    address: config.replica_addresses[index],
+                    owner: create_owner(profile),
+                }));
+            }
+            let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
+            let (options, acceptor) = (config.network, None);
+            let driver_config =
+                DriverConfig { profile, options, route, mailbox, counters, acceptor };
+            worker.spawn_thread(name, Driver::new(socket, driver_config))
+        };
+        let peers = config.replica_id.to_index() + 1..config.replica_addresses.len();
+        for (index, worker) in peers.clone().zip(&mut self.dialers) {
+            let (name, route) = (format!("net-peer-{index}"), config.replica_id.0);
+            start_dialer(worker, name, Profile::Replica, route, index..index + 1)?;
+        }
+        start_dialer(&mut self.bulk_dialer, "net-bulk-out".into(), Profile::Bulk, BULK_ROUTE, peers)
+    }
+}
+
+/// The link of a replica is its id.
+fn admit_replicas(indexes: Range<usize>) -> AdmitPeer {
+    Box::new(move |peer, _| match peer {
+        Identity::Replica(replica) if indexes.contains(&replica.to_index()) => Ok(replica.0.into()),
+        _ => Err(ConnectionError::RoleNotPermitted),
+    })
+}
+
+/// The link of a client is its connection id, which is `thread_index` modulo the thread count.
+fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitPeer {
+    let (stride, limit) = (LinkId::from(config.client_thread_count), config.max_clients_per_thread);
+    let mut link = thread_index as LinkId;
+    Box::new(move |peer, client_count| match peer {
+        Identity::Replica(_) => Err(ConnectionError::RoleNotPermitted),
+        _ if client_count >= limit => Err(ConnectionError::TooManyClients),
+        Identity::Client(_) | Identity::Operator(_) => {
+            link += stride;
+            Ok(link)
+        }
+    })
+}
+
+fn create_owner(
+    config: &ReplicaTransportConfig,
+    profile: Profile,
+    sink: &Sink,
+    bulk_mailbox: &Arc<Mailbox>,
+) -> Arc<LinkOwner> {
+    let (sink, bulk_mailbox) = (sink.clone(), bulk_mailbox.clone());
+    let handle_event = move |link, event: LinkEvent<'_>| {
+        if profile == Profile::ClientAcceptor {
+            return sink(convert_client_event(ConnectionId(link), event));
+        }
+        let replica = ReplicaId(link as u8);
+        match event {
+            LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
+            _ if profile == Profile::Bulk => {}
+            LinkEvent::Connected(_) => {
+                // The peer may have restarted, which an idle bulk connection has not noticed.
+                bulk_mailbox.push_command(Command::ProbeLink(link));
+                sink(ReplicaEvent::ReplicaConnected(replica));
+            }
+            LinkEvent::Disconnected(error) => {
+                sink(ReplicaEvent::ReplicaDisconnected(replica, error))
+            }
+        }
+    };
+    let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
+    Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) })
+}
+
+fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> ReplicaEvent {
+    match event {
+        LinkEvent::Messages(identity, batch) => {
+            ReplicaEvent::ClientMessages(ClientAddress { connection, identity }, batch)
+        }
+        LinkEvent::Connected(peer) => {
+            let address = ClientAddress { connection, identity: peer.to_client_identity() };
+            ReplicaEvent::ClientConnected(address, peer.clone())
+        }
+        LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
+    }
+}

@@ -1,0 +1,154 @@
+//! How several threads share a replica's one UDP port.
+//!
+//! Each accepting driver has its own socket in an `SO_REUSEPORT` group. The first byte of every
+//! QUIC connection id is a *route*, which the dialer chooses and the acceptor keeps, and a small
+//! BPF program makes the kernel select the socket by it. Heartbeats, bulk transfers and clients
+//! thus never share a socket buffer or a thread. A packet that reaches the wrong socket, as on a
+//! kernel without that feature, is passed to the right driver. A route grants no authority.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use quinn_proto::{ConnectionId, ConnectionIdGenerator};
+use socket2::SockRef;
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::ReplicaId;
+
+use crate::error::TransportError;
+use crate::profile::NetworkOptions;
+use crate::socket::PacketSocket;
+
+/// Lower routes are the ids of dialing replicas.
+pub(crate) const BULK_ROUTE: u8 = 15;
+const _: () = assert!(MAX_REPLICA_COUNT <= BULK_ROUTE as usize);
+pub(crate) const FIRST_CLIENT_ROUTE: u8 = 16;
+pub(crate) const CLIENT_ROUTE_COUNT: u8 = 240;
+
+const CONNECTION_ID_SIZE: usize = 9;
+const LONG_HEADER_FLAG: u8 = 0x80;
+const LONG_HEADER_ROUTE_OFFSET: usize = 6;
+const SHORT_HEADER_ROUTE_OFFSET: usize = 1;
+
+/// The accepting drivers of a replica, in the order of their indexes: one for each replica with a
+/// lower id, one for bulk transfers, and those for clients.
+#[derive(Clone, Copy)]
+pub(crate) struct RoutingTable {
+    pub(crate) replica: ReplicaId,
+    pub(crate) client_driver_count: u8,
+}
+
+impl RoutingTable {
+    pub(crate) fn get_driver_index(self, route: u8) -> usize {
+        usize::from(match route {
+            BULK_ROUTE => self.replica.0,
+            _ if route < self.replica.0 => route,
+            _ => self.replica.0 + 1 + route % self.client_driver_count,
+        })
+    }
+
+    /// Returns a route that leads to the driver at `index`.
+    pub(crate) fn get_route(self, index: usize) -> u8 {
+        (0..self.replica.0)
+            .chain(BULK_ROUTE..=u8::MAX)
+            .find(|&route| self.get_driver_index(route) == index)
+            .expect("every driver has a route")
+    }
+
+    /// Binds one socket for each driver. Fails if any other socket is bound to `address`.
+    pub(crate) fn bind_sockets(
+        self,
+        address: SocketAddr,
+        options: NetworkOptions,
+    ) -> Result<Vec<PacketSocket>, TransportError> {
+        // The first socket allows sharing only once it is bound. Otherwise a second process would
+        // join the group of the first instead of failing.
+        let first_socket = PacketSocket::bind(address, options, |_| Ok(()))?;
+        let address = first_socket.get_local_address();
+        SockRef::from(first_socket.get_udp_socket())
+            .set_reuse_port(true)
+            .map_err(|source| TransportError::Socket { address, source })?;
+        let mut sockets = vec![first_socket];
+        for _ in 0..self.replica.0 + self.client_driver_count {
+            sockets.push(PacketSocket::bind(address, options, |it| it.set_reuse_port(true))?);
+        }
+        if let Err(error) = attach_program(&sockets[0], &mut self.build_program()) {
+            tracing::warn!(%error, "the kernel cannot route packets to threads; latency will be higher");
+        }
+        Ok(sockets)
+    }
+
+    /// Returns [`read_route`] followed by [`Self::get_driver_index`], in classic BPF.
+    fn build_program(self) -> [libc::sock_filter; 13] {
+        use libc::{
+            BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET,
+            BPF_LD, BPF_MOD, BPF_RET,
+        };
+        let load_byte = BPF_LD | BPF_B | BPF_ABS;
+        // Opcode, operand, and the instructions to skip if a condition is true or false.
+        [
+            (load_byte, 0, 0, 0),
+            (BPF_JMP | BPF_JSET, LONG_HEADER_FLAG, 0, 2),
+            (load_byte, LONG_HEADER_ROUTE_OFFSET as u8, 0, 0),
+            (BPF_JMP | BPF_JA, 1, 0, 0),
+            (load_byte, SHORT_HEADER_ROUTE_OFFSET as u8, 0, 0),
+            (BPF_JMP | BPF_JEQ, BULK_ROUTE, 0, 1),
+            (BPF_RET, self.replica.0, 0, 0),
+            (BPF_JMP | BPF_JGE, self.replica.0, 1, 0),
+            (BPF_RET | BPF_A, 0, 0, 0),
+            (BPF_ALU | BPF_MOD, self.client_driver_count, 0, 0),
+            (BPF_ALU | BPF_ADD, self.replica.0, 0, 0),
+            (BPF_ALU | BPF_ADD, 1, 0, 0),
+            (BPF_RET | BPF_A, 0, 0, 0),
+        ]
+        .map(|(code, k, jt, jf)| libc::sock_filter {
+            code: code as u16,
+            jt,
+            jf,
+            k: k.into(),
+        })
+    }
+}
+
+pub(crate) fn read_route(packet: &[u8]) -> Option<u8> {
+    let is_long = packet.first()? & LONG_HEADER_FLAG != 0;
+    packet.get(if is_long { LONG_HEADER_ROUTE_OFFSET } else { SHORT_HEADER_ROUTE_OFFSET }).copied()
+}
+
+#[expect(unsafe_code, reason = "no safe wrapper exists for SO_ATTACH_REUSEPORT_CBPF")]
+fn attach_program(socket: &PacketSocket, program: &mut [libc::sock_filter]) -> io::Result<()> {
+    let option = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    // SAFETY: `option` has the type and size that this socket option expects, and points to `len`
+    // instructions. Both outlive the call, and the kernel copies them.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.get_udp_socket().as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_ATTACH_REUSEPORT_CBPF,
+            (&raw const option).cast(),
+            size_of_val(&option) as libc::socklen_t,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Generates random connection ids that start with a route.
+#[derive(Clone, Copy)]
+pub(crate) struct RoutedIdGenerator(pub(crate) u8);
+
+impl ConnectionIdGenerator for RoutedIdGenerator {
+    fn generate_cid(&mut self) -> ConnectionId {
+        let mut bytes = [self.0; CONNECTION_ID_SIZE];
+        aws_lc_rs::rand::fill(&mut bytes[1..]).expect("the system has a random number generator");
+        ConnectionId::new(&bytes)
+    }
+
+    fn cid_len(&self) -> usize {
+        CONNECTION_ID_SIZE
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}

@@ -1,0 +1,178 @@
+//! A non-blocking UDP socket with segmentation offload in both directions.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Once;
+
+use bytes::BytesMut;
+use quinn_proto::Transmit;
+use quinn_udp::{RecvMeta, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+
+use crate::error::TransportError;
+use crate::profile::NetworkOptions;
+
+/// The largest UDP payload, which also limits a batch of segments.
+const MAX_BATCH_BYTES: usize = 65_507;
+/// Batches per receive call. ACKs are sent between calls, so more would delay them.
+const RECEIVE_BATCH_COUNT: usize = 16;
+
+/// One received UDP datagram.
+pub(crate) struct Packet {
+    pub(crate) source: SocketAddr,
+    pub(crate) local_ip: Option<IpAddr>,
+    pub(crate) bytes: BytesMut,
+}
+
+pub(crate) struct PacketSocket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    local_address: SocketAddr,
+    udp_payload_size: usize,
+    receive_buffer: Vec<u8>,
+    /// The batch for which the send buffer had no room.
+    blocked_batch: Option<(Transmit, Vec<u8>)>,
+}
+
+impl PacketSocket {
+    /// Binds a socket, after `prepare` has set its options.
+    pub(crate) fn bind(
+        address: SocketAddr,
+        options: NetworkOptions,
+        prepare: impl FnOnce(&Socket) -> io::Result<()>,
+    ) -> Result<Self, TransportError> {
+        let open_socket = || {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            if address.ip() == Ipv6Addr::UNSPECIFIED {
+                socket.set_only_v6(false)?;
+            }
+            set_buffer_sizes(&socket, options.socket_buffer_size)?;
+            prepare(&socket)?;
+            socket.bind(&address.into())?;
+            let socket = UdpSocket::from(socket);
+            io::Result::Ok(Self {
+                state: UdpSocketState::new((&socket).into())?,
+                local_address: socket.local_addr()?,
+                socket,
+                udp_payload_size: options.udp_payload_size.into(),
+                receive_buffer: vec![0; RECEIVE_BATCH_COUNT << 16],
+                blocked_batch: None,
+            })
+        };
+        open_socket().map_err(|source| match source.kind() {
+            io::ErrorKind::AddrInUse => TransportError::AddressInUse(address),
+            _ => TransportError::Socket { address, source },
+        })
+    }
+
+    pub(crate) fn get_udp_socket(&self) -> &UdpSocket {
+        &self.socket
+    }
+
+    pub(crate) fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    pub(crate) fn get_max_segment_count(&self) -> usize {
+        self.state.max_gso_segments().min(MAX_BATCH_BYTES / self.udp_payload_size)
+    }
+
+    /// Appends received packets to `packets`. Returns whether more may be waiting.
+    pub(crate) fn receive_packets(&mut self, packets: &mut Vec<Packet>) -> bool {
+        let mut chunks = self.receive_buffer.chunks_mut(1 << 16);
+        let mut buffers: [_; RECEIVE_BATCH_COUNT] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("sized in bind")));
+        let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_COUNT];
+        let batch_count = match self.state.recv((&self.socket).into(), &mut buffers, &mut metadata)
+        {
+            Ok(batch_count) => batch_count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+            Err(error) => {
+                tracing::debug!(%error, "cannot receive on {}", self.local_address);
+                return true;
+            }
+        };
+        for (batch, buffer) in metadata.iter().zip(&buffers).take(batch_count) {
+            // quinn retains packets that arrive out of order, so they cannot stay in `buffer`.
+            let mut remainder = BytesMut::from(&buffer[..batch.len]);
+            while !remainder.is_empty() {
+                let bytes = remainder.split_to(batch.stride.clamp(1, remainder.len()));
+                packets.push(Packet { source: batch.addr, local_ip: batch.dst_ip, bytes });
+            }
+        }
+        batch_count == RECEIVE_BATCH_COUNT.min(quinn_udp::BATCH_SIZE)
+    }
+
+    /// Sends a batch. If the send buffer is full, one batch is retained and further ones are lost.
+    pub(crate) fn send_batch(&mut self, transmit: &Transmit, buffer: &[u8]) {
+        let contents = &buffer[..transmit.size];
+        let Transmit { destination, segment_size, src_ip, size, .. } = *transmit;
+        let batch = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
+        match self.state.try_send((&self.socket).into(), &batch) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.blocked_batch.get_or_insert_with(|| {
+                    (
+                        Transmit { destination, ecn: None, size, segment_size, src_ip },
+                        contents.into(),
+                    )
+                });
+            }
+            // To QUIC, an unreachable network is packet loss.
+            Err(error) => tracing::debug!(%error, "cannot send to {destination}"),
+        }
+    }
+
+    pub(crate) fn retry_blocked_batch(&mut self) {
+        if let Some((transmit, buffer)) = self.blocked_batch.take() {
+            self.send_batch(&transmit, &buffer);
+        }
+    }
+
+    pub(crate) fn is_send_blocked(&self) -> bool {
+        self.blocked_batch.is_some()
+    }
+}
+
+/// Returns the narrowest local address from which all `destinations` are reachable.
+pub(crate) fn select_dial_address(destinations: &[SocketAddr]) -> SocketAddr {
+    let are_all = |predicate: fn(IpAddr) -> bool| destinations.iter().all(|it| predicate(it.ip()));
+    let ip: IpAddr = if are_all(|ip| ip.is_ipv4() && ip.is_loopback()) {
+        Ipv4Addr::LOCALHOST.into()
+    } else if are_all(|ip| ip.is_ipv4()) {
+        Ipv4Addr::UNSPECIFIED.into()
+    } else if are_all(|ip| ip == Ipv6Addr::LOCALHOST) {
+        Ipv6Addr::LOCALHOST.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    SocketAddr::new(ip, 0)
+}
+
+/// Returns `destination` in the form in which a socket bound to `local` reports it.
+pub(crate) fn convert_address_family(destination: SocketAddr, local: SocketAddr) -> SocketAddr {
+    match destination {
+        SocketAddr::V4(v4) if local.is_ipv6() => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+        _ => destination,
+    }
+}
+
+fn set_buffer_sizes(socket: &Socket, requested_size: usize) -> io::Result<()> {
+    let requested_size = requested_size.min(1 << 29);
+    socket.set_recv_buffer_size(requested_size)?;
+    socket.set_send_buffer_size(requested_size)?;
+    // Linux reports twice the size that it granted.
+    let granted_size = socket.recv_buffer_size()? / 2;
+    if granted_size < requested_size {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "the kernel limits UDP receive buffers to {} KiB, so large requests may need \
+                 retransmissions; for full speed run: sysctl -w net.core.rmem_max={requested_size} \
+                 net.core.wmem_max={requested_size}",
+                granted_size >> 10,
+            );
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! Counters of events that the transport handles by itself.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub(crate) fn add(&self, count: u64) {
+        self.0.fetch_add(count, Ordering::Relaxed);
+    }
+}
+
+macro_rules! define_counters {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// Totals since a transport started.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        #[non_exhaustive]
+        pub struct TransportStatistics { $($(#[$attribute])* pub $name: u64,)* }
+
+        #[derive(Default)]
+        pub(crate) struct Counters { $(pub(crate) $name: Counter,)* }
+
+        impl Counters {
+            pub(crate) fn get_statistics(&self) -> TransportStatistics {
+                TransportStatistics { $($name: self.$name.0.load(Ordering::Relaxed),)* }
+            }
+        }
+    };
+}
+
+define_counters! {
+    /// Received messages that failed a check or that their sender may not send.
+    rejected_message_count,
+    /// Messages that were dropped because a queue was full or the peer was disconnected.
+    dropped_message_count,
+    /// Connections that completed the handshake and the greeting.
+    established_connection_count,
+    /// Connections that failed because of a certificate, a cluster id, a version or a limit.
+    refused_connection_count,
+    /// Clients that were disconnected because they did not read their messages.
+    slow_client_count,
+    /// Packets that QUIC declared lost.
+    lost_packet_count,
+    /// Packets that the kernel delivered to the wrong thread, which passed them on.
+    forwarded_packet_count,
+}

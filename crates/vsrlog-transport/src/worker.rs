@@ -1,0 +1,91 @@
+//! Runs a driver on a thread of its own.
+//!
+//! The thread waits in `ppoll`, whose timeout has a resolution of microseconds. The timers of an
+//! async runtime round up to a millisecond, which is half of a round trip.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+
+use crate::driver::{Driver, NextStep};
+use crate::error::TransportError;
+use crate::mailbox::{Command, Mailbox};
+
+/// A thread and the mailbox of its driver. Dropping it stops and joins the thread.
+pub(crate) struct Worker {
+    pub(crate) mailbox: Arc<Mailbox>,
+    wake_event: Arc<OwnedFd>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Worker {
+    /// Creates the mailbox. Commands accumulate in it until [`Self::spawn_thread`].
+    pub(crate) fn new() -> Result<Self, TransportError> {
+        let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+            .map_err(|error| TransportError::Thread(error.into()))?;
+        let wake_event = Arc::new(wake_event);
+        let signal = wake_event.clone();
+        let mailbox = Mailbox::new(move || {
+            // This fails only if the counter is full, in which case the thread wakes anyway.
+            let _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
+        });
+        Ok(Self { mailbox: Arc::new(mailbox), wake_event, thread: None })
+    }
+
+    pub(crate) fn spawn_thread(
+        &mut self,
+        name: String,
+        mut driver: Driver,
+    ) -> Result<(), TransportError> {
+        let wake_event = self.wake_event.clone();
+        let run_driver = move || {
+            loop {
+                match driver.run_turn() {
+                    NextStep::RunTurn => {}
+                    NextStep::Wait(deadline) => {
+                        if let Err(error) = wait_for_event(&driver, &wake_event, deadline) {
+                            tracing::debug!(%error, "the wait for network events ended early");
+                        }
+                    }
+                    NextStep::Stop => return,
+                }
+            }
+        };
+        let thread = thread::Builder::new().name(name).spawn(run_driver);
+        self.thread = Some(thread.map_err(TransportError::Thread)?);
+        Ok(())
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.mailbox.push_command(Command::Stop);
+        // A sink may own the last reference to the transport.
+        if let Some(thread) = self.thread.take_if(|it| it.thread().id() != thread::current().id()) {
+            // A panic has already been reported by the panic hook.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn wait_for_event(
+    driver: &Driver,
+    wake_event: &OwnedFd,
+    deadline: Option<Instant>,
+) -> io::Result<()> {
+    let socket = driver.get_socket();
+    let mut interest = PollFlags::IN;
+    interest.set(PollFlags::OUT, socket.is_send_blocked());
+    let mut descriptors =
+        [PollFd::new(wake_event, PollFlags::IN), PollFd::new(socket.get_udp_socket(), interest)];
+    let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    poll(&mut descriptors, timeout.and_then(|it| Timespec::try_from(it).ok()).as_ref())?;
+    if !descriptors[0].revents().is_empty() {
+        rustix::io::read(wake_event, &mut [0; 8])?;
+    }
+    Ok(())
+}

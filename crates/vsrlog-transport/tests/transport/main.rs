@@ -1,0 +1,4 @@
+//! Tests of the public API over loopback sockets.
+
+mod delivery;
+mod support;

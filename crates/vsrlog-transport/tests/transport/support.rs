@@ -1,0 +1,210 @@
+//! Replicas, clients and messages for tests.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use tokio::runtime::Runtime;
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_core::message::*;
+use vsrlog_core::types::{ClientAddress, ClusterId, OpNumber, ReplicaId, RequestNumber, View};
+use vsrlog_transport::*;
+use zerocopy::TryFromBytes;
+
+/// Only bounds a failing test.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+pub(crate) struct Cluster {
+    pub(crate) id: ClusterId,
+    pub(crate) authority: CertificateAuthority,
+    pub(crate) pool: ClientSocketPool,
+    pub(crate) runtime: Runtime,
+}
+
+/// A transport and the events of its sink.
+pub(crate) struct Party<T, E> {
+    pub(crate) transport: T,
+    pub(crate) events: Receiver<E>,
+}
+pub(crate) type Replica = Party<ReplicaTransport, ReplicaEvent>;
+pub(crate) type Client = Party<ClientTransport, ClientEvent>;
+
+impl Cluster {
+    pub(crate) fn new() -> Self {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        Self {
+            id: ClusterId::from(7),
+            authority: CertificateAuthority::generate().unwrap(),
+            pool: ClientSocketPool::new(2),
+            runtime: runtime.worker_threads(2).enable_all().build().unwrap(),
+        }
+    }
+
+    /// Configures a replica that dials `higher_addresses`, the replicas that follow `id`.
+    pub(crate) fn configure_replica(
+        &self,
+        id: u8,
+        higher_addresses: &[SocketAddr],
+    ) -> ReplicaTransportConfig {
+        let addresses = [&vec![ANY_PORT; usize::from(id) + 1], higher_addresses].concat();
+        let credentials = self.authority.issue_credentials(&Identity::Replica(ReplicaId(id)));
+        ReplicaTransportConfig::new(
+            self.id,
+            ReplicaId(id),
+            ANY_PORT,
+            addresses,
+            credentials.unwrap(),
+        )
+    }
+
+    pub(crate) fn start_replica(&self, id: u8, higher_addresses: &[SocketAddr]) -> Replica {
+        Replica::start(self.configure_replica(id, higher_addresses))
+    }
+
+    pub(crate) fn configure_client(&self, addresses: &[SocketAddr]) -> ClientTransportConfig {
+        let credentials = self.authority.issue_credentials(&Identity::Client("test".into()));
+        ClientTransportConfig::new(self.id, addresses.into(), credentials.unwrap())
+    }
+
+    pub(crate) fn start_client(&self, config: ClientTransportConfig) -> Client {
+        let _guard = self.runtime.enter();
+        let (sender, events) = crossbeam_channel::unbounded();
+        let sink = move |event| drop(sender.send(event));
+        Client { transport: ClientTransport::connect(&self.pool, config, sink).unwrap(), events }
+    }
+
+    /// Connects a client to replica 0 at `address`.
+    pub(crate) fn connect_client(
+        &self,
+        replica: &Replica,
+        address: SocketAddr,
+    ) -> (Client, ClientAddress) {
+        let client = self.start_client(self.configure_client(&[address]));
+        client.wait_until_connected();
+        (client, replica.wait_for_client())
+    }
+}
+
+impl<T, E> Party<T, E> {
+    /// Discards events until `select` returns a value.
+    pub(crate) fn wait_for_event<R>(&self, mut select: impl FnMut(E) -> Option<R>) -> R {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let event = self.events.recv_deadline(deadline).expect("the event should arrive");
+            if let Some(result) = select(event) {
+                return result;
+            }
+        }
+    }
+
+    fn collect_messages(
+        &self,
+        count: usize,
+        select: impl Fn(E) -> Option<MessageBatch>,
+    ) -> Vec<Message> {
+        let mut messages = Vec::new();
+        while messages.len() < count {
+            messages.extend(self.wait_for_event(&select));
+        }
+        messages
+    }
+}
+
+impl Replica {
+    pub(crate) fn start(config: ReplicaTransportConfig) -> Self {
+        let (sender, events) = crossbeam_channel::unbounded();
+        let sink = move |event| drop(sender.send(event));
+        Self { transport: ReplicaTransport::start(config, sink).unwrap(), events }
+    }
+
+    pub(crate) fn get_address(&self) -> SocketAddr {
+        self.transport.get_local_address()
+    }
+
+    /// Waits for `count` connections in total. A pair of replicas has two.
+    pub(crate) fn wait_for_connections(&self, count: u64) {
+        wait_until(|| self.transport.get_statistics().established_connection_count >= count);
+    }
+
+    pub(crate) fn wait_for_client(&self) -> ClientAddress {
+        self.wait_for_event(|event| match event {
+            ReplicaEvent::ClientConnected(address, _) => Some(address),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn receive_messages(&self, count: usize) -> Vec<Message> {
+        self.collect_messages(count, |event| match event {
+            ReplicaEvent::ReplicaMessages(_, batch) | ReplicaEvent::ClientMessages(_, batch) => {
+                Some(batch)
+            }
+            _ => None,
+        })
+    }
+}
+
+impl Client {
+    pub(crate) fn wait_until_connected(&self) {
+        self.wait_for_event(|event| matches!(event, ClientEvent::Connected(_)).then_some(()));
+    }
+
+    pub(crate) fn receive_messages(&self, count: usize) -> Vec<Message> {
+        self.collect_messages(count, |event| match event {
+            ClientEvent::Messages(_, batch) => Some(batch),
+            _ => None,
+        })
+    }
+}
+
+pub(crate) fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_done() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// The view of the message is `number`.
+fn create_message(number: u32, payload: Payload) -> Message {
+    let (epoch, sender, receiver) = Default::default();
+    Message { epoch, view: View(number), sender, receiver, payload }
+}
+
+fn create_body(number: u32, size: usize) -> Body {
+    let mut bytes = vec![0; size];
+    fastrand::Rng::with_seed(number.into()).fill(&mut bytes);
+    Body::new(bytes)
+}
+
+pub(crate) fn create_heartbeat(number: u32) -> Message {
+    let mut bytes = [1; size_of::<Heartbeat>()];
+    bytes[std::mem::offset_of!(Heartbeat, reserved)..].fill(0);
+    let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
+    create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
+}
+
+pub(crate) fn create_prepare_ok(number: u32) -> Message {
+    create_message(number, Payload::PrepareOk(PrepareOk { op: OpNumber(number.into()) }))
+}
+
+/// `lane` is `Replication` or `Bulk`.
+pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
+    let (epoch, view, timestamp) = Default::default();
+    let content = EntryContent::new(EntryKind::Request, create_body(number, size));
+    let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
+    let prepare = Prepare { commit: OpNumber(0), transfer_id: (lane == Lane::Bulk).into() };
+    create_message(number, Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()))
+}
+
+pub(crate) fn create_request(number: u32, size: usize) -> Message {
+    let (session, acknowledged) = Default::default();
+    let request = Request { session, number: RequestNumber(number.into()), acknowledged };
+    create_message(number, Payload::Request(request, create_body(number, size)))
+}
+
+pub(crate) fn create_reply(number: u32, size: usize) -> Message {
+    let (session, op) = Default::default();
+    let reply = Reply { session, number: RequestNumber(number.into()), op };
+    create_message(number, Payload::Reply(reply, create_body(number, size)))
+}
