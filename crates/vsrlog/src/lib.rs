@@ -1,7 +1,38 @@
 //! A replicated, ordered, durable log on Viewstamped Replication.
+//!
+//! Implement [`StateMachine`], create a cluster with [`create_cluster`], run a [`Replica`] on each
+//! machine, and submit requests through a [`Client`]. Every replica applies the same requests in
+//! the same order. A reply means that the request is synced to disk on a quorum.
+//!
+//! ```
+#![doc = include_str!("../examples/counter.rs")]
+//! ```
+
+mod client;
+mod clock;
+mod config;
+mod create;
+mod log_reader;
+mod replica;
 
 pub use bytes::Bytes;
+pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
+pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
+pub use vsrlog_core::message::{RejectionReason, Role, Standing};
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 pub use vsrlog_core::types::{
     Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
+pub use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
+pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+
+pub use crate::client::{Call, Client, ClientError, ClientOptions, Connector};
+pub use crate::config::{Config, ConfigError, ReplicaConfig, StorageConfig};
+pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
+pub use crate::log_reader::{LogReader, read_log};
+pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+
+/// The device interface, for applications that supply [`ReplicaOptions::disk`].
+pub mod storage {
+    pub use vsrlog_storage::{BLOCK_SIZE, Block, Disk, FileDisk, StorageError};
+}

@@ -1,0 +1,85 @@
+//! Creates clients that share sockets, certificates and resolved addresses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog_core::client::ClientConfig;
+use vsrlog_core::quorum::Membership;
+use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
+
+use super::driver::Driver;
+use super::{Client, ClientError, DriverOwner};
+use crate::config::Config;
+
+/// The settings of the clients of a [`Connector`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientOptions {
+    /// The time after which a call fails. Default: 30 s. See also [`Client::with_timeout`].
+    pub timeout: Duration,
+    /// The time for which [`Connector::connect`] waits for a first replica. Default: 10 s.
+    pub connect_timeout: Duration,
+    /// The most UDP sockets that the clients share. One socket is served by one task at a time.
+    /// Default: 8.
+    pub socket_count: usize,
+    /// The memory limits and retry timers of each client.
+    pub limits: ClientConfig,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            connect_timeout: Duration::from_secs(10),
+            socket_count: 8,
+            limits: ClientConfig::default(),
+        }
+    }
+}
+
+/// Creates clients of one cluster. They have separate sessions and connections but share sockets,
+/// so a process can have thousands. Use a connector and its clones within one tokio runtime.
+#[derive(Clone)]
+pub struct Connector {
+    pub(super) options: ClientOptions,
+    pub(super) membership: Membership,
+    pub(super) transport_config: ClientTransportConfig,
+    pub(super) socket_pool: ClientSocketPool,
+    max_request_bytes: usize,
+}
+
+impl Connector {
+    /// Reads the client certificate and resolves the replicas' addresses. It may block on both.
+    pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
+        let membership = config.to_membership()?;
+        let Config { authority_certificate, client_certificate, client_key, .. } = config;
+        let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
+            .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
+        let addresses = config.resolve_addresses()?;
+        Ok(Self {
+            membership,
+            transport_config: ClientTransportConfig::new(config.cluster_id, addresses, credentials),
+            socket_pool: ClientSocketPool::new(options.socket_count),
+            max_request_bytes: config.protocol.max_request_bytes,
+            options,
+        })
+    }
+
+    /// Returns a client once it is connected to at least one replica.
+    ///
+    /// A wrong cluster id or certificate fails with [`ClientError::Incompatible`], without waiting
+    /// for the timeout.
+    ///
+    /// It needs a tokio runtime with I/O and timers enabled. The client works while that runs.
+    pub async fn connect(&self) -> Result<Client, ClientError> {
+        let client = self.connect_in_background()?;
+        client.owner.driver.wait_until_connected(self.options.connect_timeout).await?;
+        Ok(client)
+    }
+
+    /// Like [`Connector::connect`], but returns at once, even if the cluster is down.
+    pub fn connect_in_background(&self) -> Result<Client, ClientError> {
+        let owner =
+            DriverOwner { driver: Driver::start(self)?, max_request_bytes: self.max_request_bytes };
+        Ok(Client { owner: Arc::new(owner), timeout: self.options.timeout })
+    }
+}

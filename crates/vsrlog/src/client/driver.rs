@@ -1,0 +1,334 @@
+//! Runs the sans-I/O client.
+//!
+//! One mutex guards it. Whoever has an event (a caller, the transport or the timer task) takes the
+//! mutex, passes the event in, and hands the resulting messages to the transport. So no task stands
+//! between a caller and the connection, and the order of calls is the order of locking.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tokio::sync::{Notify, SetOnce, oneshot};
+use vsrlog_core::client::{
+    CallError, CallId, Client as CoreClient, ClientAction, Execution, ReadTarget, Reply,
+};
+use vsrlog_core::entry::Body;
+use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
+use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
+
+use super::{ClientError, Connector};
+use crate::clock::Clock;
+
+/// After one replica has proved incompatible, the time that the others get to accept the client.
+const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait for the delivery of `CloseSession`.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Follows `CloseSession`, which has no answer, on the same stream. No call has this id.
+const CLOSE_QUERY: StatusQuery = StatusQuery { query_id: u64::MAX };
+
+type CallResult = Result<Reply, CallError>;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum CallKind {
+    Request,
+    Read(ReadTarget),
+    Status(ReplicaId),
+}
+
+#[derive(Clone)]
+enum Link {
+    Down,
+    Up,
+    Incompatible(ConnectionError),
+}
+
+struct State {
+    core: CoreClient,
+    transport: Option<ClientTransport>,
+    result_senders: HashMap<CallId, oneshot::Sender<CallResult>>,
+    links: Vec<Link>,
+    /// When the timer task wakes by itself.
+    timer_time: Option<Instant>,
+    has_call_since_timer: bool,
+    is_closed: bool,
+    is_close_pending: bool,
+}
+
+pub(super) struct Driver {
+    state: Mutex<State>,
+    clock: Clock,
+    addresses: Vec<SocketAddr>,
+    retry_timeout: Duration,
+    timer_signal: Notify,
+    link_signal: Notify,
+    close_delivered_signal: Notify,
+    stopped_signal: SetOnce<()>,
+    pub(super) completion_signal: Notify,
+    pub(super) enqueue_lock: tokio::sync::Mutex<()>,
+}
+
+impl Driver {
+    pub(super) fn start(connector: &Connector) -> Result<Arc<Self>, ClientError> {
+        let Connector { options, membership, transport_config, socket_pool, .. } = connector;
+        let clock = Clock::new();
+        let mut core = CoreClient::new(membership.clone(), options.limits.clone(), rand::random());
+        for replica in membership.iter_replicas() {
+            core.handle_disconnected(clock.read_monotonic(), replica);
+        }
+        let driver = Arc::new(Self {
+            state: Mutex::new(State {
+                core,
+                transport: None,
+                result_senders: HashMap::default(),
+                links: vec![Link::Down; membership.get_replica_count()],
+                timer_time: None,
+                has_call_since_timer: false,
+                is_closed: false,
+                is_close_pending: false,
+            }),
+            clock,
+            addresses: transport_config.replica_addresses.clone(),
+            retry_timeout: options.limits.retry_timeout,
+            timer_signal: Notify::new(),
+            link_signal: Notify::new(),
+            close_delivered_signal: Notify::new(),
+            stopped_signal: SetOnce::new(),
+            completion_signal: Notify::new(),
+            enqueue_lock: tokio::sync::Mutex::new(()),
+        });
+        let sink_driver = Arc::clone(&driver);
+        let sink = move |event| sink_driver.handle_event(event);
+        let transport = ClientTransport::connect(socket_pool, transport_config.clone(), sink)
+            .map_err(|error| ClientError::Transport(Arc::new(error)))?;
+        driver.lock_state().transport = Some(transport);
+        tokio::spawn(TimerTask(Arc::clone(&driver)).run_until_closed());
+        Ok(driver)
+    }
+
+    pub(super) fn start_call(
+        &self,
+        kind: CallKind,
+        body: Body,
+        timeout: Duration,
+    ) -> Result<(CallId, oneshot::Receiver<CallResult>), ClientError> {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state, now| {
+            if let Some(error) = self.find_incompatibility(&state.links, kind) {
+                return Err(error);
+            }
+            let deadline = now + timeout;
+            let id = match kind {
+                CallKind::Request => state.core.submit(now, body, deadline),
+                CallKind::Read(target) => state.core.read(now, target, body, deadline),
+                CallKind::Status(replica) => state.core.query_status(now, replica, deadline),
+            }?;
+            state.result_senders.insert(id, sender);
+            state.has_call_since_timer = true;
+            Ok((id, receiver))
+        })
+    }
+
+    pub(super) fn cancel_call(&self, id: CallId) {
+        self.update_state(|state, now| state.core.cancel(now, id));
+    }
+
+    pub(super) fn has_capacity(&self, size: usize) -> bool {
+        self.lock_state().core.has_capacity(size)
+    }
+
+    /// Replaces a timeout by its cause, if that is known.
+    pub(super) fn explain_error(&self, kind: CallKind, error: CallError) -> ClientError {
+        match error {
+            CallError::Timeout { execution: Execution::NotExecuted, .. } => {
+                self.find_incompatibility(&self.lock_state().links, kind).unwrap_or(error.into())
+            }
+            _ => error.into(),
+        }
+    }
+
+    pub(super) async fn wait_until_connected(&self, timeout: Duration) -> Result<(), ClientError> {
+        let mut deadline = self.clock.read_monotonic() + timeout;
+        loop {
+            let link_change = self.link_signal.notified();
+            let links = self.lock_state().links.clone();
+            let now = self.clock.read_monotonic();
+            if links.iter().any(|link| matches!(link, Link::Up)) {
+                return Ok(());
+            }
+            match (0..).map(ReplicaId).take(links.len()).find_map(|id| self.to_error(&links, id)) {
+                Some(error) if now >= deadline || are_all_incompatible(&links) => {
+                    return Err(error);
+                }
+                Some(_) => deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT),
+                None if now >= deadline => {
+                    let addresses = self.addresses.clone();
+                    return Err(ClientError::Unreachable { timeout, addresses });
+                }
+                None => {}
+            }
+            let _ = tokio::time::timeout(deadline - now, link_change).await;
+        }
+    }
+
+    pub(super) fn close(&self) {
+        self.update_state(|state, now| {
+            if !std::mem::replace(&mut state.is_closed, true) {
+                let is_primary_up =
+                    matches!(state.links[state.core.get_primary().to_index()], Link::Up);
+                state.is_close_pending = is_primary_up && state.core.get_session().is_some();
+                state.core.close(now);
+            }
+        });
+        self.timer_signal.notify_one();
+    }
+
+    pub(super) async fn wait_until_stopped(&self) {
+        self.stopped_signal.wait().await;
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Runs `update` under the mutex, and performs the actions that it causes.
+    fn update_state<T>(&self, update: impl FnOnce(&mut State, Instant) -> T) -> T {
+        let mut state = self.lock_state();
+        let output = update(&mut state, self.clock.read_monotonic());
+        let mut completions = Vec::new();
+        while let Some(action) = state.core.poll_action() {
+            match action {
+                ClientAction::Send(replica, message) => state.send_message(replica, message),
+                ClientAction::Complete(id, result) => {
+                    completions.extend(state.result_senders.remove(&id).zip(Some(result)));
+                }
+            }
+        }
+        let deadline = state.core.get_next_deadline();
+        let is_timer_late = deadline.is_some_and(|d| state.timer_time.is_none_or(|time| d < time));
+        if is_timer_late {
+            state.timer_time = deadline;
+        }
+        // A waker may run arbitrary code, such as dropping a call, so none runs under the mutex.
+        drop(state);
+        if is_timer_late {
+            self.timer_signal.notify_one();
+        }
+        if !completions.is_empty() {
+            completions.into_iter().for_each(|(sender, result)| drop(sender.send(result)));
+            self.completion_signal.notify_waiters();
+        }
+        output
+    }
+
+    fn handle_event(&self, event: ClientEvent) {
+        let is_link_change = !matches!(event, ClientEvent::Messages(..));
+        let mut is_close_delivered = false;
+        self.update_state(|state, now| match event {
+            ClientEvent::Messages(_, messages) => {
+                for message in messages {
+                    is_close_delivered |=
+                        matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
+                    state.core.handle_message(now, message);
+                }
+            }
+            ClientEvent::Connected(replica) => {
+                state.links[replica.to_index()] = Link::Up;
+                state.core.handle_connected(now, replica);
+            }
+            ClientEvent::Disconnected(replica, cause) => {
+                let link =
+                    if cause.is_permanent() { Link::Incompatible(cause) } else { Link::Down };
+                if let Link::Up = std::mem::replace(&mut state.links[replica.to_index()], link) {
+                    state.core.handle_disconnected(now, replica);
+                }
+            }
+        });
+        if is_link_change {
+            self.link_signal.notify_waiters();
+        }
+        if is_close_delivered {
+            self.close_delivered_signal.notify_one();
+        }
+    }
+
+    /// Returns an error if every replica that could answer the call is incompatible.
+    fn find_incompatibility(&self, links: &[Link], kind: CallKind) -> Option<ClientError> {
+        match kind {
+            CallKind::Read(ReadTarget::Replica(replica)) | CallKind::Status(replica) => {
+                self.to_error(links, replica)
+            }
+            _ if are_all_incompatible(links) => self.to_error(links, ReplicaId(0)),
+            _ => None,
+        }
+    }
+
+    fn to_error(&self, links: &[Link], replica: ReplicaId) -> Option<ClientError> {
+        let Link::Incompatible(cause) = links.get(replica.to_index())? else { return None };
+        let address = self.addresses[replica.to_index()];
+        Some(ClientError::Incompatible { replica, address, cause: cause.clone() })
+    }
+}
+
+impl State {
+    fn send_message(&self, replica: ReplicaId, message: Message) {
+        if let Some(transport) = &self.transport {
+            transport.send_to_replica(replica, message);
+        }
+    }
+
+    /// Returns whether an answer is to be expected.
+    fn send_close_query(&self) -> bool {
+        if self.is_close_pending {
+            let (epoch, view) = Default::default();
+            let (receiver, payload) =
+                (self.core.get_primary(), Payload::RequestStatus(CLOSE_QUERY));
+            self.send_message(receiver, Message { epoch, view, sender: CLIENT, receiver, payload });
+        }
+        self.is_close_pending
+    }
+}
+
+fn are_all_incompatible(links: &[Link]) -> bool {
+    links.iter().all(|link| matches!(link, Link::Incompatible(_)))
+}
+
+/// Stops the driver when it is dropped, so that no call outlives the runtime that would complete it.
+struct TimerTask(Arc<Driver>);
+
+impl TimerTask {
+    async fn run_until_closed(self) {
+        let driver = &self.0;
+        loop {
+            let (is_closed, timer_time) = driver.update_state(|state, now| {
+                state.core.handle_time(now);
+                // The next call's retry time will be later than this, so a client that is idle
+                // only between calls does not have to wake this task for each of them.
+                let is_active = std::mem::take(&mut state.has_call_since_timer);
+                let idle_time = is_active.then(|| now + driver.retry_timeout);
+                state.timer_time = state.core.get_next_deadline().or(idle_time);
+                (state.is_closed, state.timer_time)
+            });
+            let signal = driver.timer_signal.notified();
+            match timer_time.map(|time| driver.clock.convert_instant(time)) {
+                _ if is_closed => break,
+                Some(time) => drop(tokio::time::timeout_at(time.into(), signal).await),
+                None => signal.await,
+            }
+        }
+        if driver.lock_state().send_close_query() {
+            let delivery = driver.close_delivered_signal.notified();
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, delivery).await;
+        }
+    }
+}
+
+impl Drop for TimerTask {
+    fn drop(&mut self) {
+        self.0.close();
+        let transport = self.0.lock_state().transport.take();
+        drop(transport);
+        let _ = self.0.stopped_signal.set(());
+    }
+}

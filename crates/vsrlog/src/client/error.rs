@@ -1,0 +1,45 @@
+//! Why connecting or a call fails.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog_core::client::{CallError, Execution};
+use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+
+use crate::config::ConfigError;
+
+/// A client's failure. [`ClientError::get_execution`] says whether a request took effect.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants and their fields")]
+pub enum ClientError {
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Certificate(Arc<CertificateError>),
+    #[error(transparent)]
+    Transport(Arc<TransportError>),
+    /// The cluster id, the certificates or the versions of the two sides do not match.
+    #[error("cannot connect to replica {replica} at {address}: {cause}")]
+    Incompatible { replica: ReplicaId, address: SocketAddr, cause: ConnectionError },
+    #[error(
+        "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
+    )]
+    Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
+    #[error("cannot parse the status of replica {replica}: {message}")]
+    InvalidStatus { replica: ReplicaId, message: String },
+}
+
+impl ClientError {
+    /// Returns whether the request took effect.
+    pub fn get_execution(&self) -> Execution {
+        match self {
+            Self::Call(error) => error.get_execution(),
+            _ => Execution::NotExecuted,
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The async client: the sans-I/O client of `vsrlog-core`, a transport and a timer.
+
+mod connector;
+mod driver;
+mod error;
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vsrlog_core::ReplicaStatus;
+use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
+use vsrlog_core::entry::Body;
+use vsrlog_core::types::ReplicaId;
+
+pub use self::connector::{ClientOptions, Connector};
+use self::driver::{CallKind, Driver};
+pub use self::error::ClientError;
+use crate::config::Config;
+
+/// A session with a cluster. It finds the primary, retries and reconnects by itself.
+///
+/// Clones share the session. Calls may be made from any thread, and many may be incomplete at once.
+/// The session ends at [`Client::close`], or when the last clone and the last [`Call`] are dropped.
+#[derive(Clone)]
+pub struct Client {
+    owner: Arc<DriverOwner>,
+    timeout: Duration,
+}
+
+/// Closes the driver, which its task and its transport would otherwise keep alive.
+struct DriverOwner {
+    driver: Arc<Driver>,
+    max_request_bytes: usize,
+}
+
+impl Drop for DriverOwner {
+    fn drop(&mut self) {
+        self.driver.close();
+    }
+}
+
+impl Client {
+    /// Connects with the default options. See [`Connector::connect`].
+    pub async fn connect(config: &Config) -> Result<Self, ClientError> {
+        let config = config.clone();
+        let task = tokio::task::spawn_blocking(move || Connector::new(&config, Default::default()));
+        match task.await.map_err(|error| error.try_into_panic()) {
+            Ok(connector) => connector?.connect().await,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            Err(Err(_)) => Err(CallError::Closed { execution: Execution::NotExecuted }.into()),
+        }
+    }
+
+    /// Returns a clone whose calls fail after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { owner: Arc::clone(&self.owner), timeout }
+    }
+
+    /// Submits a request, without waiting for the returned future to be polled. Requests execute at
+    /// most once, in the order of the calls to this method.
+    ///
+    /// The call fails with [`CallError::QueueFull`] while incomplete calls hold
+    /// [`max_pending_bytes`](crate::ClientConfig::max_pending_bytes). [`Client::enqueue`] waits.
+    pub fn submit(&self, request: impl Into<Bytes>) -> Call {
+        self.start_call(CallKind::Request, request.into())
+    }
+
+    /// Waits until the client has room for `request`, submits it, and returns the call. A producer
+    /// that awaits this method slows down to the cluster's rate. The timeout applies separately to
+    /// the wait and to the call.
+    pub async fn enqueue(&self, request: impl Into<Bytes>) -> Call {
+        let request = request.into();
+        let driver = &self.owner.driver;
+        let start_time = std::time::Instant::now();
+        // The mutex is fair, so small requests cannot starve a large one.
+        let _guard = driver.enqueue_lock.lock().await;
+        loop {
+            let completion = driver.completion_signal.notified();
+            let remaining_time = self.timeout.saturating_sub(start_time.elapsed());
+            let is_final = remaining_time.is_zero() || request.len() > self.owner.max_request_bytes;
+            if is_final || driver.has_capacity(request.len()) {
+                // A concurrent `submit` may have taken the room.
+                let call = self.submit(request.clone());
+                let is_full = matches!(
+                    call.state,
+                    CallState::Refused(ClientError::Call(CallError::QueueFull { .. }))
+                );
+                if is_final || !is_full {
+                    return call;
+                }
+            }
+            let _ = tokio::time::timeout(remaining_time, completion).await;
+        }
+    }
+
+    /// Runs [`StateMachine::read`](crate::StateMachine::read) on the primary, or on another replica
+    /// if the primary does not answer. The result reflects every request that completed, in any
+    /// client, before this call.
+    pub fn read(&self, query: impl Into<Bytes>) -> Call {
+        self.start_call(CallKind::Read(ReadTarget::Primary), query.into())
+    }
+
+    /// Like [`Client::read`], with the same guarantee, but only `replica` answers.
+    pub fn read_from(&self, replica: ReplicaId, query: impl Into<Bytes>) -> Call {
+        self.start_call(CallKind::Read(ReadTarget::Replica(replica)), query.into())
+    }
+
+    /// Asks `replica` for its status. This needs neither a session nor a quorum.
+    pub fn get_status(
+        &self,
+        replica: ReplicaId,
+    ) -> impl Future<Output = Result<ReplicaStatus, ClientError>> + Send + use<> {
+        let call = self.start_call(CallKind::Status(replica), Bytes::new());
+        async move {
+            serde_json::from_slice(&call.await?.body)
+                .map_err(|error| ClientError::InvalidStatus { replica, message: error.to_string() })
+        }
+    }
+
+    /// Returns the size limit of a request or query, from the configuration.
+    pub fn get_max_request_bytes(&self) -> usize {
+        self.owner.max_request_bytes
+    }
+
+    /// Fails the incomplete calls of all clones, and waits briefly until the primary has been told
+    /// to free the session. A session that is not closed stays in the cluster until it expires.
+    pub async fn close(&self) {
+        self.owner.driver.close();
+        self.owner.driver.wait_until_stopped().await;
+    }
+
+    fn start_call(&self, kind: CallKind, bytes: Bytes) -> Call {
+        let (size, limit) = (bytes.len(), self.owner.max_request_bytes);
+        let result = if size > limit {
+            Err(CallError::RequestTooLarge { size, limit }.into())
+        } else {
+            self.owner.driver.start_call(kind, Body::new(bytes), self.timeout)
+        };
+        let state = match result {
+            Ok((id, receiver)) => {
+                CallState::Pending { owner: Arc::clone(&self.owner), kind, id, receiver }
+            }
+            Err(error) => CallState::Refused(error),
+        };
+        Call { state }
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("timeout", &self.timeout).finish_non_exhaustive()
+    }
+}
+
+/// A call that has started. It needs no particular runtime to be awaited.
+///
+/// Dropping it cancels the call. A request that has already been sent still executes.
+#[must_use = "dropping a call cancels it"]
+pub struct Call {
+    state: CallState,
+}
+
+enum CallState {
+    Pending {
+        owner: Arc<DriverOwner>,
+        kind: CallKind,
+        id: CallId,
+        receiver: oneshot::Receiver<Result<Reply, CallError>>,
+    },
+    Refused(ClientError),
+    Complete,
+}
+
+impl Future for Call {
+    type Output = Result<Reply, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let result = match &mut self.state {
+            CallState::Pending { owner, kind, receiver, .. } => {
+                let result = ready!(Pin::new(receiver).poll(context));
+                let result =
+                    result.unwrap_or(Err(CallError::Closed { execution: Execution::Unknown }));
+                result.map_err(|error| owner.driver.explain_error(*kind, error))
+            }
+            CallState::Refused(error) => Err(error.clone()),
+            CallState::Complete => panic!("a Call was polled after it had completed"),
+        };
+        self.state = CallState::Complete;
+        Poll::Ready(result)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if let CallState::Pending { owner, id, .. } = &self.state {
+            owner.driver.cancel_call(*id);
+        }
+    }
+}
+
+impl fmt::Debug for Call {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Call").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,46 @@
+//! Network addresses as written in the configuration.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use super::ConfigError;
+
+/// An address in a form that can be compared without DNS.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Address {
+    Numeric(SocketAddr),
+    Named { host: String, port: u16 },
+}
+
+impl Address {
+    /// Returns, on failure, a phrase that follows the key and value in the error message.
+    pub(super) fn parse(text: &str) -> Result<Self, &'static str> {
+        const SYNTAX_ERROR: &str = "is not of the form host:port, 10.0.0.1:port or [::1]:port";
+        let (host, port) = text.rsplit_once(':').ok_or(SYNTAX_ERROR)?;
+        let port = port.parse().ok().filter(|&port: &u16| port != 0);
+        let port = port.ok_or("does not end with a port from 1 to 65535")?;
+        if let Ok(address) = text.parse() {
+            return Ok(Self::Numeric(address));
+        }
+        let is_host_name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b))
+            && host.bytes().any(|byte| byte.is_ascii_alphabetic());
+        let host = host.to_ascii_lowercase();
+        if is_host_name { Ok(Self::Named { host, port }) } else { Err(SYNTAX_ERROR) }
+    }
+
+    pub(super) fn is_unspecified(&self) -> bool {
+        matches!(self, Self::Numeric(address) if address.ip().is_unspecified())
+    }
+}
+
+/// Picks the lowest address, IPv4 first, so that all hosts agree whatever their resolvers' order.
+pub(super) fn resolve_address(key: &str, address: &str) -> Result<SocketAddr, ConfigError> {
+    let no_address = || io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
+    let result = address.to_socket_addrs().and_then(|list| list.min().ok_or_else(no_address));
+    result.map_err(|cause| ConfigError::UnresolvedAddress {
+        key: key.to_owned(),
+        address: address.to_owned(),
+        cause: Arc::new(cause),
+    })
+}

@@ -1,0 +1,305 @@
+//! The cluster's configuration file, which replicas and clients share.
+//!
+//! In the file, paths are relative to the file and may be omitted. In a loaded [`Config`] they are
+//! all present and absolute.
+
+mod address;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
+
+use self::address::Address;
+pub use self::tuning::StorageConfig;
+
+/// The directory of the default certificate paths.
+pub(crate) const CERTIFICATE_DIRECTORY: &str = "certificates";
+
+/// The configuration of a cluster. `docs/configuration.md` describes the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[non_exhaustive]
+pub struct Config {
+    /// The id that [`create_cluster`](crate::create_cluster) drew.
+    #[serde(with = "hexadecimal")]
+    pub cluster_id: ClusterId,
+    /// The certificate of the authority that signs all other certificates.
+    #[serde(default)]
+    pub authority_certificate: PathBuf,
+    /// The certificate that clients present.
+    #[serde(default)]
+    pub client_certificate: PathBuf,
+    /// The private key of `client_certificate`.
+    #[serde(default)]
+    pub client_key: PathBuf,
+    /// The replicas. The id of a replica is its index.
+    pub replicas: Vec<ReplicaConfig>,
+    /// The protocol's limits and timers.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        serialize_with = "tuning::serialize_overrides"
+    )]
+    pub protocol: ProtocolConfig,
+    /// The log's sizes.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        serialize_with = "tuning::serialize_overrides"
+    )]
+    pub storage: StorageConfig,
+}
+
+/// The configuration of one replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[non_exhaustive]
+pub struct ReplicaConfig {
+    /// Where others reach the replica: `host:port`, `10.0.0.1:port` or `[::1]:port`, over UDP.
+    pub address: String,
+    /// The failure domain. With several zones, a reply means that two of them have the request.
+    #[serde(default)]
+    pub zone: u8,
+    /// The address to bind, if it is not `address`.
+    pub listen_address: Option<String>,
+    /// The directory of the replica's log.
+    #[serde(default)]
+    pub data_directory: PathBuf,
+    /// The certificate that the replica presents.
+    #[serde(default)]
+    pub certificate: PathBuf,
+    /// The private key of `certificate`.
+    #[serde(default)]
+    pub key: PathBuf,
+}
+
+/// A configuration cannot be read, written or used.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum ConfigError {
+    #[error("cannot {operation} configuration file {}: {cause}", path.display())]
+    Io { operation: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    #[error("invalid configuration file {}: {message}", path.display())]
+    InvalidFile { path: PathBuf, message: String },
+    #[error("invalid configuration: {0}")]
+    InvalidValue(String),
+    #[error("cannot resolve {key} = {address:?}: {cause}")]
+    UnresolvedAddress { key: String, address: String, cause: Arc<io::Error> },
+}
+
+impl Config {
+    /// Reads and validates the TOML file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        let bytes = fs::read(path).map_err(create_io_error("read", path))?;
+        let directory = get_parent_directory(path).map_err(create_io_error("read", path))?;
+        Self::parse(&bytes, &directory)
+            .map_err(|message| ConfigError::InvalidFile { path: path.to_owned(), message })
+    }
+
+    /// Validates the configuration, and atomically creates or replaces the file at `path`. Paths
+    /// below the file's directory are written relative to it.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
+        self.validate()?;
+        let path = path.as_ref();
+        self.write_file(path).map_err(create_io_error("write", path))
+    }
+
+    /// Checks every value, without reading files or resolving host names.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.check_values().map_err(ConfigError::InvalidValue)
+    }
+
+    /// Iterates over the ids of all replicas.
+    pub fn iter_replica_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        (0..=u8::MAX).take(self.replicas.len()).map(ReplicaId)
+    }
+
+    /// Creates a configuration with the default paths below `directory`.
+    pub(crate) fn new(
+        cluster_id: ClusterId,
+        replicas: Vec<ReplicaConfig>,
+        directory: &Path,
+    ) -> Self {
+        let (authority_certificate, client_certificate, client_key, protocol, storage) =
+            Default::default();
+        let mut config = Self {
+            cluster_id,
+            authority_certificate,
+            client_certificate,
+            client_key,
+            replicas,
+            protocol,
+            storage,
+        };
+        config.complete_paths(directory);
+        config
+    }
+
+    /// Validates the configuration and returns its membership.
+    pub(crate) fn to_membership(&self) -> Result<Membership, ConfigError> {
+        self.validate()?;
+        self.create_membership().map_err(ConfigError::InvalidValue)
+    }
+
+    /// Resolves the address of every replica. It may block on DNS.
+    pub(crate) fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, ConfigError> {
+        let resolve = |(index, replica): (usize, &ReplicaConfig)| {
+            address::resolve_address(&format!("replicas[{index}].address"), &replica.address)
+        };
+        self.replicas.iter().enumerate().map(resolve).collect()
+    }
+
+    pub(crate) fn resolve_listen_address(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<Option<SocketAddr>, ConfigError> {
+        let key = format!("replicas[{replica}].listen_address");
+        let address = self.replicas[replica.to_index()].listen_address.as_deref();
+        address.map(|address| address::resolve_address(&key, address)).transpose()
+    }
+
+    fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
+        let mut config: Self =
+            toml::from_str(&decode_text(bytes)?).map_err(|error| error.to_string())?;
+        config.complete_paths(directory);
+        config.check_values()?;
+        Ok(config)
+    }
+
+    fn create_membership(&self) -> Result<Membership, String> {
+        let zones = self.replicas.iter().map(|replica| replica.zone).collect();
+        Membership::new(Epoch(0), zones).map_err(|error| format!("replicas: {error}"))
+    }
+
+    fn check_values(&self) -> Result<(), String> {
+        self.create_membership()?;
+        let mut addresses = Vec::new();
+        for (index, replica) in self.replicas.iter().enumerate() {
+            let describe = |key: &str, value: &str, reason: &str| {
+                format!("replicas[{index}].{key} = {value:?} {reason}")
+            };
+            let describe_address = |reason: &str| describe("address", &replica.address, reason);
+            let address = Address::parse(&replica.address).map_err(describe_address)?;
+            if address.is_unspecified() {
+                return Err(describe_address("is a wildcard, which only listen_address may be"));
+            }
+            if let Some(other) = addresses.iter().position(|other| *other == address) {
+                return Err(describe_address(&format!("is also the address of replicas[{other}]")));
+            }
+            addresses.push(address);
+            if let Some(value) = &replica.listen_address {
+                Address::parse(value)
+                    .map_err(|reason| describe("listen_address", value, reason))?;
+            }
+        }
+        self.protocol.validate().map_err(|error| format!("protocol.{error}"))?;
+        self.storage.check_values()
+    }
+
+    /// Calls `visit` with each path and its default.
+    fn visit_paths(&mut self, mut visit: impl FnMut(&mut PathBuf, String)) {
+        visit(&mut self.authority_certificate, format!("{CERTIFICATE_DIRECTORY}/authority.pem"));
+        visit(&mut self.client_certificate, format!("{CERTIFICATE_DIRECTORY}/client.pem"));
+        visit(&mut self.client_key, format!("{CERTIFICATE_DIRECTORY}/client.key"));
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            visit(&mut replica.data_directory, format!("replica-{index}"));
+            visit(&mut replica.certificate, format!("{CERTIFICATE_DIRECTORY}/replica-{index}.pem"));
+            visit(&mut replica.key, format!("{CERTIFICATE_DIRECTORY}/replica-{index}.key"));
+        }
+    }
+
+    fn complete_paths(&mut self, directory: &Path) {
+        self.visit_paths(|path, default| {
+            let is_omitted = path.as_os_str().is_empty();
+            *path = if is_omitted { directory.join(default) } else { directory.join(&*path) };
+        });
+    }
+
+    fn write_file(&self, path: &Path) -> io::Result<()> {
+        let directory = get_parent_directory(path)?;
+        let working_directory = std::path::absolute(".").unwrap_or_default();
+        let mut config = self.clone();
+        config.visit_paths(|path, _| {
+            let absolute_path = working_directory.join(&*path);
+            *path = match absolute_path.strip_prefix(&directory) {
+                // An empty path would be loaded as an omitted one.
+                Ok(relative_path) if relative_path.as_os_str().is_empty() => ".".into(),
+                Ok(relative_path) => relative_path.to_owned(),
+                Err(_) => absolute_path,
+            };
+        });
+        let text = toml::to_string(&config).map_err(io::Error::other)?;
+        let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()));
+        let mut file = File::create_new(&temporary_path)?;
+        file.write_all(text.as_bytes())
+            .and_then(|()| file.sync_all())
+            .and_then(|()| fs::rename(&temporary_path, path))
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        File::open(directory)?.sync_all()
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+fn create_io_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ConfigError {
+    move |cause| ConfigError::Io { operation, path: path.to_owned(), cause: Arc::new(cause) }
+}
+
+fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    path.pop();
+    Ok(path)
+}
+
+/// Accepts UTF-8 with or without a byte order mark, and UTF-16 with one, as Windows tools write it.
+fn decode_text(bytes: &[u8]) -> Result<String, String> {
+    let decode_utf16 = |bytes: &[u8], convert: fn([u8; 2]) -> u16| {
+        let (pairs, remainder) = bytes.as_chunks();
+        let units: Vec<u16> = pairs.iter().copied().map(convert).collect();
+        let text = String::from_utf16(&units).ok().filter(|_| remainder.is_empty());
+        text.ok_or_else(|| "it has a UTF-16 byte order mark but is not valid UTF-16".to_owned())
+    };
+    match bytes {
+        [0xff, 0xfe, text @ ..] => decode_utf16(text, u16::from_le_bytes),
+        [0xfe, 0xff, text @ ..] => decode_utf16(text, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, text @ ..] | text => String::from_utf8(text.to_vec()).map_err(|error| {
+            let valid_text = &text[..error.utf8_error().valid_up_to()];
+            let line_number = valid_text.split(|&byte| byte == b'\n').count();
+            format!("line {line_number} is not valid UTF-8")
+        }),
+    }
+}
+
+/// TOML integers have 64 bits, so a cluster id is a string.
+mod hexadecimal {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use vsrlog_core::types::ClusterId;
+
+    pub(super) fn serialize<S: Serializer>(id: &ClusterId, output: S) -> Result<S::Ok, S::Error> {
+        output.collect_str(id)
+    }
+
+    pub(super) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<ClusterId, D::Error> {
+        let text = String::deserialize(input)?;
+        let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let id = u128::from_str_radix(&text, 16).ok().filter(|_| is_valid).map(ClusterId::from);
+        id.ok_or_else(|| {
+            Error::custom(format!("cluster_id = {text:?} is not 32 hexadecimal digits"))
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Creates a cluster: its id, certificates, initial data directories and configuration file.
+//!
+//! Each directory is created exclusively, so nothing is overwritten and two concurrent calls cannot
+//! mix their files. The configuration file is written last: if it exists, the cluster is complete.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use vsrlog_core::storage::DurableState;
+use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
+use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
+
+use crate::config::{CERTIFICATE_DIRECTORY, Config, ConfigError, ReplicaConfig};
+
+/// The name of the configuration file that [`create_cluster`] writes.
+pub const CONFIG_FILE_NAME: &str = "cluster.toml";
+
+/// Where a replica of a new cluster runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaLocation {
+    /// See [`ReplicaConfig::address`].
+    pub address: String,
+    /// See [`ReplicaConfig::zone`].
+    pub zone: u8,
+    /// See [`ReplicaConfig::listen_address`].
+    pub listen_address: Option<String>,
+}
+
+impl ReplicaLocation {
+    /// Creates the location of a replica that binds `address` itself.
+    pub fn new(address: impl ToString, zone: u8) -> Self {
+        Self { address: address.to_string(), zone, listen_address: None }
+    }
+}
+
+/// Why [`create_cluster`] failed. It has removed whatever it had created.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum CreateError {
+    #[error("{} already exists; creating a cluster overwrites nothing", .0.display())]
+    AlreadyExists(PathBuf),
+    #[error("cannot create {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("cannot format {}: {cause}", path.display())]
+    Storage { path: PathBuf, cause: StorageError },
+}
+
+/// Creates a cluster in `directory`, which is created if it is missing.
+///
+/// | Path | Content |
+/// |---|---|
+/// | `cluster.toml` | The returned configuration |
+/// | `certificates/` | The authority, one certificate per replica, one for clients, and their keys |
+/// | `replica-N/` | The initial data directory of replica N |
+///
+/// Move each data directory to its machine, and keep no copy: a replica that started from it again
+/// would vote as if it had never acknowledged anything. A replacement starts without a directory.
+pub fn create_cluster(
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+) -> Result<Config, CreateError> {
+    let directory = directory.as_ref();
+    let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
+    let to_replica = |ReplicaLocation { address, zone, listen_address }| ReplicaConfig {
+        address,
+        zone,
+        listen_address,
+        ..ReplicaConfig::default()
+    };
+    let replicas = locations.iter().cloned().map(to_replica).collect();
+    let config = Config::new(rand::random::<u128>().into(), replicas, &directory);
+    let membership = config.to_membership()?;
+    let config_path = directory.join(CONFIG_FILE_NAME);
+    if config_path.symlink_metadata().is_ok() {
+        return Err(CreateError::AlreadyExists(config_path));
+    }
+
+    let mut created = CreatedPaths::default();
+    created.create_missing_ancestors(&directory)?;
+    let certificate_directory = directory.join(CERTIFICATE_DIRECTORY);
+    created.create_directory(&certificate_directory)?;
+    write_certificates(&config, &certificate_directory)?;
+    for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
+        let path = &replica_config.data_directory;
+        created.create_directory(path)?;
+        let identity =
+            ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
+        FileDisk::open(path)
+            .and_then(|disk| format_directory(&disk, &identity, DurableState::default()))
+            .map_err(|cause| CreateError::Storage { path: path.clone(), cause })?;
+    }
+    created.config_file = Some(config_path.clone());
+    config.save(&config_path)?;
+    created.keep_paths();
+    Ok(config)
+}
+
+fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateError> {
+    let authority = CertificateAuthority::generate()?;
+    authority.save(&config.authority_certificate, directory.join("authority.key"))?;
+    let client = authority.issue_certificate(&Identity::Client("default".to_owned()))?;
+    client.save(&config.client_certificate, &config.client_key)?;
+    for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
+        let issued = authority.issue_certificate(&Identity::Replica(replica))?;
+        issued.save(&replica_config.certificate, &replica_config.key)?;
+    }
+    sync_directory(directory)
+}
+
+fn sync_directory(path: &Path) -> Result<(), CreateError> {
+    File::open(path).and_then(|directory| directory.sync_all()).map_err(create_io_error(path))
+}
+
+fn create_io_error(path: &Path) -> impl FnOnce(io::Error) -> CreateError {
+    move |cause| match cause.kind() {
+        io::ErrorKind::AlreadyExists => CreateError::AlreadyExists(path.to_owned()),
+        _ => CreateError::Io { path: path.to_owned(), cause },
+    }
+}
+
+/// Removes what was created when it is dropped.
+#[derive(Default)]
+struct CreatedPaths {
+    /// Removed only if empty, because others may have put files there.
+    ancestors: Vec<PathBuf>,
+    directories: Vec<PathBuf>,
+    config_file: Option<PathBuf>,
+}
+
+impl CreatedPaths {
+    fn create_missing_ancestors(&mut self, path: &Path) -> Result<(), CreateError> {
+        self.ancestors =
+            path.ancestors().take_while(|path| !path.exists()).map(Path::to_owned).collect();
+        fs::create_dir_all(path).map_err(create_io_error(path))?;
+        self.ancestors.iter().filter_map(|path| path.parent()).try_for_each(sync_directory)
+    }
+
+    fn create_directory(&mut self, path: &Path) -> Result<(), CreateError> {
+        fs::create_dir(path).map_err(create_io_error(path))?;
+        self.directories.push(path.to_owned());
+        path.parent().map_or(Ok(()), sync_directory)
+    }
+
+    fn keep_paths(&mut self) {
+        self.ancestors.clear();
+        self.directories.clear();
+        self.config_file = None;
+    }
+}
+
+impl Drop for CreatedPaths {
+    fn drop(&mut self) {
+        // The error that caused the removal is the one to report.
+        self.config_file.iter().for_each(|path| drop(fs::remove_file(path)));
+        self.directories.iter().for_each(|path| drop(fs::remove_dir_all(path)));
+        self.ancestors.iter().for_each(|path| drop(fs::remove_dir(path)));
+    }
+}

@@ -1,0 +1,160 @@
+//! Starting and stopping a replica's threads.
+//!
+//! A replica is fail-stop: the first error or panic in any thread stops all of them, and becomes
+//! the result of [`Replica::wait`](super::Replica::wait). The host process keeps running.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use tokio::sync::SetOnce;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_storage::StorageError;
+
+use super::ReplicaError;
+
+pub(super) struct Lifecycle {
+    pub(super) replica: ReplicaId,
+    data_directory: PathBuf,
+    is_stopping: AtomicBool,
+    /// Never sent on. Dropping it wakes every sleeping thread.
+    stop_sender: Mutex<Option<Sender<()>>>,
+    stop_receiver: Receiver<()>,
+    first_error: OnceLock<ReplicaError>,
+    stopped_signal: OnceLock<()>,
+    async_stopped_signal: SetOnce<()>,
+}
+
+impl Lifecycle {
+    pub(super) fn new(replica: ReplicaId, data_directory: PathBuf) -> Self {
+        let (stop_sender, stop_receiver) = crossbeam_channel::bounded(0);
+        Self {
+            replica,
+            data_directory,
+            is_stopping: AtomicBool::new(false),
+            stop_sender: Mutex::new(Some(stop_sender)),
+            stop_receiver,
+            first_error: OnceLock::new(),
+            stopped_signal: OnceLock::new(),
+            async_stopped_signal: SetOnce::new(),
+        }
+    }
+
+    pub(super) fn request_stop(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.stop_sender.lock().unwrap_or_else(PoisonError::into_inner).take();
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps for `duration` or until a stop is requested, and returns whether to keep running.
+    pub(super) fn sleep_while_running(&self, duration: Duration) -> bool {
+        self.stop_receiver.recv_timeout(duration).is_err_and(|error| error.is_timeout())
+    }
+
+    /// Announces that the threads have ended, and that the port and the directory are free.
+    pub(super) fn mark_stopped(&self) {
+        let _ = self.stopped_signal.set(());
+        let _ = self.async_stopped_signal.set(());
+    }
+
+    pub(super) fn wait_until_stopped(&self) -> Result<(), ReplicaError> {
+        self.stopped_signal.wait();
+        self.get_result()
+    }
+
+    pub(super) async fn wait_until_stopped_async(&self) -> Result<(), ReplicaError> {
+        self.async_stopped_signal.wait().await;
+        self.get_result()
+    }
+
+    pub(super) fn convert_storage_error(&self, cause: StorageError) -> ReplicaError {
+        let data_directory = self.data_directory.clone();
+        ReplicaError::Storage { data_directory, cause: Arc::new(cause) }
+    }
+
+    fn get_result(&self) -> Result<(), ReplicaError> {
+        self.first_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Does not log, because logging may be what panicked.
+    pub(super) fn record_monitor_panic(&self) {
+        let (thread, message) = (format!("vsr{}-monitor", self.replica), "see stderr".to_owned());
+        let _ = self.first_error.set(ReplicaError::ThreadPanic { thread, message });
+    }
+
+    fn record_error(&self, error: ReplicaError) {
+        let _ = self.first_error.set(error.clone());
+        self.request_stop();
+        tracing::error!(replica = self.replica.0, "the replica stops: {error}");
+    }
+}
+
+/// Threads that are stopped and joined when the group is dropped.
+pub(super) struct ThreadGroup {
+    lifecycle: Arc<Lifecycle>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl ThreadGroup {
+    pub(super) fn new(lifecycle: &Arc<Lifecycle>) -> Self {
+        Self { lifecycle: Arc::clone(lifecycle), threads: Vec::new() }
+    }
+
+    /// Starts a thread named `vsr<replica>-<role>`. Linux shows the first 15 bytes of a name.
+    pub(super) fn spawn_thread(
+        &mut self,
+        role: &str,
+        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
+    ) -> Result<(), ReplicaError> {
+        let lifecycle = Arc::clone(&self.lifecycle);
+        let name = format!("vsr{}-{role}", lifecycle.replica);
+        let thread = name.clone();
+        let run_guarded = move || {
+            let result =
+                catch_unwind(AssertUnwindSafe(|| run(&lifecycle))).unwrap_or_else(|panic| {
+                    Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })
+                });
+            if let Err(error) = result {
+                lifecycle.record_error(error);
+            }
+        };
+        let handle = thread::Builder::new().name(name.clone()).spawn(run_guarded);
+        let to_error = |cause| ReplicaError::ThreadSpawn { thread: name, cause: Arc::new(cause) };
+        self.threads.push(handle.map_err(to_error)?);
+        Ok(())
+    }
+
+    pub(super) fn spawn_storage_thread(
+        &mut self,
+        role: &str,
+        run: impl FnOnce(&Lifecycle) -> Result<(), StorageError> + Send + 'static,
+    ) -> Result<(), ReplicaError> {
+        self.spawn_thread(role, |lifecycle| {
+            run(lifecycle).map_err(|cause| lifecycle.convert_storage_error(cause))
+        })
+    }
+}
+
+impl Drop for ThreadGroup {
+    fn drop(&mut self) {
+        self.lifecycle.request_stop();
+        for thread in self.threads.drain(..) {
+            // Each thread has already recorded its own panic.
+            let _ = thread.join();
+        }
+    }
+}
+
+pub(super) fn describe_panic(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<&str>().copied();
+    let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
+    text.unwrap_or("the panic payload is not a string").to_owned()
+}

@@ -1,0 +1,216 @@
+//! A running replica: the sans-I/O replica of `vsrlog-core` and the threads that serve it.
+//!
+//! ```text
+//! network threads --> protocol --> wal, read --(completions)--> protocol
+//!        ^               |    \--> apply --(progress)--> protocol
+//!        \---messages----/-----------/
+//! ```
+//!
+//! The channels never block, because the protocol thread must not. They are bounded at their
+//! sources: a network event holds its connection's inbound credit until it is dropped, and the
+//! protocol limits its outstanding writes, reads and executions.
+
+mod apply_thread;
+mod error;
+mod lifecycle;
+mod monitor;
+mod protocol_thread;
+mod storage_threads;
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use crossbeam_channel::{Sender, bounded, unbounded};
+use vsrlog_core::ReplicaStatus;
+use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::types::{BootId, ReplicaId};
+use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
+use vsrlog_transport::{Credentials, ReplicaTransport, ReplicaTransportConfig};
+
+pub use self::error::ReplicaError;
+use self::lifecycle::{Lifecycle, ThreadGroup};
+use self::protocol_thread::{Event, ProtocolThread};
+use crate::clock::Clock;
+use crate::config::Config;
+
+/// Protocol events that wait to be logged. Further ones are dropped.
+const MAX_TRACE_EVENT_COUNT: usize = 256;
+
+/// The settings of one start of a replica.
+#[derive(Clone, Default)]
+pub struct ReplicaOptions {
+    /// Vouches that the data directory is the one that the replica last wrote, not an older copy.
+    /// The replica's vote then counts in full, which lets a cluster resume after an outage with one
+    /// replica fewer. If the directory is an older copy, committed requests can be lost.
+    pub trust_disk: bool,
+    /// Replaces the configured data directory, for example to inject faults.
+    pub disk: Option<Arc<dyn Disk>>,
+}
+
+/// A replica that runs on its own threads. Dropping it shuts it down.
+pub struct Replica {
+    lifecycle: Arc<Lifecycle>,
+    status: Arc<Mutex<ReplicaStatus>>,
+    _monitor: ThreadGroup,
+}
+
+impl Replica {
+    /// Binds the replica's port, verifies its log, starts its threads and returns. It blocks, and
+    /// needs no async runtime.
+    ///
+    /// `state_machine` must be in its initial state: the replica applies the whole log to it. A
+    /// missing or empty data directory starts a replacement, which copies the log from its peers
+    /// before it votes. If the port or the directory is in use, nothing on disk is changed.
+    pub fn start(
+        config: &Config,
+        replica: ReplicaId,
+        options: ReplicaOptions,
+        state_machine: impl StateMachine + Send + 'static,
+    ) -> Result<Self, ReplicaError> {
+        let membership = config.to_membership()?;
+        let Some(replica_config) = config.replicas.get(replica.to_index()) else {
+            let replica_count = config.replicas.len();
+            return Err(ReplicaError::UnknownReplica { replica, replica_count });
+        };
+        let directory = &replica_config.data_directory;
+        let lifecycle = Arc::new(Lifecycle::new(replica, directory.clone()));
+        let to_error = |cause| lifecycle.convert_storage_error(cause);
+        let open_disk = || FileDisk::open(directory).map(|disk| Arc::new(disk) as Arc<dyn Disk>);
+
+        // The lock comes first, so that a second process never talks to the first one's peers. A
+        // missing directory has no first process, and is created only once the port is bound.
+        let mut disk = options.disk;
+        if disk.is_none() && directory.exists() {
+            disk = Some(open_disk().map_err(to_error)?);
+        }
+        let (event_sender, events) = unbounded();
+        let transport = Arc::new(start_transport(config, replica, event_sender.clone())?);
+        let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
+        let identity =
+            ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
+        let Storage { stored_state, writer, reader, preparer, .. } =
+            Storage::open(disk, &identity, &config.storage.to_options()).map_err(to_error)?;
+        monitor::log_start(replica, directory, &stored_state, options.trust_disk);
+
+        let protocol_config = config.protocol.clone();
+        let core_options = vsrlog_core::ReplicaOptions {
+            id: replica,
+            membership,
+            config: protocol_config.clone(),
+            boot_id: BootId(rand::random_range(1..=u64::MAX)),
+            trust_disk: options.trust_disk,
+        };
+        let clock = Clock::new();
+        let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
+        let status = Arc::new(Mutex::new(core.get_status()));
+
+        // The protocol thread starts first: it owns the senders whose closing ends the others.
+        let mut workers = ThreadGroup::new(&lifecycle);
+        let (writes, write_receiver) = unbounded();
+        let (reads, read_receiver) = unbounded();
+        let (executions, execution_receiver) = unbounded();
+        let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
+        let protocol = ProtocolThread {
+            replica: core,
+            clock,
+            transport: Arc::clone(&transport),
+            events,
+            writes,
+            reads,
+            executions,
+            trace_events,
+            status: Arc::clone(&status),
+        };
+        workers.spawn_thread("protocol", move |lifecycle| {
+            protocol.run_loop(lifecycle);
+            Ok(())
+        })?;
+        let events = event_sender.clone();
+        workers.spawn_storage_thread("wal", move |lifecycle| {
+            storage_threads::run_writer(lifecycle, writer, &write_receiver, &events)
+        })?;
+        let events = event_sender.clone();
+        workers.spawn_storage_thread("read", move |lifecycle| {
+            storage_threads::run_reader(lifecycle, reader, &read_receiver, &events)
+        })?;
+        workers.spawn_storage_thread("prepare", move |lifecycle| {
+            storage_threads::run_preparer(lifecycle, preparer)
+        })?;
+        workers.spawn_thread("apply", move |lifecycle| {
+            apply_thread::run_executor(
+                lifecycle,
+                &protocol_config,
+                state_machine,
+                &execution_receiver,
+                &event_sender,
+                &transport,
+            )
+        })?;
+
+        let mut monitor = ThreadGroup::new(&lifecycle);
+        let monitored_status = Arc::clone(&status);
+        monitor.spawn_thread("monitor", move |lifecycle| {
+            monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
+            Ok(())
+        })?;
+        Ok(Self { lifecycle, status, _monitor: monitor })
+    }
+
+    /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.
+    pub fn get_status(&self) -> ReplicaStatus {
+        self.status.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Blocks until the replica has stopped and has released its port and its directory.
+    ///
+    /// A replica stops by itself, with an error, after a failed write or sync, or a panic in the
+    /// state machine or in one of its threads.
+    pub fn wait(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.wait_until_stopped()
+    }
+
+    /// Like [`Replica::wait`], without blocking the thread. It works in any async runtime.
+    pub async fn wait_async(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.wait_until_stopped_async().await
+    }
+
+    /// Stops the replica and then [waits](Replica::wait). The log is sealed, and requests that it
+    /// had not answered are retried by their clients.
+    pub fn shutdown(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.request_stop();
+        self.wait()
+    }
+}
+
+impl fmt::Debug for Replica {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Replica").field(&self.get_status()).finish()
+    }
+}
+
+fn start_transport(
+    config: &Config,
+    replica: ReplicaId,
+    events: Sender<Event>,
+) -> Result<ReplicaTransport, ReplicaError> {
+    let paths = &config.replicas[replica.to_index()];
+    let credentials =
+        Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
+            .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
+    let addresses = config.resolve_addresses()?;
+    let listen_address =
+        config.resolve_listen_address(replica)?.unwrap_or(addresses[replica.to_index()]);
+    let transport_config = ReplicaTransportConfig::new(
+        config.cluster_id,
+        replica,
+        listen_address,
+        addresses,
+        credentials,
+    );
+    let sink = move |event| {
+        monitor::log_link_event(replica, &event);
+        let _ = events.send(Event::Transport(event));
+    };
+    ReplicaTransport::start(transport_config, sink)
+        .map_err(|error| ReplicaError::Transport(Arc::new(error)))
+}

@@ -1,0 +1,106 @@
+//! Logs changes of the replica's status, and joins the other threads when the replica stops.
+//!
+//! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing.
+
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use vsrlog_core::storage::StoredState;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{ReplicaStatus, TraceEvent};
+use vsrlog_transport::ReplicaEvent;
+
+use super::lifecycle::{Lifecycle, ThreadGroup};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A shorter wait, such as a view change, is routine.
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(super) fn log_start(id: ReplicaId, directory: &Path, stored: &StoredState, trust_disk: bool) {
+    let (replica, directory) = (id.0, directory.display());
+    let (view, head_op) = (stored.durable_state.view.0, stored.head.op.0);
+    tracing::info!(replica, %directory, view, head_op, trust_disk, "starting");
+    if stored.durable_state.is_empty {
+        tracing::warn!(replica, %directory, "data is missing; no vote until it is copied from peers");
+    }
+    if !stored.damaged_ranges.is_empty() {
+        tracing::warn!(replica, ops = ?stored.damaged_ranges, "damaged ops need repair from peers");
+    }
+}
+
+pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {
+    match event {
+        ReplicaEvent::ReplicaDisconnected(peer, cause) if cause.is_permanent() => {
+            tracing::warn!(replica = id.0, peer = peer.0, "cannot connect: {cause}");
+        }
+        ReplicaEvent::ReplicaDisconnected(peer, cause) => {
+            tracing::debug!(replica = id.0, peer = peer.0, "disconnected: {cause}");
+        }
+        _ => {}
+    }
+}
+
+/// Announces the stop however the monitor ends, even by a panic in a `tracing` subscriber.
+struct StopGuard<'a> {
+    lifecycle: &'a Lifecycle,
+    workers: Option<ThreadGroup>,
+}
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.lifecycle.record_monitor_panic();
+        }
+        self.workers = None;
+        self.lifecycle.mark_stopped();
+    }
+}
+
+pub(super) fn run_monitor(
+    lifecycle: &Lifecycle,
+    workers: ThreadGroup,
+    shared_status: &Mutex<ReplicaStatus>,
+    trace_events: &Receiver<TraceEvent>,
+) {
+    let _guard = StopGuard { lifecycle, workers: Some(workers) };
+    let get_status = || shared_status.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let replica = lifecycle.replica.0;
+    let mut previous = get_status();
+    let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
+    while lifecycle.sleep_while_running(POLL_INTERVAL) {
+        for event in trace_events.try_iter().take(trace_events.len()) {
+            tracing::debug!(replica, ?event, "protocol event");
+        }
+        let status = get_status();
+        log_changes(&previous, &status);
+        let now = Instant::now();
+        match status.wait_reason {
+            None => warning_time = now + FIRST_WARNING_DELAY,
+            Some(reason) if now >= warning_time => {
+                tracing::warn!(replica, "not serving: {reason}");
+                warning_time = now + WARNING_INTERVAL;
+            }
+            Some(_) => {}
+        }
+        previous = status;
+    }
+}
+
+fn log_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
+    let ReplicaStatus { id, view, primary, role, standing, damaged_op_count, .. } = *status;
+    let replica = id.0;
+    if (view, role) != (previous.view, previous.role) {
+        tracing::info!(replica, view = view.0, primary = primary.0, ?role, "view or role changed");
+    }
+    if standing != previous.standing {
+        tracing::info!(replica, ?standing, commit = status.commit.0, "standing changed");
+    }
+    if damaged_op_count > previous.damaged_op_count {
+        tracing::warn!(replica, damaged_op_count, "found damaged ops; repairing them from peers");
+    } else if damaged_op_count == 0 && previous.damaged_op_count > 0 {
+        tracing::info!(replica, "all damaged ops are repaired");
+    }
+}

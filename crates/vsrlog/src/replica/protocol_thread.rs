@@ -1,0 +1,134 @@
+//! The thread that owns the protocol state. It waits only for its next event: it does no I/O and no
+//! logging, and its sends never block.
+//!
+//! It handles every event that is ready before it polls for actions, so batches grow with load and
+//! need no timer.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use vsrlog_core::entry::Body;
+use vsrlog_core::message::{CLIENT, Message, Payload};
+use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
+use vsrlog_core::types::{ClientAddress, Instant};
+use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, ReplicaStatus, TraceEvent};
+use vsrlog_transport::{ReplicaEvent, ReplicaTransport};
+
+use super::lifecycle::Lifecycle;
+use crate::clock::Clock;
+
+/// Bounds the time for which a busy input delays timers and actions.
+const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
+/// The age that the published status may reach, and the time that a stop request may wait.
+const STATUS_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) enum Event {
+    Transport(ReplicaEvent),
+    WriteCompleted(u64),
+    ReadCompleted(u64, ReadOutcome),
+    LogSpace(bool),
+    Executor(ExecutorEvent),
+}
+
+pub(super) struct ProtocolThread {
+    pub(super) replica: vsrlog_core::Replica,
+    pub(super) clock: Clock,
+    pub(super) transport: Arc<ReplicaTransport>,
+    pub(super) events: Receiver<Event>,
+    pub(super) writes: Sender<WriteCommand>,
+    pub(super) reads: Sender<ReadCommand>,
+    pub(super) executions: Sender<ExecutorCommand>,
+    pub(super) trace_events: Sender<TraceEvent>,
+    pub(super) status: Arc<Mutex<ReplicaStatus>>,
+}
+
+impl ProtocolThread {
+    pub(super) fn run_loop(mut self, lifecycle: &Lifecycle) {
+        let mut status_time = Instant(0);
+        while !lifecycle.is_stopping() {
+            self.perform_actions();
+            let deadline = self.replica.get_next_deadline().min(status_time);
+            let mut next_event =
+                self.events.recv_deadline(self.clock.convert_instant(deadline)).ok();
+            let now = self.clock.read_both();
+            self.replica.handle_time(now);
+            let mut message_count = 0;
+            while let Some(event) = next_event.take() {
+                message_count += self.handle_event(event).max(1);
+                if message_count < MAX_BATCH_MESSAGE_COUNT {
+                    next_event = self.events.try_recv().ok();
+                }
+            }
+            if now.monotonic >= status_time {
+                status_time = now.monotonic + STATUS_INTERVAL;
+                if let Ok(mut status) = self.status.try_lock() {
+                    *status = self.replica.get_status();
+                }
+            }
+        }
+    }
+
+    /// Returns the number of messages in `event`.
+    fn handle_event(&mut self, event: Event) -> usize {
+        let mut message_count = 0;
+        match event {
+            Event::Transport(ReplicaEvent::ReplicaMessages(_, messages)) => {
+                for message in messages {
+                    message_count += 1;
+                    self.replica.handle_replica_message(message);
+                }
+            }
+            Event::Transport(ReplicaEvent::ClientMessages(client, messages)) => {
+                for message in messages {
+                    message_count += 1;
+                    self.handle_client_message(client, message);
+                }
+            }
+            Event::Transport(ReplicaEvent::ClientConnected(client, _)) => {
+                self.replica.handle_client_connected(client.connection);
+            }
+            Event::Transport(_) => {}
+            Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
+            Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
+            Event::LogSpace(has_space) => self.replica.handle_log_space(has_space),
+            Event::Executor(event) => self.replica.handle_executor_event(event),
+        }
+        message_count
+    }
+
+    fn handle_client_message(&mut self, client: ClientAddress, message: Message) {
+        let Payload::RequestStatus(query) = message.payload else {
+            return self.replica.handle_client_message(client, message);
+        };
+        let status = self.replica.get_status();
+        let json = serde_json::to_vec(&status).expect("a status has only string keys");
+        let reply = Message {
+            epoch: message.epoch,
+            view: status.view,
+            sender: status.id,
+            receiver: CLIENT,
+            payload: Payload::StatusReply(query, Body::new(json)),
+        };
+        self.transport.send_to_client(client.connection, reply);
+    }
+
+    /// A channel is closed only if its thread has failed, which also stops this one.
+    fn perform_actions(&mut self) {
+        while let Some(action) = self.replica.poll_action() {
+            match action {
+                Action::SendToReplica(replica, message) => {
+                    self.transport.send_to_replica(replica, message);
+                }
+                Action::SendToClient(connection, message) => {
+                    self.transport.send_to_client(connection, message);
+                }
+                Action::SendToAllClients(message) => self.transport.send_to_all_clients(message),
+                Action::Trace(event) => drop(self.trace_events.try_send(event)),
+                Action::Write(command) => drop(self.writes.send(command)),
+                Action::Read(command) => drop(self.reads.send(command)),
+                Action::Execute(command) => drop(self.executions.send(command)),
+            }
+        }
+    }
+}

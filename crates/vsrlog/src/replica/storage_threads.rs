@@ -1,0 +1,104 @@
+//! The threads that call storage. Each blocks on the disk so that the protocol thread need not.
+//!
+//! A failed send of an event means that the protocol thread has ended, and is ignored: that thread
+//! also drops the command channels, which ends these loops.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use vsrlog_core::storage::{ReadCommand, WriteCommand};
+use vsrlog_storage::{LogReader, LogWriter, SegmentPreparer, StorageError};
+
+use super::lifecycle::Lifecycle;
+use super::protocol_thread::Event;
+
+/// The time without commands after which the log is sealed.
+const IDLE_DELAY: Duration = Duration::from_millis(10);
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Leaves the device to the writer between two zero-filling writes.
+const PREPARER_STEP_INTERVAL: Duration = Duration::from_millis(1);
+const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Group commit: each write takes whatever has accumulated during the previous one.
+pub(super) fn run_writer(
+    lifecycle: &Lifecycle,
+    mut writer: LogWriter,
+    commands: &Receiver<WriteCommand>,
+    events: &Sender<Event>,
+) -> Result<(), StorageError> {
+    let mut queue = VecDeque::new();
+    let mut has_space = true;
+    while !lifecycle.is_stopping() {
+        if has_space != writer.has_space() {
+            has_space = !has_space;
+            let _ = events.send(Event::LogSpace(has_space));
+            let (replica, log_bytes) = (lifecycle.replica.0, writer.get_log_size());
+            if has_space {
+                tracing::info!(replica, log_bytes, "the log has space again");
+            } else {
+                tracing::warn!(
+                    replica,
+                    log_bytes,
+                    "the disk is full or the log is at max_log_size_mib"
+                );
+            }
+        }
+        if queue.is_empty() {
+            match commands.recv_timeout(IDLE_DELAY) {
+                Ok(command) => queue.push_back(command),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        queue.extend(commands.try_iter());
+        let result = if queue.is_empty() {
+            writer.run_idle_step().map(|_| None)
+        } else {
+            writer.write_batch(&mut queue)
+        };
+        match result {
+            Ok(Some(id)) => drop(events.send(Event::WriteCompleted(id))),
+            Ok(None) => {}
+            Err(error) if error.is_retryable() && has_space => {}
+            Err(error) if error.is_retryable() => {
+                lifecycle.sleep_while_running(DISK_FULL_RETRY_INTERVAL);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    // Unwritten commands were never acknowledged, so they are dropped. Sealing lets the next boot
+    // tell damage to the last write from a torn write.
+    loop {
+        match writer.run_idle_step() {
+            Ok(true) => {}
+            Err(error) if !error.is_retryable() => return Err(error),
+            _ => return Ok(()),
+        }
+    }
+}
+
+pub(super) fn run_reader(
+    lifecycle: &Lifecycle,
+    mut reader: LogReader,
+    commands: &Receiver<ReadCommand>,
+    events: &Sender<Event>,
+) -> Result<(), StorageError> {
+    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        let _ = events.send(Event::ReadCompleted(command.id, reader.read_entries(&command)?));
+    }
+    Ok(())
+}
+
+pub(super) fn run_preparer(
+    lifecycle: &Lifecycle,
+    mut preparer: SegmentPreparer,
+) -> Result<(), StorageError> {
+    loop {
+        let has_worked = preparer.run_step()?;
+        let interval = if has_worked { PREPARER_STEP_INTERVAL } else { PREPARER_IDLE_INTERVAL };
+        if !lifecycle.sleep_while_running(interval) {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Disk failures and panics while a replica runs.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use vsrlog::storage::{Block, Disk, FileDisk};
+use vsrlog::{
+    ApplyContext, Execution, Replica, ReplicaError, ReplicaId, ReplicaOptions, StateMachine,
+};
+
+use crate::fixture::{Cluster, RequestCounter, TEST_TIMEOUT, commit_requests, get_count};
+
+#[derive(Clone, Copy)]
+enum Fault {
+    Error(io::ErrorKind),
+    Panic,
+}
+
+type FaultSwitch = Arc<Mutex<Option<Fault>>>;
+
+/// A real directory whose writes fail while the switch is set.
+struct FaultyDisk {
+    inner: FileDisk,
+    fault: FaultSwitch,
+}
+
+impl Disk for FaultyDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn get_block_count(&self, name: &str) -> io::Result<u64> {
+        self.inner.get_block_count(name)
+    }
+
+    fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.inner.allocate_file(name, block_count)
+    }
+
+    fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
+        self.inner.read_blocks(name, first_block, blocks)
+    }
+
+    fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
+        let fault = *self.fault.lock().unwrap();
+        match fault {
+            None => self.inner.write_blocks(name, first_block, blocks),
+            Some(Fault::Error(kind)) => Err(io::Error::new(kind, "injected error")),
+            Some(Fault::Panic) => panic!("injected panic"),
+        }
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.inner.sync_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory()
+    }
+}
+
+/// Starts a cluster whose replica 0 has a faulty disk.
+fn start_with_faulty_disk(replica_count: u8) -> (Cluster, FaultSwitch) {
+    let mut cluster = Cluster::create(replica_count);
+    let fault = FaultSwitch::default();
+    let inner = FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap();
+    let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(&fault) });
+    cluster.start_replica(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() });
+    cluster.start_missing_replicas();
+    (cluster, fault)
+}
+
+async fn wait_for_error(replica: &Replica) -> ReplicaError {
+    let error =
+        tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await.unwrap().unwrap_err();
+    assert_eq!(replica.shutdown().unwrap_err().to_string(), error.to_string());
+    error
+}
+
+#[tokio::test]
+async fn failed_write_or_thread_panic_stops_only_that_replica() {
+    for (injected, expected) in [
+        (Fault::Error(io::ErrorKind::Other), "injected error"),
+        (Fault::Panic, "panicked: injected panic"),
+    ] {
+        let (mut cluster, fault) = start_with_faulty_disk(3);
+        let client = cluster.connect_client().await;
+        commit_requests(&client, 0, 10).await;
+        cluster.assert_count(&client, 10).await;
+        *fault.lock().unwrap() = Some(injected);
+        commit_requests(&client, 10, 10).await;
+
+        // The stopped replica is still alive as a value, and has released its port and directory.
+        let stopped_replica = cluster.replicas.remove(&ReplicaId(0)).unwrap();
+        let message = wait_for_error(&stopped_replica).await.to_string();
+        assert!(message.contains(expected), "{message}");
+        cluster.start_missing_replicas();
+        cluster.assert_count(&client, 20).await;
+    }
+}
+
+#[tokio::test]
+async fn full_disk_withholds_replies_until_space_returns() {
+    let (mut cluster, fault) = start_with_faulty_disk(1);
+    let client = cluster.connect_client().await;
+    commit_requests(&client, 0, 10).await;
+    *fault.lock().unwrap() = Some(Fault::Error(io::ErrorKind::StorageFull));
+    let error = client.with_timeout(Duration::from_secs(1)).submit("").await.unwrap_err();
+    let count = if error.get_execution() == Execution::Unknown { 11 } else { 10 };
+    *fault.lock().unwrap() = None;
+    commit_requests(&client, count, 10).await;
+
+    *fault.lock().unwrap() = Some(Fault::Error(io::ErrorKind::StorageFull));
+    cluster.stop_all_replicas();
+    cluster.start_missing_replicas();
+    cluster.assert_count(&client, count + 10).await;
+}
+
+struct PanickingMachine;
+
+impl StateMachine for PanickingMachine {
+    fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        assert!(request.is_empty(), "unexpected request");
+        Vec::new()
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        assert!(query.is_empty(), "unexpected query");
+        Vec::new()
+    }
+}
+
+#[tokio::test]
+async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
+    let mut cluster = Cluster::create(1);
+    let replica =
+        Replica::start(&cluster.config, ReplicaId(0), Default::default(), PanickingMachine);
+    let client = cluster.connect_client().await;
+    client.submit("").await.unwrap();
+    let call = client.submit("request");
+    let error = wait_for_error(&replica.unwrap()).await;
+
+    cluster.start_missing_replicas();
+    let reply = call.await.unwrap();
+    assert_eq!(get_count(&reply), 2);
+    let expected = format!("StateMachine::apply panicked at op {}: unexpected request", reply.op);
+    assert_eq!(error.to_string(), expected);
+}
+
+#[tokio::test]
+async fn panic_in_read_names_the_thread() {
+    let cluster = Cluster::create(1);
+    let start = |config| Replica::start(config, ReplicaId(0), Default::default(), PanickingMachine);
+    let replica = start(&cluster.config).unwrap();
+    let client = cluster.connect_client().await;
+    client.submit("").await.unwrap();
+    let call = client.read("query");
+    let message = wait_for_error(&replica).await.to_string();
+    assert_eq!(message, "thread vsr0-apply panicked: unexpected query");
+
+    let _replica = Replica::start(
+        &cluster.config,
+        ReplicaId(0),
+        Default::default(),
+        RequestCounter::default(),
+    );
+    assert_eq!(get_count(&call.await.unwrap()), 1);
+}

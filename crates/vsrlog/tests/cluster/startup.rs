@@ -1,0 +1,97 @@
+//! Starts that must fail, and must leave the disk and the running cluster as they were.
+
+use std::fs;
+use std::net::UdpSocket;
+
+use vsrlog::storage::StorageError;
+use vsrlog::{Config, Replica, ReplicaError, ReplicaId};
+
+use crate::fixture::{
+    Cluster, RequestCounter, commit_requests, compute_checksums, find_free_address,
+};
+
+fn expect_start_error(config: &Config, id: u8) -> ReplicaError {
+    Replica::start(config, ReplicaId(id), Default::default(), RequestCounter::default())
+        .unwrap_err()
+}
+
+#[tokio::test]
+async fn port_in_use_changes_nothing_on_disk() {
+    let mut cluster = Cluster::create(3);
+    fs::remove_dir_all(cluster.get_data_directory(ReplicaId(2))).unwrap();
+    let checksums = compute_checksums(cluster.directory.path());
+    for id in [0, 2] {
+        let address = &cluster.config.replicas[usize::from(id)].address;
+        let _socket = UdpSocket::bind(address).unwrap();
+        let message = expect_start_error(&cluster.config, id).to_string();
+        assert!(message.contains(address) && message.contains("in use"), "{message}");
+    }
+    assert_eq!(compute_checksums(cluster.directory.path()), checksums);
+
+    let options = vsrlog::ReplicaOptions { trust_disk: true, ..Default::default() };
+    [0, 1].into_iter().for_each(|id| cluster.start_replica(ReplicaId(id), options.clone()));
+    commit_requests(&cluster.connect_client().await, 0, 1).await;
+}
+
+/// The lock belongs to an open file description, so a second opener in this process is refused
+/// exactly as one in another process is.
+#[tokio::test]
+async fn directory_in_use_is_refused() {
+    let cluster = Cluster::start(1);
+    let client = cluster.connect_client().await;
+    commit_requests(&client, 0, 10).await;
+    let mut config = cluster.config.clone();
+    config.replicas[0].listen_address = Some(find_free_address());
+    for config in [&cluster.config, &config] {
+        let message = expect_start_error(config, 0).to_string();
+        assert!(message.contains("replica-0 is in use by another process"), "{message}");
+    }
+    let result = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0)));
+    assert!(matches!(result, Err(StorageError::DirectoryLocked(_))));
+    commit_requests(&client, 10, 10).await;
+}
+
+#[tokio::test]
+async fn mismatched_configuration_changes_nothing_on_disk() {
+    let mut cluster = Cluster::create(3);
+    let checksums = compute_checksums(cluster.directory.path());
+    let check_error = |change: &dyn Fn(&mut Config), expected: &str| {
+        let mut config = cluster.config.clone();
+        change(&mut config);
+        let message = expect_start_error(&config, 0).to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let other = cluster.config.replicas[1].clone();
+    check_error(&|config| config.cluster_id = 1.into(), "belongs to cluster");
+    check_error(&|config| config.replicas[0].zone = 1, "zones [1, 1, 2]");
+    check_error(&|config| config.replicas[0].address = "x".into(), "replicas[0].address");
+    check_error(&|config| config.replicas[0].key.push("missing"), "missing");
+    check_error(
+        &|config| config.replicas[0].data_directory = other.data_directory.clone(),
+        "belongs to replica 1",
+    );
+    check_error(
+        &|config| {
+            config.replicas[0].certificate = other.certificate.clone();
+            config.replicas[0].key = other.key.clone();
+        },
+        "replica 1",
+    );
+    let message = expect_start_error(&cluster.config, 3).to_string();
+    assert_eq!(message, "replica 3 does not exist; the configuration has replicas 0 to 2");
+    assert_eq!(compute_checksums(cluster.directory.path()), checksums);
+
+    cluster.start_missing_replicas();
+    commit_requests(&cluster.connect_client().await, 0, 1).await;
+}
+
+#[tokio::test]
+async fn host_name_and_separate_listen_address_work() {
+    let mut cluster = Cluster::create(3);
+    for replica in &mut cluster.config.replicas {
+        replica.listen_address = Some(replica.address.clone());
+        replica.address = replica.address.replace("127.0.0.1", "localhost");
+    }
+    cluster.start_missing_replicas();
+    commit_requests(&vsrlog::Client::connect(&cluster.config).await.unwrap(), 0, 1).await;
+}
