@@ -336,6 +336,7 @@ fn rejects_an_op_order_against_submission_order() {
     // The client submits the write at op 8 before the one at op 5, in two different sessions.
     let result = verify_with_run(|run| {
         run.writes.swap(2, 5);
+        run.log[4].as_mut().unwrap().0 = 8;
         run.log[7].as_mut().unwrap().0 = 9;
     });
     assert_rejected!(result, SubmissionOrder { op: 8, previous_op: 5, .. });
