@@ -153,7 +153,7 @@ impl Replay<'_> {
             // The size of an incomplete record is not trusted: it may be the remainder of a
             // discarded write, with newer records inside its blocks.
             position.block += 1;
-            if let Some(header) = header.filter(|header| header.generation >= self.log.generation) {
+            if let Some(header) = header.filter(|header| !self.was_discarded(header)) {
                 let blocks = window.load_blocks(header.position.block, header.count_blocks())?;
                 let entries = header.verify_entries(blocks);
                 if entries.is_complete {
@@ -166,6 +166,15 @@ impl Replay<'_> {
             }
         }
         Ok(used_end)
+    }
+
+    /// Returns whether `header` remains from a write that an earlier boot discarded: it follows a
+    /// record of a later generation, or extends into the blocks after the anchor.
+    fn was_discarded(&self, header: &RecordHeader) -> bool {
+        header.generation < self.log.generation
+            || self.unreached_anchor.is_some_and(|anchor| {
+                header.generation <= anchor.generation && header.get_end() > anchor.position
+            })
     }
 
     fn replay_record(&mut self, header: RecordHeader, entries: VerifiedEntries) {

@@ -110,6 +110,21 @@ fn discarded_records_are_not_revived_by_later_appends() {
 }
 
 #[test]
+fn discarded_record_that_extends_past_the_end_of_the_log_is_not_indexed() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[6000, 10]);
+    fixture.repair_entries(to_op_range(1..=2));
+    fixture.damage_body(2);
+    // Both the write that erases the torn repair and the shorter one that replaces it are lost.
+    let (name, torn_copy) = (fixture.locate_entry(1).file_name, MemoryDisk::clone(&fixture.disk));
+    fixture.restart_storage();
+    fixture.append_entries(1, &[10]);
+    fixture.save_view(1);
+    fixture.disk.restore_file(&name, &torn_copy);
+    assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(3..=3)]);
+}
+
+#[test]
 fn s5_truncated_suffix_stays_removed_when_the_rewrite_is_lost() {
     for (old_view, new_view) in [(2, 3), (3, 2), (3, 1)] {
         let mut fixture = Fixture::new(create_options());
