@@ -1,6 +1,20 @@
 //! The process launcher, network emulator and scenario runner of vsrlog.
+//!
+//! [`runner::run_scenario`] ties the modules together. It reads a [`scenario`], starts replicas with
+//! the [`launcher`] behind the [`emulator`], sends the load through a [`driver`], has the
+//! [`verifier`] check the [`records`] of the run, and returns a [`report`].
 
+pub mod driver;
 pub mod emulator;
+mod faults;
 pub mod launcher;
+mod load;
+mod metrics;
+mod monitor;
 pub mod records;
+pub mod report;
+pub mod runner;
+pub mod scenario;
 pub mod verifier;
+
+pub use faults::DelayedDisk;

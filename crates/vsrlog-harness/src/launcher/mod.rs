@@ -13,18 +13,16 @@ pub use resources::{
     GIB, check_free_resources, find_free_addresses, get_disk_usage_bytes, is_in_memory,
 };
 
-/// Returns a future that completes at the first SIGINT, SIGTERM or SIGHUP after this call. These
+/// Returns a future that completes at the first SIGINT or SIGTERM after this call. These
 /// signals no longer end the process. Must be called within a tokio runtime.
 pub fn watch_termination_signals() -> std::io::Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{SignalKind, signal};
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
         }
     })
 }

@@ -1,0 +1,105 @@
+//! The emulator's rules as a function of the scenario's network and the active network faults.
+//! Rules are always rebuilt from the whole set, so faults can overlap and end in any order.
+
+use std::time::Duration;
+
+use super::target::{get_zone, list_all_nodes};
+use crate::emulator::{BandwidthLimit, Node, Rules};
+use crate::scenario::Network;
+
+/// The queue of an ingress limit holds this much of its rate.
+const INGRESS_QUEUE_S: f64 = 0.02;
+
+/// One effect on the network.
+#[derive(Clone, Debug)]
+pub(super) enum Impairment {
+    Drop { targets: Vec<Node>, peers: Vec<Node>, probability: f64, is_one_way: bool },
+    Corrupt { targets: Vec<Node>, probability: f64 },
+    LimitIngress { replica: usize, mib_per_s: f64 },
+}
+
+/// Returns the probability that at least one of two independent events occurs.
+fn combine_probabilities(first: f64, second: f64) -> f64 {
+    1.0 - (1.0 - first) * (1.0 - second)
+}
+
+pub(super) fn build_rules<'a>(
+    network: &Network,
+    impairments: impl Iterator<Item = &'a Impairment> + Clone,
+) -> Rules {
+    let mut rules = Rules::default();
+    rules.mtu = network.mtu.into();
+    for (sender, receiver) in list_all_nodes().flat_map(|a| list_all_nodes().map(move |b| (a, b))) {
+        let link = rules.get_link_mut(sender, receiver);
+        let zones = (get_zone(sender), get_zone(receiver));
+        if zones.0 != zones.1 {
+            // The pairs 0-1, 0-2 and 1-2 have the sums 1, 2 and 3.
+            link.delay = Duration::from_secs_f64(network.zone_rtt_ms[zones.0 + zones.1 - 1] / 2e3);
+            link.jitter = Duration::from_secs_f64(network.jitter_ms / 1e3);
+        }
+        for impairment in impairments.clone() {
+            match impairment {
+                Impairment::Drop { targets, peers, probability, is_one_way } => {
+                    let is_inbound = peers.contains(&sender) && targets.contains(&receiver);
+                    let is_outbound = targets.contains(&sender) && peers.contains(&receiver);
+                    if is_inbound || (is_outbound && !is_one_way) {
+                        link.loss_probability =
+                            combine_probabilities(link.loss_probability, *probability);
+                        link.is_cut = link.loss_probability == 1.0;
+                    }
+                }
+                Impairment::Corrupt { targets, probability } if targets.contains(&receiver) => {
+                    link.corrupt_probability =
+                        combine_probabilities(link.corrupt_probability, *probability);
+                }
+                Impairment::Corrupt { .. } | Impairment::LimitIngress { .. } => {}
+            }
+        }
+    }
+    for impairment in impairments {
+        if let Impairment::LimitIngress { replica, mib_per_s } = *impairment {
+            let bytes_per_s = mib_per_s * f64::from(1 << 20);
+            let limit = BandwidthLimit {
+                bytes_per_second: bytes_per_s as u64,
+                queue_bytes: ((bytes_per_s * INGRESS_QUEUE_S) as u64).max(64 << 10),
+            };
+            rules.set_ingress_limit(replica, Some(limit));
+        }
+    }
+    rules
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::emulator::Node::{Clients, Replica};
+
+    #[test]
+    fn delay_is_half_the_round_trip_between_zones_and_zero_inside() {
+        let network = Network { zone_rtt_ms: [2.0, 4.0, 6.0], ..Network::default() };
+        let mut rules = build_rules(&network, [].iter());
+        let links = [(0, 0), (0, 2), (2, 0), (1, 4), (2, 2)];
+        let delays = links.map(|(zone, replica)| {
+            rules.get_link_mut(Clients(zone), Replica(replica)).delay.as_micros()
+        });
+        assert_eq!(delays, [0, 1000, 2000, 3000, 3000]);
+        assert_eq!(rules.get_link_mut(Replica(0), Replica(1)).jitter, Duration::ZERO);
+    }
+
+    #[test]
+    fn loss_on_all_links_applies_once_and_combines_with_a_one_way_cut() {
+        let all: Vec<_> = list_all_nodes().collect();
+        let create_drop = |targets, probability, is_one_way| Impairment::Drop {
+            targets,
+            peers: all.clone(),
+            probability,
+            is_one_way,
+        };
+        let faults =
+            [create_drop(all.clone(), 0.25, false), create_drop(vec![Replica(3)], 1.0, true)];
+        let mut rules = build_rules(&Network::default(), faults.iter());
+        assert!(rules.get_link_mut(Clients(0), Replica(3)).is_cut);
+        let outbound = rules.get_link_mut(Replica(3), Clients(0));
+        assert_eq!((outbound.is_cut, outbound.loss_probability), (false, 0.25));
+    }
+}

@@ -1,0 +1,184 @@
+//! When each batch is due, how large it is and who submits it. The schedule depends only on the
+//! scenario, never on replies: that is what makes the load open-loop.
+//!
+//! A sum of independent Poisson processes is a Poisson process, so each shard of the load draws
+//! its own arrivals at its share of the rate.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+
+use crate::scenario::{Load, Scenario};
+
+const MAX_DUPLICATE_DELAY_S: f64 = 30.0;
+
+/// A batch that is due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Arrival {
+    /// The intended send time, since the start of the warm-up.
+    pub(super) intended: Duration,
+    /// The intended send time of the first submission. It differs only for a duplicate.
+    pub(super) created: Duration,
+    /// Determines the transfers.
+    pub(super) seed: u64,
+    pub(super) transfer_count: u32,
+    pub(super) client: u32,
+    pub(super) is_duplicate: bool,
+}
+
+/// The arrivals of one shard, in order of time.
+pub(super) struct Schedule {
+    load: Load,
+    size_classes: WeightedIndex<f64>,
+    /// `(end in seconds, batches per second)` of each remaining step, the current one last.
+    steps: Vec<(f64, f64)>,
+    end_s: f64,
+    time_s: f64,
+    rng: SmallRng,
+    next_original: Option<Arrival>,
+    duplicates: BinaryHeap<Reverse<Arrival>>,
+}
+
+impl Schedule {
+    pub(super) fn new(scenario: &Scenario, shard: usize, shard_count: usize) -> Self {
+        let load = scenario.load.clone();
+        let end_s = scenario.warmup_s + scenario.duration_s;
+        let batches_per_s = load.transfers_per_s / load.get_mean_batch_size() / shard_count as f64;
+        let steps = scenario.get_load_steps();
+        let ends = steps.iter().skip(1).map(|step| step.0).chain([end_s]);
+        let mut steps: Vec<_> = ends.zip(steps.iter().map(|step| step.1 * batches_per_s)).collect();
+        steps.reverse();
+        let mut schedule = Self {
+            size_classes: WeightedIndex::new(load.batch_sizes.iter().map(|class| class.2))
+                .expect("batch_sizes was validated"),
+            load,
+            steps,
+            end_s,
+            time_s: 0.0,
+            rng: SmallRng::seed_from_u64(scenario.seed.rotate_left(32) ^ shard as u64),
+            next_original: None,
+            duplicates: BinaryHeap::new(),
+        };
+        schedule.next_original = schedule.draw_original();
+        schedule
+    }
+
+    fn draw_original(&mut self) -> Option<Arrival> {
+        loop {
+            let &(step_end_s, batches_per_s) = self.steps.last()?;
+            self.time_s += self.rng.sample::<f64, _>(Exp1) / batches_per_s;
+            if self.time_s < step_end_s {
+                break;
+            }
+            // The process is memoryless, so it can start afresh at a change of rate.
+            self.time_s = step_end_s;
+            self.steps.pop();
+        }
+        let (min, max, _) = self.load.batch_sizes[self.rng.sample(&self.size_classes)];
+        let intended = Duration::from_secs_f64(self.time_s);
+        let arrival = Arrival {
+            intended,
+            created: intended,
+            seed: self.rng.random(),
+            transfer_count: self.rng.random_range(min..=max),
+            client: self.rng.random_range(0..self.load.clients as u32),
+            is_duplicate: false,
+        };
+        if self.rng.random_bool(self.load.duplicate_fraction) {
+            let duplicate = self.draw_duplicate(arrival);
+            self.duplicates.push(Reverse(duplicate));
+        }
+        Some(arrival)
+    }
+
+    fn draw_duplicate(&mut self, original: Arrival) -> Arrival {
+        let max_delay_s = MAX_DUPLICATE_DELAY_S.min(self.end_s - self.time_s);
+        let delay = Duration::from_secs_f64(self.rng.random::<f64>() * max_delay_s);
+        let client_count = self.load.clients as u32;
+        let client_offset = self.rng.random_range(1..client_count.max(2));
+        Arrival {
+            intended: original.intended + delay,
+            client: (original.client + client_offset) % client_count,
+            is_duplicate: true,
+            ..original
+        }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        let next_duplicate = self.duplicates.peek().map(|duplicate| duplicate.0.intended);
+        match self.next_original {
+            Some(original) if next_duplicate.is_none_or(|time| original.intended <= time) => {
+                self.next_original = self.draw_original();
+                Some(original)
+            }
+            _ => self.duplicates.pop().map(|duplicate| duplicate.0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    fn collect_arrivals(text: &str, shard_count: usize) -> Vec<Arrival> {
+        let scenario = Scenario::parse(text).unwrap();
+        (0..shard_count).flat_map(|shard| Schedule::new(&scenario, shard, shard_count)).collect()
+    }
+
+    #[test]
+    fn shards_add_up_to_the_offered_rate() {
+        let arrivals = collect_arrivals("warmup_s = 0\nduration_s = 600", 3);
+        let total: u64 = arrivals.iter().map(|arrival| u64::from(arrival.transfer_count)).sum();
+        assert!((total as f64 / 600.0 / 150_000.0 - 1.0).abs() < 0.02, "{total}");
+    }
+
+    #[test]
+    fn intervals_are_exponential() {
+        let arrivals = collect_arrivals("load.batch_sizes = [[150, 150, 1]]", 1);
+        let intervals = arrivals.windows(2).map(|pair| pair[1].intended - pair[0].intended);
+        let above_mean_count = intervals.filter(|interval| interval.as_micros() >= 1000).count();
+        assert!((above_mean_count as f64 / arrivals.len() as f64 - (-1.0f64).exp()).abs() < 0.01);
+    }
+
+    #[test]
+    fn load_faults_change_the_rate() {
+        let text = "warmup_s = 0
+            duration_s = 4
+            load = { batch_sizes = [[15, 15, 1]], duplicate_fraction = 0 }
+            faults = [
+                { at_s = 1, kind = 'load', factor = 10, for_s = 1 },
+                { at_s = 2, kind = 'load', factor = 0, for_s = 1 },
+            ]";
+        let mut counts = [0.0f64; 4];
+        for arrival in collect_arrivals(text, 1) {
+            counts[arrival.intended.as_secs() as usize] += 1.0;
+        }
+        assert_eq!(counts.map(|count| (count / 10_000.0).round()), [1.0, 10.0, 0.0, 1.0]);
+    }
+
+    #[test]
+    fn duplicate_follows_its_original_from_another_client() {
+        let arrivals = collect_arrivals("load = { duplicate_fraction = 0.5, clients = 2 }", 1);
+        assert!(arrivals.is_sorted_by_key(|arrival| arrival.intended));
+        let mut originals = HashMap::new();
+        for arrival in &arrivals {
+            let original = *originals.entry(arrival.seed).or_insert(arrival);
+            assert!(!original.is_duplicate);
+            assert_eq!(arrival.client != original.client, arrival.is_duplicate);
+            assert_eq!(arrival.created, original.intended);
+            assert!(arrival.intended - original.intended <= Duration::from_secs(30));
+        }
+        assert!((arrivals.len() as f64 / originals.len() as f64 - 1.5).abs() < 0.02);
+    }
+}

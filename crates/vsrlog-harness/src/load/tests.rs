@@ -1,0 +1,91 @@
+use tokio::sync::watch;
+
+use super::*;
+use crate::driver::{LookupReply, WriteReply};
+use crate::records::{Batch, Summary};
+
+/// Withholds every reply until `is_released` is set.
+struct StalledDriver {
+    is_released: watch::Receiver<bool>,
+}
+
+fn create_read_error() -> DriverError {
+    DriverError { message: "reads are unavailable".to_owned(), may_have_executed: false }
+}
+
+impl Driver for StalledDriver {
+    type Request = usize;
+
+    fn prepare_request(batch: &Batch) -> usize {
+        batch.count_items()
+    }
+
+    fn submit_request(
+        &self,
+        item_count: usize,
+    ) -> impl Future<Output = Result<WriteReply, DriverError>> + Send + use<> {
+        let mut is_released = self.is_released.clone();
+        async move {
+            is_released.wait_for(|&is_released| is_released).await.unwrap();
+            Ok(WriteReply { op: 1, timestamp_ns: 0, result_codes: vec![0; item_count] })
+        }
+    }
+
+    async fn lookup_accounts(
+        &self,
+        _: Option<ReplicaId>,
+        _: &[u128],
+    ) -> Result<LookupReply, DriverError> {
+        Err(create_read_error())
+    }
+
+    async fn get_summary(&self, _: ReplicaId) -> Result<Summary, DriverError> {
+        Err(create_read_error())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_schedule_is_sent_and_timed_although_nothing_replies() {
+    let text = "warmup_s = 0\nduration_s = 0.3\nload = { clients = 3, batch_sizes = [[1, 3, 1]] }";
+    let scenario = Arc::new(Scenario::parse(text).unwrap());
+    let (release, is_released) = watch::channel(false);
+    let recorder = Recorder::start_thread(3);
+    let create_driver = || StalledDriver { is_released: is_released.clone() };
+    let load = Arc::new(OpenLoop {
+        scenario: Arc::clone(&scenario),
+        workload: Arc::new(Workload::new(&scenario)),
+        clients: (0..3).map(|index| recorder.wrap_driver(index, create_driver())).collect(),
+        origin: Instant::now(),
+        runtime: Handle::current(),
+    });
+    let request_count = load.send_requests().await;
+    let released = load.origin.elapsed();
+    release.send_replace(true);
+    while recorder.get_progress().completed_requests < request_count {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+
+    let timings = recorder.finish_recording().timings;
+    assert!(timings.iter().all(|timing| timing.completed >= released));
+    assert_eq!(count_shards(&scenario), 2);
+    let schedules = (0..2).flat_map(|shard| Schedule::new(&scenario, shard, 2));
+    let mut expected: Vec<_> = schedules.map(|arrival| arrival.intended).collect();
+    let mut recorded: Vec<_> = timings.iter().map(|timing| timing.intended).collect();
+    expected.sort();
+    recorded.sort();
+    assert!(recorded.len() > 20_000 && recorded == expected);
+}
+
+#[test]
+fn preload_covers_all_accounts_and_then_twenty_hours_of_ids() {
+    let scenario = Scenario::parse("load = { accounts = 8001, id_history = 32_000 }").unwrap();
+    let batches: Vec<_> = list_preload_batches(&scenario).collect();
+    assert_eq!(batches[1], BatchDescription::Accounts { first_index: 8000, count: 1 });
+    let ages_h = batches[2..].iter().map(|batch| match *batch {
+        BatchDescription::Transfers { id_time_ms, count: 8000, .. } => {
+            (get_unix_time().as_millis() as u64 - id_time_ms) / 3_600_000
+        }
+        _ => panic!("expected a full batch of transfers, got {batch:?}"),
+    });
+    assert_eq!(ages_h.collect::<Vec<_>>(), [20, 15, 10, 5]);
+}

@@ -1,0 +1,186 @@
+//! The content of every batch, as a pure function of the scenario and a 24-byte description. The
+//! history stores only descriptions, and the verifier generates the batches again.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+
+use crate::records::{Account, Batch, Transfer};
+use crate::scenario::Scenario;
+
+const LEDGER: u32 = 1;
+const MAX_AMOUNT: u64 = 100_000;
+/// A prime above the largest account count, so that multiplying by it permutes the ranks.
+const RANK_MULTIPLIER: u64 = (1 << 61) - 1;
+
+/// Determines one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BatchDescription {
+    /// The accounts with consecutive indexes.
+    Accounts { first_index: u64, count: u32 },
+    /// Random transfers whose ids have the time `id_time_ms`.
+    Transfers { seed: u64, id_time_ms: u64, count: u32 },
+}
+
+#[derive(Debug)]
+pub(crate) struct Workload {
+    account_count: u64,
+    account_key: u64,
+    rank_stride: u64,
+    limited_fraction: f64,
+    /// `None` for uniform popularity.
+    zipf: Option<Zipf<f64>>,
+}
+
+/// The finalizer of SplitMix64, which is a bijection.
+fn mix_bits(mut bits: u64) -> u64 {
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}
+
+/// Returns a UUIDv7 with 74 random bits.
+fn draw_transfer_id(time_ms: u64, rng: &mut SmallRng) -> u128 {
+    const RANDOM_MASK: u128 = 0x0fff_3fff_ffff_ffff_ffff;
+    const VERSION_AND_VARIANT: u128 = 0x7000_8000_0000_0000_0000;
+    u128::from(time_ms) << 80 | VERSION_AND_VARIANT | rng.random::<u128>() & RANDOM_MASK
+}
+
+impl Workload {
+    pub(crate) fn new(scenario: &Scenario) -> Self {
+        let load = &scenario.load;
+        let zipf = Zipf::new(load.accounts as f64, load.zipf_exponent).expect("load was validated");
+        Self {
+            account_count: load.accounts,
+            account_key: mix_bits(!scenario.seed),
+            rank_stride: RANK_MULTIPLIER % load.accounts,
+            limited_fraction: load.limited_account_fraction,
+            zipf: (load.zipf_exponent > 0.0).then_some(zipf),
+        }
+    }
+
+    pub(crate) fn generate_batch(&self, description: &BatchDescription) -> Batch {
+        match *description {
+            BatchDescription::Accounts { first_index, count } => {
+                let indexes = first_index..first_index + u64::from(count);
+                Batch::Accounts(indexes.map(|index| self.get_account(index)).collect())
+            }
+            BatchDescription::Transfers { seed, id_time_ms, count } => {
+                let rng = &mut SmallRng::seed_from_u64(seed);
+                Batch::Transfers((0..count).map(|_| self.draw_transfer(id_time_ms, rng)).collect())
+            }
+        }
+    }
+
+    /// Returns the ids of up to `count` of the most popular accounts, and of as many others.
+    pub(crate) fn sample_account_ids(&self, count: u64) -> Vec<u128> {
+        let count = count.min(self.account_count);
+        let ranks = (0..count).flat_map(|rank| [rank, rank * self.account_count / count]);
+        ranks.map(|rank| self.get_id_of_rank(rank)).collect()
+    }
+
+    pub(super) fn draw_account_id(&self, rng: &mut SmallRng) -> u128 {
+        self.get_id_of_rank(self.draw_rank(rng))
+    }
+
+    fn get_account(&self, index: u64) -> Account {
+        let id = self.get_account_id(index);
+        let is_limited = f64::from(id as u32) < self.limited_fraction * 2f64.powi(32);
+        let flags = if is_limited { Account::DEBITS_MUST_NOT_EXCEED_CREDITS } else { 0 };
+        Account { id, ledger: LEDGER, code: 1, flags }
+    }
+
+    /// The high half is a bijection of `index`, and the halves are never both zero.
+    fn get_account_id(&self, index: u64) -> u128 {
+        let high = mix_bits(index ^ self.account_key);
+        u128::from(high) << 64 | u128::from(mix_bits(!high))
+    }
+
+    /// Popular accounts must not be neighbors in order of creation, where they would share cache
+    /// lines and pages.
+    fn get_id_of_rank(&self, rank: u64) -> u128 {
+        self.get_account_id(rank * self.rank_stride % self.account_count)
+    }
+
+    fn draw_rank(&self, rng: &mut SmallRng) -> u64 {
+        match self.zipf {
+            Some(zipf) => (rng.sample(zipf) as u64).clamp(1, self.account_count) - 1,
+            None => rng.random_range(0..self.account_count),
+        }
+    }
+
+    /// Debits and credits have the same distribution, so the balance of a limited account is a
+    /// random walk from zero, and it both accepts and refuses transfers.
+    fn draw_transfer(&self, id_time_ms: u64, rng: &mut SmallRng) -> Transfer {
+        let (debit_rank, mut credit_rank) = (self.draw_rank(rng), self.draw_rank(rng));
+        if credit_rank == debit_rank {
+            credit_rank = (credit_rank + 1) % self.account_count;
+        }
+        Transfer {
+            id: draw_transfer_id(id_time_ms, rng),
+            debit_account_id: self.get_id_of_rank(debit_rank),
+            credit_account_id: self.get_id_of_rank(credit_rank),
+            amount: rng.random_range(1..=MAX_AMOUNT),
+            ledger: LEDGER,
+            code: rng.random_range(1..=16),
+            flags: 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{HashMap, HashSet};
+
+    use super::*;
+
+    fn create_workload(load: &str) -> Workload {
+        Workload::new(&Scenario::parse(&format!("load = {{ {load} }}")).unwrap())
+    }
+
+    fn generate_transfers(workload: &Workload, count: u32) -> Vec<Transfer> {
+        let description = BatchDescription::Transfers { seed: 1, id_time_ms: 77, count };
+        let batch = workload.generate_batch(&description);
+        assert!(batch == workload.generate_batch(&description));
+        let Batch::Transfers(transfers) = batch else { panic!("expected transfers") };
+        transfers
+    }
+
+    #[test]
+    fn every_account_has_one_rank_and_a_fifth_are_limited() {
+        let workload = create_workload("accounts = 10_000");
+        let accounts: Vec<_> = (0..10_000).map(|index| workload.get_account(index)).collect();
+        let ids: HashSet<_> = accounts.iter().map(|account| account.id).collect();
+        assert_eq!(ids.len(), 10_000);
+        assert!(ids == (0..10_000).map(|rank| workload.get_id_of_rank(rank)).collect());
+        let limited_count = accounts.iter().filter(|account| account.flags != 0).count();
+        assert!((1800..2200).contains(&limited_count), "{limited_count}");
+    }
+
+    #[test]
+    fn transfer_ids_are_distinct_uuids_of_version_7() {
+        let transfers = generate_transfers(&create_workload("accounts = 2"), 8000);
+        let ids: HashSet<_> = transfers.iter().map(|transfer| transfer.id).collect();
+        assert_eq!(ids.len(), 8000);
+        let varying_bits = ids.iter().fold(0, |bits, id| bits | (id ^ transfers[0].id));
+        assert_eq!(varying_bits.count_ones(), 74);
+        for Transfer { id, debit_account_id, credit_account_id, .. } in transfers {
+            assert_eq!((id >> 80, id >> 76 & 0xf, id >> 62 & 3), (77, 7, 2));
+            assert_ne!(debit_account_id, credit_account_id);
+        }
+    }
+
+    #[test]
+    fn popularity_follows_the_exponent() {
+        let get_top_share = |load| {
+            let mut counts = HashMap::<u128, u32>::new();
+            for transfer in generate_transfers(&create_workload(load), 100_000) {
+                *counts.entry(transfer.debit_account_id).or_default() += 1;
+            }
+            f64::from(counts.into_values().max().unwrap()) / 100_000.0
+        };
+        // The 1,000th harmonic number is 7.485.
+        assert!((get_top_share("accounts = 1000") - 1.0 / 7.485).abs() < 0.01);
+        assert!(get_top_share("accounts = 1000, zipf_exponent = 0") < 0.002);
+    }
+}

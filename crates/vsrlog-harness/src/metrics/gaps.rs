@@ -1,0 +1,55 @@
+//! A commit gap is an interval without any reply, during all of which some request was waiting.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::RequestTiming;
+
+/// The commit gaps of a run, in ascending order.
+pub(crate) struct CommitGaps(Vec<Range<Duration>>);
+
+impl CommitGaps {
+    /// Finds the gaps in `timings`, which are sorted by `completed`. A request waits from its
+    /// intended send time. The `excluded` intervals are cut out of every gap.
+    pub(crate) fn find(timings: &[RequestTiming], excluded: &[Range<Duration>]) -> Self {
+        let mut gaps: Vec<Range<Duration>> = Vec::new();
+        // Walking backwards, `gap` ends at the latest reply not yet passed, and starts at the
+        // earliest intended time of all requests that complete then or later.
+        let mut gap = Duration::MAX..timings.last().map_or(Duration::ZERO, |last| last.completed);
+        for timing in timings.iter().rev() {
+            if timing.op.is_some() {
+                gaps.push(gap.start.max(timing.completed)..gap.end);
+                gap.end = timing.completed;
+            }
+            gap.start = gap.start.min(timing.intended);
+        }
+        gaps.push(gap);
+        gaps.reverse();
+        for interval in excluded {
+            let split_gap = |gap: Range<Duration>| {
+                [gap.start..gap.end.min(interval.start), gap.start.max(interval.end)..gap.end]
+            };
+            gaps = gaps.into_iter().flat_map(split_gap).filter(|gap| !gap.is_empty()).collect();
+        }
+        gaps.retain(|gap| !gap.is_empty());
+        Self(gaps)
+    }
+
+    /// Returns the whole length of the longest gap that overlaps `window`.
+    pub(crate) fn get_longest(&self, window: Range<Duration>) -> Duration {
+        let first_index = self.0.partition_point(|gap| gap.end <= window.start);
+        let gaps = self.0[first_index..].iter().take_while(|gap| gap.start < window.end);
+        gaps.map(|gap| gap.end - gap.start).max().unwrap_or_default()
+    }
+
+    /// Returns the longest gap of each fault, from its start until it has ended and the next
+    /// fault starts.
+    pub(crate) fn get_longest_per_fault(&self, faults: &[Range<Duration>]) -> Vec<Duration> {
+        let get_gap = |fault: &Range<Duration>| {
+            let starts = faults.iter().map(|other| other.start);
+            let next_start = starts.filter(|&start| start > fault.start).min();
+            self.get_longest(fault.start..next_start.unwrap_or(Duration::MAX).max(fault.end))
+        };
+        faults.iter().map(get_gap).collect()
+    }
+}

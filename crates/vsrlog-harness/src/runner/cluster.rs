@@ -1,0 +1,174 @@
+//! The cluster of a run: a temporary directory, the emulator, and six replica processes.
+//!
+//! Each replica and each zone of clients has its own configuration, in which the other replicas'
+//! addresses are its own routes through the emulator.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use serde::de::DeserializeOwned;
+use vsrlog::{Config, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster};
+
+use crate::emulator::{Emulator, EmulatorConfig, Node};
+use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};
+use crate::launcher::{
+    ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, find_free_addresses,
+    get_disk_usage_bytes,
+};
+use crate::scenario::{DiskChange, REPLICA_COUNT, Scenario, ZONE_COUNT};
+
+/// The command lines of an application's processes.
+pub trait Commands {
+    /// Returns a command that calls [`run_emulator`](crate::emulator::run_emulator).
+    fn create_emulator_command(&self) -> Command;
+
+    /// Returns a command that runs `replica` of the configuration at `config_path` on a
+    /// [`DelayedDisk`](crate::DelayedDisk).
+    fn create_replica_command(&self, config_path: &Path, replica: usize) -> Command;
+}
+
+/// Fields are dropped in order, so the processes end before their directory is deleted.
+pub(super) struct Cluster {
+    pub(super) processes: Arc<ReplicaProcesses>,
+    pub(super) effects: Arc<EffectTable>,
+    /// Has the replicas' own addresses.
+    pub(super) direct_config: Config,
+    /// The configuration of the clients of each zone.
+    pub(super) client_configs: Vec<Config>,
+    _emulator_group: ProcessGroup,
+    _directory: TemporaryDirectory,
+}
+
+impl Cluster {
+    pub(super) fn start(
+        scenario: &Scenario,
+        commands: &dyn Commands,
+        parent_directory: &Path,
+    ) -> anyhow::Result<Self> {
+        let (protocol, storage) = parse_tuning(&scenario.cluster)?;
+        let directory = TemporaryDirectory::create(parent_directory).with_context(|| {
+            format!("cannot create a directory in {}", parent_directory.display())
+        })?;
+        let (memory_bytes, disk_bytes) = estimate_resources(scenario);
+        check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
+
+        let addresses = find_free_addresses(REPLICA_COUNT)?;
+        let locations = addresses.iter().zip(list_replica_zones());
+        let locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
+        let mut config = create_cluster(directory.get_path(), &locations.collect::<Vec<_>>())?;
+        (config.protocol, config.storage) = (protocol, storage);
+        config.validate().context("`cluster` has an invalid value")?;
+
+        let emulator_group = ProcessGroup::create()?;
+        let mut emulator_command = commands.create_emulator_command();
+        emulator_group.add_command(&mut emulator_command);
+        let emulator = Emulator::start_process(
+            emulator_command,
+            EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed),
+            &build_initial_rules(&scenario.network),
+        )?;
+        let create_config = |node: Node| {
+            let mut config = config.clone();
+            for (replica, route) in config.replicas.iter_mut().zip(emulator.get_addresses(node)) {
+                replica.listen_address =
+                    Some(std::mem::replace(&mut replica.address, route.to_string()));
+            }
+            config
+        };
+        let mut replica_commands = Vec::new();
+        for replica in 0..REPLICA_COUNT {
+            let path = directory.get_path().join(format!("replica-{replica}.toml"));
+            create_config(Node::Replica(replica)).save(&path)?;
+            replica_commands.push(commands.create_replica_command(&path, replica));
+        }
+        let client_configs =
+            (0..ZONE_COUNT).map(|zone| create_config(Node::Clients(zone))).collect();
+        let processes =
+            Arc::new(ReplicaProcesses::start_all(replica_commands, directory.get_path())?);
+        let effects = EffectTable::new(scenario.network.clone(), emulator, Arc::clone(&processes));
+        Ok(Self {
+            processes,
+            effects: Arc::new(effects),
+            direct_config: config,
+            client_configs,
+            _emulator_group: emulator_group,
+            _directory: directory,
+        })
+    }
+
+    pub(super) fn list_data_directories(&self) -> Vec<PathBuf> {
+        self.direct_config.replicas.iter().map(|replica| replica.data_directory.clone()).collect()
+    }
+
+    /// Returns the size of the largest data directory.
+    pub(super) fn get_disk_usage_bytes(&self) -> u64 {
+        let directories = self.list_data_directories();
+        directories.iter().map(|directory| get_disk_usage_bytes(directory)).max().unwrap_or(0)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Tasks may still hold references to the processes.
+        self.processes.shut_down();
+    }
+}
+
+/// Assigns each key of a scenario's `[cluster]` to the table of the configuration that has it.
+fn parse_tuning(overrides: &toml::Table) -> anyhow::Result<(ProtocolConfig, StorageConfig)> {
+    fn find_error<T: DeserializeOwned>(table: &toml::Table) -> Option<String> {
+        table.clone().try_into::<T>().err().map(|error| error.message().to_owned())
+    }
+    let (mut protocol, mut storage) = (toml::Table::new(), toml::Table::new());
+    for (key, value) in overrides {
+        let table = toml::Table::from_iter([(key.clone(), value.clone())]);
+        match (find_error::<ProtocolConfig>(&table), find_error::<StorageConfig>(&table)) {
+            (None, _) => protocol.extend(table),
+            (_, None) => storage.extend(table),
+            (Some(protocol_error), Some(storage_error)) => bail!(
+                "the replica configuration does not accept `cluster.{key}` = {value}\n  \
+                 in [protocol]: {protocol_error}\n  in [storage]: {storage_error}"
+            ),
+        }
+    }
+    Ok((protocol.try_into()?, storage.try_into()?))
+}
+
+/// Returns the approximate bytes of memory and of disk space that all processes of a run need.
+fn estimate_resources(scenario: &Scenario) -> (u64, u64) {
+    const MAX_REMEMBERED_ID_COUNT: f64 = 40e6;
+    const MAX_WRITES_PER_S: f64 = 4000.0;
+    let accounts = scenario.load.accounts as f64;
+    let transfers = scenario.estimate_transfer_count();
+    let requests =
+        (transfers - scenario.load.id_history as f64) / scenario.load.get_mean_batch_size();
+    let writes = requests.min(MAX_WRITES_PER_S * scenario.get_load_duration().as_secs_f64());
+
+    let replica_memory = 100e6 + 80.0 * accounts + 40.0 * transfers.min(MAX_REMEMBERED_ID_COUNT);
+    // The reference ledger is built after the replicas have stopped.
+    let history_memory = transfers + 130.0 * requests;
+    // Each write is padded to a block, and segments are allocated ahead.
+    let log_size = 200e6 + 32.0 * accounts + 64.0 * transfers + 96.0 * requests + 3000.0 * writes;
+    let faults = scenario.faults.iter();
+    let copy_count =
+        faults.filter(|f| matches!(f.disk, Some(DiskChange::Erase | DiskChange::OldCopy)));
+    let memory = REPLICA_COUNT as f64 * replica_memory + history_memory;
+    (memory as u64, ((REPLICA_COUNT + copy_count.count()) as f64 * log_size) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cluster_keys_are_passed_through_or_named() {
+        let parse = |text: &str| parse_tuning(&text.parse().unwrap());
+        assert_ne!(parse("suspicion_timeout_ms = 500").unwrap().0, ProtocolConfig::default());
+        for (text, key) in [("timeout = 1", "timeout"), ("max_sessions = 'a'", "max_sessions")] {
+            let error = parse(text).unwrap_err().to_string();
+            assert!(error.contains(&format!("`cluster.{key}`")), "{error}");
+        }
+    }
+}

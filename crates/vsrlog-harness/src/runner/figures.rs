@@ -1,0 +1,80 @@
+//! Turns what a run recorded into the figures and rows of its report.
+
+use std::time::Duration;
+
+use crate::faults::FaultRecord;
+use crate::metrics::{
+    AcknowledgedOps, CommitGaps, RequestTiming, StatusSample, compute_latency, compute_throughput,
+    compute_timeline, count_view_changes, to_milliseconds,
+};
+use crate::report::{FaultRow, Report};
+use crate::scenario::Scenario;
+
+/// Sets the figures of `report` that derive from `timings`, `samples` and `faults`.
+pub(super) fn fill_report(
+    report: &mut Report,
+    scenario: &Scenario,
+    mut timings: Vec<RequestTiming>,
+    samples: &[Vec<StatusSample>],
+    faults: &[FaultRecord],
+) {
+    let window = scenario.get_warmup()..scenario.get_load_duration();
+    // A request that failed early must not improve the latency: it never got its reply.
+    let last_completed = timings.iter().map(|timing| timing.completed).fold(window.end, Ord::max);
+    for timing in timings.iter_mut().filter(|timing| timing.op.is_none()) {
+        timing.completed = last_completed;
+        report.figures.failed_requests += 1;
+    }
+    timings.sort_unstable_by_key(|timing| timing.completed);
+    report.timeline = compute_timeline(&timings, window.start);
+
+    let figures = &mut report.figures;
+    let throughput = compute_throughput(&timings, &window);
+    let acknowledged = throughput.acknowledged_transfers as f64;
+    figures.transfers_per_s = acknowledged / scenario.duration_s;
+    figures.throughput_ratio = (throughput.scheduled_transfers > 0)
+        .then(|| acknowledged / throughput.scheduled_transfers as f64);
+    figures.latency =
+        compute_latency(timings.iter().filter(|timing| timing.intended >= window.start));
+    // Samples from before the warm-up have the time zero.
+    let sample_window = window.start.max(Duration::from_nanos(1))..window.end;
+    figures.view_changes = count_view_changes(samples, &sample_window);
+    let backlogs = faults.iter().filter_map(|fault| fault.backlog);
+    figures.uncommitted_ops_at_kill = backlogs.map(|backlog| backlog.uncommitted_ops).min();
+    figures.lag_ops_at_restart = faults.iter().filter_map(|fault| fault.lag_ops).min();
+
+    let stalls = faults.iter().filter_map(|fault| Some(fault.backlog?.stall_start..fault.start));
+    let gaps = CommitGaps::find(&timings, &stalls.collect::<Vec<_>>());
+    figures.commit_gap_ms = to_milliseconds(gaps.get_longest(window.start..Duration::MAX));
+    let intervals: Vec<_> = faults.iter().map(|fault| fault.start..fault.end).collect();
+    let fault_gaps = gaps.get_longest_per_fault(&intervals);
+    let mut sorted_gaps = fault_gaps.clone();
+    sorted_gaps.sort();
+    figures.median_commit_gap_ms = sorted_gaps.get(faults.len() / 2).copied().map(to_milliseconds);
+
+    let acknowledged_ops = AcknowledgedOps::new(&timings);
+    for (fault, gap) in faults.iter().zip(fault_gaps) {
+        let mut catch_up = None;
+        for &(replica, start) in &fault.catch_up_starts {
+            match acknowledged_ops.find_catch_up_time(&samples[replica], start) {
+                None => report.failures.push(format!("replica {replica} never caught up")),
+                time => catch_up = catch_up.max(time),
+            }
+        }
+        report.faults.push(FaultRow {
+            kind: fault.kind,
+            replicas: fault.replicas.clone(),
+            start_s: fault.start.as_secs_f64() - scenario.warmup_s,
+            end_s: fault.end.as_secs_f64() - scenario.warmup_s,
+            commit_gap_ms: to_milliseconds(gap),
+            catch_up_s: catch_up.map(|time| time.as_secs_f64()),
+        });
+        // The figures of such a run are not those of the scenario, but its answers still count.
+        if let Some(deviation) = fault.deviation.as_ref().filter(|_| !report.answers_only) {
+            report
+                .failures
+                .push(format!("a {} fault did not run as specified: {deviation}", fault.kind));
+        }
+    }
+    figures.catch_up_s = report.faults.iter().filter_map(|row| row.catch_up_s).reduce(f64::max);
+}

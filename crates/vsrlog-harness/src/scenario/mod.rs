@@ -1,0 +1,358 @@
+//! A scenario is a load, a fault schedule and the figures to reach, read from one TOML file.
+//!
+//! Parsing has two steps. Serde rejects unknown keys and wrong types, quoting the line. Validation
+//! then rejects values out of range and keys that do not apply to a fault's kind. Code that
+//! receives a [`Scenario`] can therefore convert its numbers without further checks.
+
+mod fault;
+mod scale;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
+
+pub use self::fault::{DiskChange, Fault, FaultKind, Target};
+pub use self::scale::Scale;
+use crate::report::Figures;
+
+/// The number of zones in every scenario.
+pub const ZONE_COUNT: usize = 3;
+/// The number of replicas in every scenario.
+pub const REPLICA_COUNT: usize = 6;
+/// The largest number of transfers in one request.
+pub const MAX_BATCH_SIZE: u32 = 8000;
+
+const MAX_DURATION_S: f64 = 86_400.0;
+
+/// Why a scenario cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file cannot be read.
+    #[error("cannot read {path}")]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        source: std::io::Error,
+    },
+    /// The text is not TOML, or has an unknown key or a value of the wrong type.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A value is out of range, or a key is missing or does not apply.
+    #[error("`{key}` {problem}")]
+    Invalid {
+        /// The path of the key, such as `faults[0].for_s`.
+        key: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+}
+
+/// The contents of a scenario file. `docs/benchmarks.md` describes each key.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Determines the load and the emulator's random choices.
+    pub seed: u64,
+    /// The time under load before the measured time.
+    pub warmup_s: f64,
+    /// The measured time.
+    pub duration_s: f64,
+    /// The emulated network.
+    pub network: Network,
+    /// Overrides of the replicas' default configuration.
+    pub cluster: toml::Table,
+    /// The offered load.
+    pub load: Load,
+    /// The fault schedule.
+    pub faults: Vec<Fault>,
+    /// Bounds on the report's figures, by key.
+    pub expect: BTreeMap<String, Bounds>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            warmup_s: 5.0,
+            duration_s: 60.0,
+            network: Network::default(),
+            cluster: toml::Table::new(),
+            load: Load::default(),
+            faults: Vec::new(),
+            expect: BTreeMap::new(),
+        }
+    }
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// The round-trip times of the zone pairs 0-1, 0-2 and 1-2.
+    #[serde(deserialize_with = "deserialize_triple")]
+    pub zone_rtt_ms: [f64; 3],
+    /// The random variation of the delay between zones.
+    pub jitter_ms: f64,
+    /// The largest IP packet, in bytes.
+    pub mtu: u16,
+    /// Caps what the target of a `backup` fault receives.
+    pub backup_ingress_mib_s: Option<f64>,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { zone_rtt_ms: [2.0; 3], jitter_ms: 0.2, mtu: 1500, backup_ingress_mib_s: None }
+    }
+}
+
+/// The `[load]` table.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// The number of accounts.
+    pub accounts: u64,
+    /// The mean offered rate.
+    pub transfers_per_s: f64,
+    /// The distribution of batch sizes, as `(min, max, weight)`.
+    #[serde(deserialize_with = "deserialize_triples")]
+    pub batch_sizes: Vec<(u32, u32, f64)>,
+    /// The number of sessions.
+    pub clients: usize,
+    /// Client `i` is in zone `client_zones[i % length]`.
+    pub client_zones: Vec<usize>,
+    /// The skew of account popularity; 0 is uniform.
+    pub zipf_exponent: f64,
+    /// The fraction of accounts that cannot be overdrawn.
+    pub limited_account_fraction: f64,
+    /// The fraction of batches that another client submits again.
+    pub duplicate_fraction: f64,
+    /// The number of transfers that are loaded before the run.
+    pub id_history: u64,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            accounts: 40_000_000,
+            transfers_per_s: 150_000.0,
+            batch_sizes: vec![(1, 10, 60.0), (11, 500, 35.0), (501, 8000, 5.0)],
+            clients: 120,
+            client_zones: vec![0, 1, 2],
+            zipf_exponent: 1.0,
+            limited_account_fraction: 0.2,
+            duplicate_fraction: 0.001,
+            id_history: 0,
+        }
+    }
+}
+
+/// An inclusive range in the `[expect]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    /// The lowest value that passes.
+    pub min: Option<f64>,
+    /// The highest value that passes.
+    pub max: Option<f64>,
+}
+
+impl Scenario {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|source| ScenarioError::Read { path: path.to_owned(), source })?;
+        Self::parse(&text)
+    }
+
+    /// Parses and validates the text of a scenario file.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns `warmup_s`.
+    pub fn get_warmup(&self) -> Duration {
+        Duration::from_secs_f64(self.warmup_s)
+    }
+
+    /// Returns the time from the start of the warm-up to the end of the load.
+    pub fn get_load_duration(&self) -> Duration {
+        Duration::from_secs_f64(self.warmup_s + self.duration_s)
+    }
+
+    /// Returns the load factor as a step function: `(time, factor)` pairs in ascending order of
+    /// seconds since the start of the warm-up, beginning at 0.
+    pub fn get_load_steps(&self) -> Vec<(f64, f64)> {
+        let mut intervals = Vec::new();
+        for fault in self.faults.iter().filter(|fault| fault.kind == FaultKind::Load) {
+            for start_s in fault.get_start_times_s().map(|at_s| self.warmup_s + at_s) {
+                let end_s = start_s + fault.for_s.unwrap_or(f64::INFINITY);
+                intervals.push((start_s..end_s, fault.factor.unwrap_or(1.0)));
+            }
+        }
+        let mut times: Vec<f64> = (intervals.iter())
+            .flat_map(|(interval, _)| [interval.start, interval.end])
+            .filter(|&time| time < self.warmup_s + self.duration_s)
+            .chain([0.0])
+            .collect();
+        times.sort_by(f64::total_cmp);
+        times.dedup();
+        let get_factor = |time: f64| {
+            let active = intervals.iter().filter(|(interval, _)| interval.contains(&time));
+            active.map(|(_, factor)| factor).product()
+        };
+        times.into_iter().map(|time| (time, get_factor(time))).collect()
+    }
+
+    /// Returns the mean number of transfers in a run, including the warm-up and the id history.
+    pub fn estimate_transfer_count(&self) -> f64 {
+        let steps = self.get_load_steps();
+        let ends = steps.iter().skip(1).map(|step| step.0).chain([self.warmup_s + self.duration_s]);
+        let weighted_s: f64 =
+            steps.iter().zip(ends).map(|((start, factor), end)| (end - start) * factor).sum();
+        weighted_s * self.load.transfers_per_s + self.load.id_history as f64
+    }
+
+    fn validate(&self) -> Result<(), ScenarioError> {
+        check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;
+        check_range("duration_s", self.duration_s, 0.1..=MAX_DURATION_S)?;
+        self.network.validate()?;
+        self.load.validate()?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(&format!("faults[{index}]"), self.duration_s)?;
+        }
+        let known_keys = Figures::default().to_map();
+        for (name, bounds) in &self.expect {
+            let key = format!("expect.{name}");
+            if !known_keys.contains_key(name) {
+                let names = known_keys.keys().cloned().collect::<Vec<_>>().join(", ");
+                return reject_key(&key, format!("is not a figure of the report: {names}"));
+            }
+            if bounds.min.is_none() && bounds.max.is_none() {
+                return reject_key(&key, "needs `min` or `max`");
+            }
+            let (min, max) = (bounds.min.unwrap_or(f64::MIN), bounds.max.unwrap_or(f64::MAX));
+            if (min..=max).is_empty() {
+                return reject_key(&key, format!("allows no value: {bounds}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Network {
+    fn validate(&self) -> Result<(), ScenarioError> {
+        for rtt_ms in self.zone_rtt_ms {
+            check_range("network.zone_rtt_ms", rtt_ms, 0.0..=2000.0)?;
+        }
+        check_range("network.jitter_ms", self.jitter_ms, 0.0..=2000.0)?;
+        // QUIC needs 1,200 bytes of UDP payload.
+        check_range("network.mtu", self.mtu, 1280..=9000)?;
+        check_optional_range("network.backup_ingress_mib_s", self.backup_ingress_mib_s, 0.1..=1e6)
+    }
+}
+
+impl Load {
+    /// Returns the mean number of transfers in a batch.
+    pub fn get_mean_batch_size(&self) -> f64 {
+        let sizes = self.batch_sizes.iter();
+        let total_weight: f64 = sizes.clone().map(|&(_, _, weight)| weight).sum();
+        sizes.map(|&(min, max, weight)| f64::from(min + max) / 2.0 * weight / total_weight).sum()
+    }
+
+    /// Returns the zone of the client with index `client`.
+    pub fn get_client_zone(&self, client: usize) -> usize {
+        self.client_zones[client % self.client_zones.len()]
+    }
+
+    fn validate(&self) -> Result<(), ScenarioError> {
+        check_range("load.accounts", self.accounts, 2..=u64::from(u32::MAX))?;
+        check_range("load.transfers_per_s", self.transfers_per_s, 1.0..=1e9)?;
+        if self.batch_sizes.is_empty() {
+            return reject_key("load.batch_sizes", "is empty");
+        }
+        for (index, &(min, max, weight)) in self.batch_sizes.iter().enumerate() {
+            check_range(&format!("load.batch_sizes[{index}].min"), min, 1..=MAX_BATCH_SIZE)?;
+            check_range(&format!("load.batch_sizes[{index}].max"), max, min..=MAX_BATCH_SIZE)?;
+            check_range(&format!("load.batch_sizes[{index}].weight"), weight, 1e-6..=1e9)?;
+        }
+        check_range("load.clients", self.clients, 1..=100_000)?;
+        if self.client_zones.is_empty() {
+            return reject_key("load.client_zones", "is empty");
+        }
+        for &zone in &self.client_zones {
+            check_range("load.client_zones", zone, 0..=ZONE_COUNT - 1)?;
+        }
+        check_range("load.zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
+        check_range("load.limited_account_fraction", self.limited_account_fraction, 0.0..=1.0)?;
+        check_range("load.duplicate_fraction", self.duplicate_fraction, 0.0..=1.0)?;
+        check_range("load.id_history", self.id_history, 0..=100_000_000_000)
+    }
+}
+
+impl Bounds {
+    /// Returns whether `value` is within the bounds.
+    pub fn contains(&self, value: f64) -> bool {
+        self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
+    }
+}
+
+impl Display for Bounds {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let limits = [("min", self.min), ("max", self.max)].into_iter();
+        let limits = limits.filter_map(|(name, limit)| Some(format!("{name} = {}", limit?)));
+        formatter.write_str(&limits.collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// `toml` ignores the surplus items of an array that it reads into a type of fixed length.
+fn convert_triple<T: DeserializeOwned, E: Error>(items: Vec<toml::Value>) -> Result<T, E> {
+    if items.len() != 3 {
+        return Err(E::invalid_length(items.len(), &"3 items"));
+    }
+    toml::Value::Array(items).try_into().map_err(|error| E::custom(error.message()))
+}
+
+fn deserialize_triple<'a, D: Deserializer<'a>, T: DeserializeOwned>(
+    input: D,
+) -> Result<T, D::Error> {
+    convert_triple(Vec::deserialize(input)?)
+}
+
+fn deserialize_triples<'a, D: Deserializer<'a>, T: DeserializeOwned>(
+    input: D,
+) -> Result<Vec<T>, D::Error> {
+    Vec::deserialize(input)?.into_iter().map(convert_triple).collect()
+}
+
+fn reject_key(key: &str, problem: impl Into<String>) -> Result<(), ScenarioError> {
+    Err(ScenarioError::Invalid { key: key.to_owned(), problem: problem.into() })
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ScenarioError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    reject_key(key, format!("is {value}, but must be from {} to {}", range.start(), range.end()))
+}
+
+fn check_optional_range<T: PartialOrd + Display>(
+    key: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<(), ScenarioError> {
+    value.map_or(Ok(()), |value| check_range(key, value, range))
+}
