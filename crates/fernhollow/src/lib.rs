@@ -1,14 +1,16 @@
 //! A replicated double-entry payments ledger on [`vsrlog`].
 //!
-//! [`Ledger`] is the state machine that each replica runs. `docs/ledger.md` specifies its records,
-//! requests and results.
+//! [`Ledger`] is the state machine that each replica runs, and [`LedgerClient`] calls it.
+//! `docs/ledger.md` specifies the records, requests and results.
 
+mod client;
 mod ledger;
 mod records;
 mod results;
 mod table;
 pub mod wire;
 
+pub use client::{BatchReply, LedgerClient, LedgerError, SummaryReply, WriteBatch};
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{
     Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id,

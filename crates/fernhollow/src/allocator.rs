@@ -1,0 +1,34 @@
+//! The global allocator, set up so that request buffers are not returned to the kernel.
+
+#![allow(unsafe_code)]
+
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
+
+/// Keeps freed memory mapped. By default mimalloc returns it after one second, and the next 512 KiB
+/// batch then takes page faults on the commit path (`journal/ledger-tables.md`). The resident size stays
+/// at its peak, which the replica's queue limits bound. `MIMALLOC_PURGE_DELAY` overrides this.
+///
+/// Call it before any thread starts.
+pub(crate) fn retain_freed_memory() {
+    // SAFETY: the option exists (see the test), and no other thread reads the options yet.
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn option_number_names_the_purge_delay() {
+        // SAFETY: mimalloc checks the option's range, and no test changes an option.
+        let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        let expected = std::env::var("MIMALLOC_PURGE_DELAY").unwrap_or_else(|_| "1000".to_owned());
+        assert_eq!(delay_ms.to_string(), expected);
+    }
+}

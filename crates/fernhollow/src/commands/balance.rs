@@ -1,0 +1,40 @@
+//! `fernhollow balance`: a linearizable read of accounts, all at one op.
+
+use std::io::Write;
+
+use anyhow::Context;
+use fernhollow::AccountState;
+use vsrlog::ReplicaId;
+
+use super::{ClientArguments, format_table, parse_id};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The accounts' ids.
+    #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_id)]
+    ids: Vec<u128>,
+    /// Read from this replica only. The answer is equally current.
+    #[arg(long, short, value_name = "ID")]
+    replica: Option<u8>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { ids, replica, client } = arguments;
+    let reply = client.run_with_client(async |client| {
+        Ok(client.with_read_replica(replica.map(ReplicaId)).lookup_accounts(&ids).await?)
+    })?;
+    let mut rows =
+        vec![["ACCOUNT", "LEDGER", "DEBITS", "CREDITS", "BALANCE"].map(str::to_owned).to_vec()];
+    for (id, state) in ids.iter().zip(reply.results) {
+        let AccountState { account, debits, credits } =
+            state.with_context(|| format!("account {id} does not exist"))?;
+        let sign = if debits > credits { "-" } else { "" };
+        let mut row =
+            [*id, account.ledger.into(), debits, credits].map(|value| value.to_string()).to_vec();
+        row.push(format!("{sign}{}", credits.abs_diff(debits)));
+        rows.push(row);
+    }
+    Ok(std::io::stdout().write_all(format_table(&rows).as_bytes())?)
+}

@@ -1,0 +1,42 @@
+//! `fernhollow create-account`. Repeating it with the same fields succeeds.
+
+use std::io::Write;
+
+use anyhow::bail;
+use fernhollow::{Account, AccountResult};
+
+use super::{ClientArguments, parse_id};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The account's id: decimal, hexadecimal after 0x, or a UUID.
+    #[arg(value_parser = parse_id)]
+    id: u128,
+    /// The currency.
+    #[arg(long, default_value_t = 1)]
+    ledger: u32,
+    /// A number that is stored with the account.
+    #[arg(long, default_value_t = 0)]
+    code: u16,
+    /// Refuse transfers that would overdraw the account.
+    #[arg(long, visible_alias = "no-overdraft")]
+    debits_must_not_exceed_credits: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { id, ledger, code, debits_must_not_exceed_credits, client } = arguments;
+    let flags =
+        if debits_must_not_exceed_credits { Account::DEBITS_MUST_NOT_EXCEED_CREDITS } else { 0 };
+    let account = Account { id, ledger, code, flags, reserved: 0 };
+    let reply =
+        client.run_with_client(async |client| Ok(client.create_accounts(&[account]).await?))?;
+    let mut output = std::io::stdout();
+    match reply.results[0] {
+        AccountResult::Ok => writeln!(output, "Created account {id} at op {}", reply.op)?,
+        AccountResult::Exists => writeln!(output, "Account {id} already exists with these fields")?,
+        failure => bail!("account {id} was not created: {failure}"),
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! `fernhollow init`: creates a cluster. No other command does.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use vsrlog::{CONFIG_FILE_NAME, ReplicaLocation, create_cluster};
+
+use super::{DEFAULT_DIRECTORY, format_config_option};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Where to write cluster.toml, certificates/ and replica-N/. Nothing is overwritten.
+    #[arg(default_value = DEFAULT_DIRECTORY)]
+    directory: PathBuf,
+    /// The number of replicas on loopback.
+    #[arg(long, value_name = "COUNT", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
+    replica_count: u8,
+    /// The number of zones over which they are spread [default: 3, or 1 below three replicas].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    zone_count: Option<u8>,
+    /// The UDP port of replica 0 on loopback. The others use the following ports.
+    #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    /// One replica, instead of the loopback layout: HOST:PORT[,zone=N][,listen=HOST:PORT]. Repeat it
+    /// for each replica, in the order of their ids.
+    #[arg(
+        long = "replica",
+        value_name = "LOCATION",
+        value_parser = parse_location,
+        conflicts_with_all = ["replica_count", "zone_count", "base_port"]
+    )]
+    locations: Vec<ReplicaLocation>,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let is_local = arguments.locations.is_empty();
+    let locations =
+        if is_local { create_loopback_locations(&arguments)? } else { arguments.locations };
+    let config = create_cluster(&arguments.directory, &locations)?;
+
+    let mut output = std::io::stdout().lock();
+    let path = arguments.directory.join(CONFIG_FILE_NAME);
+    writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
+    for (replica, location) in locations.iter().enumerate() {
+        writeln!(output, "  replica {replica}: {}, zone {}", location.address, location.zone)?;
+    }
+    let option = format_config_option(&arguments.directory);
+    writeln!(output, "Run all replicas here with: fernhollow cluster{option}")?;
+    if !is_local {
+        writeln!(
+            output,
+            "Or move each replica-N directory to its machine, keep no copy of it, and run there: \
+             fernhollow start --replica N{option}"
+        )?;
+    }
+    Ok(())
+}
+
+fn create_loopback_locations(arguments: &Arguments) -> anyhow::Result<Vec<ReplicaLocation>> {
+    let &Arguments { replica_count, base_port, .. } = arguments;
+    let zone_count = arguments.zone_count.unwrap_or(if replica_count < 3 { 1 } else { 3 });
+    ensure!(
+        zone_count <= replica_count,
+        "--zone-count {zone_count} exceeds --replica-count {replica_count}"
+    );
+    let create_location = |replica: u16| {
+        let port = base_port.checked_add(replica).with_context(|| {
+            format!("--base-port {base_port} leaves no port below 65536 for replica {replica}")
+        })?;
+        let zone = replica * u16::from(zone_count) / u16::from(replica_count);
+        Ok(ReplicaLocation::new(format!("127.0.0.1:{port}"), zone as u8))
+    };
+    (0..replica_count.into()).map(create_location).collect()
+}
+
+/// `create_cluster` validates the addresses.
+fn parse_location(text: &str) -> Result<ReplicaLocation, String> {
+    let mut parts = text.split(',');
+    let mut location = ReplicaLocation::new(parts.next().unwrap_or_default(), 0);
+    for part in parts {
+        match part.split_once('=') {
+            Some(("zone", zone)) => {
+                location.zone = zone
+                    .parse()
+                    .map_err(|_| format!("zone={zone} is not a number from 0 to 255"))?;
+            }
+            Some(("listen", address)) => location.listen_address = Some(address.to_owned()),
+            _ => return Err(format!("{part:?} is neither zone=N nor listen=HOST:PORT")),
+        }
+    }
+    Ok(location)
+}
