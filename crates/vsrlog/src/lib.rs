@@ -27,7 +27,7 @@ pub use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 pub use crate::client::{Call, Client, ClientError, ClientOptions, Connector};
-pub use crate::config::{Config, ConfigError, ReplicaConfig, StorageConfig};
+pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, read_log};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};

@@ -55,9 +55,12 @@ impl Connector {
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
             .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
         let addresses = config.resolve_addresses()?;
+        let mut transport_config =
+            ClientTransportConfig::new(config.cluster_id, addresses, credentials);
+        config.network.apply_to(&mut transport_config.network);
         Ok(Self {
             membership,
-            transport_config: ClientTransportConfig::new(config.cluster_id, addresses, credentials),
+            transport_config,
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,
             options,

@@ -20,7 +20,7 @@ use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
-pub use self::tuning::StorageConfig;
+pub use self::tuning::{NetworkConfig, StorageConfig};
 
 /// The directory of the default certificate paths.
 pub(crate) const CERTIFICATE_DIRECTORY: &str = "certificates";
@@ -58,6 +58,13 @@ pub struct Config {
         serialize_with = "tuning::serialize_overrides"
     )]
     pub storage: StorageConfig,
+    /// Packet sizes, buffers and network threads.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        serialize_with = "tuning::serialize_overrides"
+    )]
+    pub network: NetworkConfig,
 }
 
 /// The configuration of one replica.
@@ -132,7 +139,7 @@ impl Config {
         replicas: Vec<ReplicaConfig>,
         directory: &Path,
     ) -> Self {
-        let (authority_certificate, client_certificate, client_key, protocol, storage) =
+        let (authority_certificate, client_certificate, client_key, protocol, storage, network) =
             Default::default();
         let mut config = Self {
             cluster_id,
@@ -142,6 +149,7 @@ impl Config {
             replicas,
             protocol,
             storage,
+            network,
         };
         config.complete_paths(directory);
         config
@@ -205,7 +213,8 @@ impl Config {
             }
         }
         self.protocol.validate().map_err(|error| format!("protocol.{error}"))?;
-        self.storage.check_values()
+        self.storage.check_values()?;
+        self.network.check_values()
     }
 
     /// Calls `visit` with each path and its default.

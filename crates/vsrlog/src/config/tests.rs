@@ -52,6 +52,7 @@ fn byte_order_marks_and_crlf_are_accepted() {
 #[test]
 fn saved_file_loads_equal_and_moves_with_its_directory() {
     let (mut config, directory) = load_bytes(VALID_FILE).unwrap();
+    config.network.client_thread_count = Some(2);
     config.storage.segment_size_mib = 1;
     config.protocol.max_request_bytes = 4096;
     let moved = tempfile::tempdir().unwrap();
@@ -86,6 +87,7 @@ fn errors_name_the_file_the_key_and_the_value() {
             "protocol.max_request_bytes is 100000000",
         ),
         (append("[storage]\nsegment_size_mib = 0"), "storage.segment_size_mib is 0"),
+        (append("[network]\nudp_payload_bytes = 576"), "network.udp_payload_bytes is 576"),
         (String::new(), "missing field `cluster_id`"),
     ];
     for (text, expected) in cases {

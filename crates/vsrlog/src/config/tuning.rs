@@ -1,8 +1,12 @@
-//! The optional `[protocol]` and `[storage]` tables.
+//! The optional `[protocol]`, `[storage]` and `[network]` tables.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use serde::ser::Error;
 use serde::{Deserialize, Serialize, Serializer};
 use vsrlog_storage::StorageOptions;
+use vsrlog_transport::NetworkOptions;
 
 /// The sizes of a replica's log. They may differ between replicas and between starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,16 +34,9 @@ impl Default for StorageConfig {
 
 impl StorageConfig {
     pub(super) fn check_values(&self) -> Result<(), String> {
-        for (key, value, max) in [
-            ("segment_size_mib", self.segment_size_mib, 1024),
-            ("spare_segment_count", self.spare_segment_count, 1024),
-            ("max_log_size_mib", self.max_log_size_mib, 1 << 40),
-        ] {
-            if !(1..=max).contains(&value) {
-                return Err(format!("storage.{key} is {value}, expected 1 to {max}"));
-            }
-        }
-        Ok(())
+        check_range("storage.segment_size_mib", self.segment_size_mib, 1..=1024)?;
+        check_range("storage.spare_segment_count", self.spare_segment_count, 1..=1024)?;
+        check_range("storage.max_log_size_mib", self.max_log_size_mib, 1..=1 << 40)
     }
 
     pub(crate) fn to_options(&self) -> StorageOptions {
@@ -50,6 +47,54 @@ impl StorageConfig {
             ..StorageOptions::default()
         }
     }
+}
+
+/// Properties of the network and of the hosts. They may differ between processes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[non_exhaustive]
+pub struct NetworkConfig {
+    /// The size of a UDP payload. It must fit the path's MTU, which is not discovered.
+    pub udp_payload_bytes: u16,
+    /// The size that is requested for each socket's send buffer and receive buffer.
+    pub socket_buffer_bytes: usize,
+    /// The number of a replica's threads for client connections. The default depends on the cores.
+    pub client_thread_count: Option<u8>,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        let options = NetworkOptions::default();
+        Self {
+            udp_payload_bytes: options.udp_payload_size,
+            socket_buffer_bytes: options.socket_buffer_size,
+            client_thread_count: None,
+        }
+    }
+}
+
+impl NetworkConfig {
+    pub(super) fn check_values(&self) -> Result<(), String> {
+        check_range("network.udp_payload_bytes", self.udp_payload_bytes, 1200..=8952)?;
+        check_range("network.socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 30)?;
+        check_range("network.client_thread_count", self.client_thread_count.unwrap_or(1), 1..=16)
+    }
+
+    pub(crate) fn apply_to(&self, options: &mut NetworkOptions) {
+        options.udp_payload_size = self.udp_payload_bytes;
+        options.socket_buffer_size = self.socket_buffer_bytes;
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), String> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(format!("{key} is {value}, expected {} to {}", range.start(), range.end()))
 }
 
 /// Writes only the keys that differ from their defaults, so that a saved file follows later changes

@@ -200,13 +200,17 @@ fn start_transport(
     let addresses = config.resolve_addresses()?;
     let listen_address =
         config.resolve_listen_address(replica)?.unwrap_or(addresses[replica.to_index()]);
-    let transport_config = ReplicaTransportConfig::new(
+    let mut transport_config = ReplicaTransportConfig::new(
         config.cluster_id,
         replica,
         listen_address,
         addresses,
         credentials,
     );
+    config.network.apply_to(&mut transport_config.network);
+    if let Some(count) = config.network.client_thread_count {
+        transport_config.client_thread_count = count;
+    }
     let sink = move |event| {
         monitor::log_link_event(replica, &event);
         let _ = events.send(Event::Transport(event));

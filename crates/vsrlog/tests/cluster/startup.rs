@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::UdpSocket;
+use std::process::Command;
 
 use vsrlog::storage::StorageError;
 use vsrlog::{Config, Replica, ReplicaError, ReplicaId};
@@ -33,18 +34,26 @@ async fn port_in_use_changes_nothing_on_disk() {
     commit_requests(&cluster.connect_client().await, 0, 1).await;
 }
 
-/// The lock belongs to an open file description, so a second opener in this process is refused
-/// exactly as one in another process is.
+/// The second process is this test, run again with the path of a configuration.
 #[tokio::test]
-async fn directory_in_use_is_refused() {
+async fn second_process_on_a_directory_is_refused() {
+    const CONFIG_VARIABLE: &str = "VSRLOG_TEST_SECOND_PROCESS_CONFIG";
+    if let Some(path) = std::env::var_os(CONFIG_VARIABLE) {
+        return println!("{}", expect_start_error(&Config::load(path).unwrap(), 0));
+    }
     let cluster = Cluster::start(1);
     let client = cluster.connect_client().await;
     commit_requests(&client, 0, 10).await;
-    let mut config = cluster.config.clone();
-    config.replicas[0].listen_address = Some(find_free_address());
-    for config in [&cluster.config, &config] {
-        let message = expect_start_error(config, 0).to_string();
-        assert!(message.contains("replica-0 is in use by another process"), "{message}");
+    let path = cluster.directory.path().join("second.toml");
+    for listen_address in [None, Some(find_free_address())] {
+        let mut config = cluster.config.clone();
+        config.replicas[0].listen_address = listen_address;
+        config.save(&path).unwrap();
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["second_process_on_a_directory_is_refused", "--nocapture"]);
+        let output = command.env(CONFIG_VARIABLE, &path).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(text.contains("replica-0 is in use by another process"), "{output:?}");
     }
     let result = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0)));
     assert!(matches!(result, Err(StorageError::DirectoryLocked(_))));
