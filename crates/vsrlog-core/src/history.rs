@@ -31,6 +31,12 @@ pub struct ViewHistory {
     runs: Vec<ViewRun>,
 }
 
+impl From<ViewRun> for ViewHistory {
+    fn from(run: ViewRun) -> Self {
+        Self { runs: vec![run] }
+    }
+}
+
 impl ViewHistory {
     /// Decodes the encoding that [`ViewHistory::as_bytes`] returns.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -8,6 +8,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
 
+pub mod checkpoint;
 pub mod client;
 pub mod config;
 pub mod entry;

@@ -1,5 +1,6 @@
 //! The interface that an application implements.
 
+use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::types::{OpNumber, Timestamp};
 
 /// The position and time of a request in the log. Both are the same on every replica.
@@ -21,7 +22,9 @@ impl ApplyContext {
 
 /// A deterministic application that every replica runs on the same sequence of requests.
 ///
-/// A replica starts from the state machine's initial state and applies the log to it.
+/// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
+/// applies the log from there. A state that fits in memory needs only the four required methods.
+/// The others let a state machine leave most of its state in the checkpoint's chunks.
 pub trait StateMachine {
     /// Applies a committed request and returns its reply.
     ///
@@ -32,4 +35,45 @@ pub trait StateMachine {
 
     /// Answers a query from the current state.
     fn read(&self, query: &[u8]) -> Vec<u8>;
+
+    /// Returns the current state, or its changes since the previous capture or restore, for a
+    /// checkpoint. For a small state, this is `capture_value(self.clone())`.
+    ///
+    /// Every replica captures at the same ops, and never before the previous snapshot is written.
+    /// No request is applied during this call, so leave all slow work to the snapshot.
+    fn capture(&mut self) -> Box<dyn Snapshot>;
+
+    /// Replaces the whole state, whatever it is, with that of `checkpoint`. For a small state, this
+    /// is `*self = checkpoint.read_value()?`.
+    ///
+    /// After an error, the next call to the state machine is another `restore`.
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError>;
+
+    /// Reports that the last captured snapshot is written: from now on, the checkpoint that the
+    /// prefetch methods receive contains it, so its data may be dropped from memory.
+    ///
+    /// The time of this call differs between replicas and must not affect any reply or snapshot.
+    fn finish_checkpoint(&mut self) {}
+
+    /// Loads from the latest `checkpoint` whatever the following [`StateMachine::apply`] of `request`
+    /// needs. It may change only caches, and is repeated after an error.
+    fn prefetch_request(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let _ = (context, request, checkpoint);
+        Ok(())
+    }
+
+    /// Does the same for the following [`StateMachine::read`] of `query`.
+    fn prefetch_query(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let _ = (query, checkpoint);
+        Ok(())
+    }
 }

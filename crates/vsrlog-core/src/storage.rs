@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 
+use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::types::{OpNumber, View};
@@ -26,11 +27,17 @@ pub struct StoredState {
     pub durable_state: DurableState,
     /// The last entry, which may itself be damaged.
     pub head: LogHead,
-    /// An op that is known to be committed; at most `head.op`.
+    /// The last saved checkpoint. Its op is at most `head.op`.
+    pub checkpoint: CheckpointDescriptor,
+    /// The log holds the ops after this one. It exceeds the checkpoint's op only between a
+    /// [`WriteOperation::ResetLog`] and the next checkpoint.
+    pub trimmed_op: OpNumber,
+    /// An op that is known to be committed: at least `trimmed_op` and the checkpoint's op, and at
+    /// most `head.op`.
     pub commit: OpNumber,
     /// The viewstamps of the log. They cover every op from `commit` on, damaged or not.
     pub history: ViewHistory,
-    /// The ops up to `head.op` that cannot be read.
+    /// The ops after `trimmed_op`, up to `head.op`, that cannot be read.
     pub damaged_ranges: Vec<RangeInclusive<OpNumber>>,
     /// Whether an incomplete or damaged last write was discarded.
     pub has_discarded_tail: bool,
@@ -49,7 +56,19 @@ pub enum WriteOperation {
         commit: OpNumber,
     },
     /// Stores intact copies of damaged entries. The head of the log does not change.
+    /// Entries that have been trimmed meanwhile are ignored.
     Repair(EntryRange),
+    /// Records a checkpoint whose chunks are synced and whose op is committed, at most the head of
+    /// the log, and not below the previous checkpoint's op or the trimmed op.
+    ///
+    /// Storage may then trim any prefix of the log up to that op, and reports how far through
+    /// [`Replica::handle_log_trimmed`](crate::Replica).
+    SaveCheckpoint(CheckpointDescriptor),
+    /// Atomically discards the whole log and continues it after the head of this checkpoint, which
+    /// is above the commit number and not yet stored here. That op becomes the head, the commit
+    /// number and the trimmed op, and the view history becomes the checkpoint's one run. The saved
+    /// checkpoint does not change.
+    ResetLog(CheckpointDescriptor),
 }
 
 /// A write, to be answered by [`Replica::handle_write_completed`](crate::Replica).
@@ -81,6 +100,6 @@ pub enum ReadOutcome {
     Entries(EntryRange),
     /// These ops, which include `first_op`, cannot be read.
     Damaged(RangeInclusive<OpNumber>),
-    /// `first_op` was truncated after the read was issued.
+    /// `first_op` was truncated or trimmed after the read was issued.
     Truncated,
 }

@@ -1,0 +1,58 @@
+//! Turns snapshots into checkpoints. It only adds chunks, so an abandoned job harms nothing.
+
+use std::fmt;
+use std::sync::Arc;
+
+use super::CheckpointDescriptor;
+use super::manifest::Manifest;
+use super::reader::Checkpoint;
+use super::store::CheckpointError;
+use super::writer::{CheckpointWriter, Snapshot};
+
+/// A snapshot on its way from the executor to the [`Checkpointer`].
+pub struct CheckpointJob {
+    pub(crate) id: u64,
+    /// Lacks its `manifest`.
+    pub(crate) descriptor: CheckpointDescriptor,
+    pub(crate) previous: Checkpoint,
+    pub(crate) snapshot: Box<dyn Snapshot>,
+}
+
+impl fmt::Debug for CheckpointJob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "CheckpointJob(op {})", self.descriptor.head.op)
+    }
+}
+
+/// The outcome of an attempt at a job, for [`Replica::handle_checkpointer_event`](crate::Replica).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointerEvent {
+    pub(crate) job_id: u64,
+    pub(crate) result: Result<(CheckpointDescriptor, Arc<Manifest>), CheckpointError>,
+}
+
+/// Writes one checkpoint at a time.
+#[derive(Debug, Default)]
+pub struct Checkpointer {
+    /// The job whose last attempt failed.
+    blocked_job: Option<CheckpointJob>,
+}
+
+impl Checkpointer {
+    /// Attempts `job`, which replaces any earlier one.
+    pub fn handle_job(&mut self, mut job: CheckpointJob) -> CheckpointerEvent {
+        let mut writer = CheckpointWriter::new(&job.previous);
+        let result = job.snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint());
+        let result = result.map(|(checkpoint, manifest)| {
+            (CheckpointDescriptor { manifest, ..job.descriptor }, checkpoint.manifest)
+        });
+        let job_id = job.id;
+        self.blocked_job = result.is_err().then_some(job);
+        CheckpointerEvent { job_id, result }
+    }
+
+    /// Performs [`Action::ResumeCheckpointer`](crate::Action): attempts the failed job again.
+    pub fn resume_job(&mut self) -> Option<CheckpointerEvent> {
+        self.blocked_job.take().map(|job| self.handle_job(job))
+    }
+}

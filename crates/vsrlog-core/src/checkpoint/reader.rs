@@ -1,0 +1,100 @@
+//! Read access to a checkpoint, for state machines.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use super::manifest::{Manifest, Section};
+use super::store::{CheckpointError, ChunkId, ChunkStore};
+
+/// A finished checkpoint: a `serde` value, and chunks under keys that the state machine chose.
+///
+/// It is valid only during the call that receives it, and may be read from several threads.
+pub struct Checkpoint {
+    pub(crate) store: Arc<dyn ChunkStore>,
+    pub(crate) manifest: Arc<Manifest>,
+}
+
+impl Checkpoint {
+    /// Creates the checkpoint that precedes the first one, and has no content.
+    pub fn new(store: Arc<dyn ChunkStore>) -> Self {
+        Self { store, manifest: Arc::default() }
+    }
+
+    /// Reads the value that [`CheckpointWriter::write_value`](super::CheckpointWriter) wrote.
+    pub fn read_value<T: DeserializeOwned>(&self) -> Result<T, CheckpointError> {
+        self.read_section(Section::Value)
+    }
+
+    /// Iterates over those of `keys` that have a chunk, in ascending order, with the chunk's size.
+    pub fn iter_chunks(&self, keys: RangeInclusive<u128>) -> impl Iterator<Item = (u128, usize)> {
+        self.iter_section(Section::Chunks, keys).map(|(key, id)| (key, id.size as usize))
+    }
+
+    /// Reads the chunk under `key`, which must exist.
+    pub fn read_chunk(&self, key: u128) -> Result<Bytes, CheckpointError> {
+        self.store.read_chunk(self.find_chunk(key)?)
+    }
+
+    /// Reads a range of bytes from each of several chunks, in parallel. The cost of a range depends
+    /// on its own size, not on the size of its chunk.
+    pub fn read_ranges(
+        &self,
+        ranges: &[(u128, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let resolve_range = |(key, range): &(u128, Range<usize>)| {
+            let id = self.find_chunk(*key)?;
+            if range.start > range.end || range.end as u64 > id.size {
+                return Err(CheckpointError::Fatal(format!(
+                    "range {range:?} is outside the chunk under key {key}, which has {} bytes",
+                    id.size
+                )));
+            }
+            Ok((id, range.clone()))
+        };
+        self.store.read_ranges(&ranges.iter().map(resolve_range).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// Returns the content's description, which is equal for equal checkpoints.
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    pub(crate) fn read_section<T: DeserializeOwned>(
+        &self,
+        section: Section,
+    ) -> Result<T, CheckpointError> {
+        let mut bytes = Vec::new();
+        for (_, id) in self.iter_section(section, 0..=u128::MAX) {
+            bytes.extend_from_slice(&self.store.read_chunk(id)?);
+        }
+        let cause = match postcard::take_from_bytes(&bytes) {
+            Ok((value, [])) => return Ok(value),
+            Ok((_, remainder)) => format!("{} bytes remain", remainder.len()),
+            Err(error) => error.to_string(),
+        };
+        Err(CheckpointError::Fatal(format!(
+            "the checkpoint's value is not a {}: {cause}",
+            std::any::type_name::<T>()
+        )))
+    }
+
+    fn iter_section(
+        &self,
+        section: Section,
+        keys: RangeInclusive<u128>,
+    ) -> impl Iterator<Item = (u128, ChunkId)> {
+        let last_key = (section, *keys.end());
+        let entries = self.manifest.entries.range((section, *keys.start())..);
+        entries.take_while(move |(key, _)| **key <= last_key).map(|(&(_, key), &id)| (key, id))
+    }
+
+    fn find_chunk(&self, key: u128) -> Result<ChunkId, CheckpointError> {
+        let id = self.manifest.entries.get(&(Section::Chunks, key)).copied();
+        id.ok_or_else(|| {
+            CheckpointError::Fatal(format!("the checkpoint has no chunk under key {key}"))
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! Chunks, and the contract of the storage that holds them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+/// The largest chunk, in bytes.
+pub const MAX_CHUNK_SIZE: usize = 1 << 20;
+
+/// The name of a chunk. The default value names no chunk.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[repr(C)]
+pub struct ChunkId {
+    /// The BLAKE3 hash of the content.
+    pub hash: [u8; 32],
+    /// The size of the content in bytes, from 0 to [`MAX_CHUNK_SIZE`].
+    pub size: u64,
+}
+
+impl ChunkId {
+    /// Computes the name of the chunk with content `bytes`.
+    pub fn compute(bytes: &[u8]) -> Self {
+        Self { hash: blake3::hash(bytes).into(), size: bytes.len() as u64 }
+    }
+}
+
+impl fmt::Display for ChunkId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&blake3::Hash::from(self.hash).to_hex()[..16])
+    }
+}
+
+impl fmt::Debug for ChunkId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ChunkId({self}, {} bytes)", self.size)
+    }
+}
+
+/// Why an operation on a checkpoint did not finish. A state machine only passes these on with `?`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum CheckpointError {
+    /// The replica fetches the chunk from a peer, and then repeats the call.
+    #[error("chunk {0} is missing or damaged")]
+    Unavailable(ChunkId),
+    /// The replica repeats the call later.
+    #[error("the disk has no space for a chunk")]
+    DiskFull,
+    /// The replica stops with this message.
+    #[error("{0}")]
+    Fatal(String),
+}
+
+impl CheckpointError {
+    /// Creates an error that stops the replica, for example because a chunk cannot be decoded.
+    pub fn from_cause(cause: impl fmt::Display) -> Self {
+        Self::Fatal(cause.to_string())
+    }
+}
+
+/// A set of chunks on disk. Calls block, and come from several threads at once.
+///
+/// A read never returns wrong bytes: it fails with [`CheckpointError::Unavailable`], and the store
+/// no longer contains that chunk until it is written again.
+pub trait ChunkStore: Send + Sync {
+    /// Returns whether the chunk is stored and not known to be damaged. Does no I/O.
+    fn contains_chunk(&self, id: ChunkId) -> bool;
+
+    /// Stores `bytes`, whose name is `id`, unless the store contains them already. The chunk can be
+    /// read on return.
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError>;
+
+    /// Reads a range of bytes from each of several chunks, in parallel where that is faster. Every
+    /// range is within its chunk.
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError>;
+
+    /// Makes every chunk that has been written survive a crash.
+    fn sync_chunks(&self) -> Result<(), CheckpointError>;
+
+    /// Frees the space of every chunk that is not in `retained`. A freed chunk may reappear after a
+    /// crash, intact or damaged.
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError>;
+
+    /// Reads a whole chunk.
+    fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
+        Ok(self.read_ranges(&[(id, 0..id.size as usize)])?.swap_remove(0))
+    }
+}
+
+/// A [`ChunkStore`] in memory, for tests of state machines.
+#[derive(Debug, Default)]
+pub struct MemoryChunkStore {
+    chunks: Mutex<BTreeMap<ChunkId, Bytes>>,
+}
+
+impl MemoryChunkStore {
+    /// Returns the stored chunks. Removing one simulates damage.
+    pub fn lock_chunks(&self) -> MutexGuard<'_, BTreeMap<ChunkId, Bytes>> {
+        self.chunks.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl ChunkStore for MemoryChunkStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.lock_chunks().contains_key(&id)
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        self.lock_chunks().entry(id).or_insert_with(|| Bytes::copy_from_slice(bytes));
+        Ok(())
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let chunks = self.lock_chunks();
+        let read_range = |(id, range): &(ChunkId, Range<usize>)| {
+            Ok(chunks.get(id).ok_or(CheckpointError::Unavailable(*id))?.slice(range.clone()))
+        };
+        ranges.iter().map(read_range).collect()
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        Ok(())
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.lock_chunks().retain(|id, _| retained.contains(id));
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! Performs the replica's commands on the chunk store, in order.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::manifest::Manifest;
+use super::store::{CheckpointError, ChunkId, ChunkStore};
+use crate::entry::Body;
+use crate::types::ReplicaId;
+
+/// Fetched chunks are synced after this many bytes, which bounds what a crash makes a transfer repeat.
+const SYNC_INTERVAL_BYTES: u64 = 64 << 20;
+
+/// An instruction from the replica. Each is answered by one [`ChunkEvent`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ChunkCommand {
+    /// Reads chunk `id` for `replica`.
+    Serve { replica: ReplicaId, id: ChunkId },
+    /// Stores `bytes` from a peer if they are chunk `id`, and syncs them at once if `is_repair`.
+    Store { id: ChunkId, bytes: Bytes, is_repair: bool },
+    /// Finds the chunks that the checkpoint with root `manifest` lacks, and syncs if there are none.
+    ListMissing { manifest: ChunkId },
+    /// Frees every chunk outside the checkpoints with these roots. Nothing is freed if a `required`
+    /// manifest is unreadable; an unreadable `optional` one is ignored.
+    Collect { required: Vec<ChunkId>, optional: Vec<ChunkId> },
+    /// Reads the chunk that follows `previous`, in the order of their names, in the checkpoint with
+    /// root `manifest`.
+    Scrub { manifest: ChunkId, previous: ChunkId },
+}
+
+/// A report for [`Replica::handle_chunk_event`](crate::Replica).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ChunkEvent {
+    /// The content of chunk `id`, if it is here and intact.
+    Served { replica: ReplicaId, id: ChunkId, body: Option<Body> },
+    /// Whether chunk `id` was stored.
+    Stored { id: ChunkId, is_stored: bool },
+    /// The chunks to fetch next, or `None` if the disk is full. `total_bytes` is the size of the
+    /// checkpoint, which is known once the whole manifest is here.
+    Listed { manifest: ChunkId, missing: Option<Vec<ChunkId>>, total_bytes: Option<u64> },
+    /// The collection ended. It was skipped if it found a `damaged` chunk.
+    Collected { damaged: Option<ChunkId> },
+    /// The chunk of `manifest` that was read, unless the pass has ended, and one that is `damaged`.
+    Scrubbed { manifest: ChunkId, id: Option<ChunkId>, damaged: Option<ChunkId> },
+    /// Answers no command: a reader found this chunk damaged, and waits for it.
+    Damaged(ChunkId),
+    /// The disk failed, or a manifest is invalid. The replica stops with this message.
+    Failed(String),
+}
+
+/// Serves, stores, scrubs and frees chunks.
+pub struct ChunkWorker {
+    store: Arc<dyn ChunkStore>,
+    unsynced_bytes: u64,
+    /// The root and the chunks of the checkpoint that is being scrubbed.
+    scrubbed: (ChunkId, BTreeSet<ChunkId>),
+}
+
+impl ChunkWorker {
+    /// Creates a worker for `store`.
+    pub fn new(store: Arc<dyn ChunkStore>) -> Self {
+        Self { store, unsynced_bytes: 0, scrubbed: Default::default() }
+    }
+
+    /// Performs `command`.
+    pub fn handle_command(&mut self, command: ChunkCommand) -> ChunkEvent {
+        self.perform_command(command).unwrap_or_else(ChunkEvent::Failed)
+    }
+
+    fn perform_command(&mut self, command: ChunkCommand) -> Result<ChunkEvent, String> {
+        Ok(match command {
+            ChunkCommand::Serve { replica, id } => {
+                let bytes = self
+                    .store
+                    .contains_chunk(id)
+                    .then(|| separate_fatal(self.store.read_chunk(id)));
+                ChunkEvent::Served {
+                    replica,
+                    id,
+                    body: bytes.transpose()?.and_then(Result::ok).map(Body::new),
+                }
+            }
+            ChunkCommand::Store { id, bytes, is_repair } => {
+                let is_valid = ChunkId::compute(&bytes) == id;
+                let is_stored =
+                    is_valid && separate_fatal(self.store_chunk(id, &bytes, is_repair))?.is_ok();
+                ChunkEvent::Stored { id, is_stored }
+            }
+            ChunkCommand::ListMissing { manifest } => {
+                match separate_fatal(self.list_missing(manifest))? {
+                    Ok((missing, total_bytes)) => {
+                        ChunkEvent::Listed { manifest, missing: Some(missing), total_bytes }
+                    }
+                    Err(damaged) => ChunkEvent::Listed {
+                        manifest,
+                        missing: damaged.map(|id| vec![id]),
+                        total_bytes: None,
+                    },
+                }
+            }
+            ChunkCommand::Collect { required, optional } => ChunkEvent::Collected {
+                damaged: separate_fatal(self.collect_chunks(&required, &optional))?.err().flatten(),
+            },
+            ChunkCommand::Scrub { manifest, previous } => {
+                match separate_fatal(self.find_next_chunk(manifest, previous))? {
+                    Ok(Some(id)) => {
+                        let damaged = separate_fatal(self.store.read_chunk(id))?.err().flatten();
+                        ChunkEvent::Scrubbed { manifest, id: Some(id), damaged }
+                    }
+                    result => {
+                        ChunkEvent::Scrubbed { manifest, id: None, damaged: result.err().flatten() }
+                    }
+                }
+            }
+        })
+    }
+
+    fn store_chunk(
+        &mut self,
+        id: ChunkId,
+        bytes: &[u8],
+        is_repair: bool,
+    ) -> Result<(), CheckpointError> {
+        self.store.write_chunk(id, bytes)?;
+        self.unsynced_bytes += id.size;
+        if is_repair || self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
+            self.store.sync_chunks()?;
+            self.unsynced_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn list_missing(&self, root: ChunkId) -> Result<(Vec<ChunkId>, Option<u64>), CheckpointError> {
+        let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
+        let mut missing = Manifest::load_page_ids(&*self.store, root)?;
+        missing.retain(is_missing);
+        if !missing.is_empty() {
+            return Ok((missing, None));
+        }
+        let chunks: BTreeSet<ChunkId> =
+            Manifest::load_from(&*self.store, root)?.iter_chunks().collect();
+        missing.extend(chunks.iter().copied().filter(is_missing));
+        if missing.is_empty() {
+            self.store.sync_chunks()?;
+        }
+        Ok((missing, Some(chunks.iter().map(|id| id.size).sum())))
+    }
+
+    fn collect_chunks(
+        &self,
+        required: &[ChunkId],
+        optional: &[ChunkId],
+    ) -> Result<(), CheckpointError> {
+        let mut retained = BTreeSet::new();
+        for root in required.iter().chain(optional) {
+            if retained.contains(root) {
+                continue;
+            }
+            match Manifest::load_from(&*self.store, *root) {
+                Ok(manifest) => retained.extend(manifest.iter_chunks()),
+                Err(CheckpointError::Unavailable(_)) if !required.contains(root) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.store.retain_chunks(&retained)
+    }
+
+    fn find_next_chunk(
+        &mut self,
+        root: ChunkId,
+        previous: ChunkId,
+    ) -> Result<Option<ChunkId>, CheckpointError> {
+        if self.scrubbed.0 != root {
+            self.scrubbed =
+                (root, Manifest::load_from(&*self.store, root)?.iter_chunks().collect());
+        }
+        Ok(self.scrubbed.1.range(previous..).copied().find(|&id| id != previous))
+    }
+}
+
+/// Moves a fatal error to the outer result. The inner error is the damaged chunk, or `None` if the
+/// disk is full.
+fn separate_fatal<T>(
+    result: Result<T, CheckpointError>,
+) -> Result<Result<T, Option<ChunkId>>, String> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(CheckpointError::Unavailable(id)) => Ok(Err(Some(id))),
+        Err(CheckpointError::DiskFull) => Ok(Err(None)),
+        Err(CheckpointError::Fatal(message)) => Err(message),
+    }
+}

@@ -1,0 +1,90 @@
+//! Write access to the next checkpoint, for state machines.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use super::manifest::{Manifest, Section, encode_value, store_bytes};
+use super::reader::Checkpoint;
+use super::store::{CheckpointError, ChunkId, MAX_CHUNK_SIZE};
+
+/// The state of a state machine at one op, or its changes since the previous checkpoint.
+///
+/// It is written on a background thread while later requests are applied. A closure with the
+/// signature of [`Snapshot::write_to`] is a snapshot.
+pub trait Snapshot: Send {
+    /// Writes the state. Every replica must write the same bytes under the same keys.
+    ///
+    /// After an error, it is called again with a new `writer`, and must start from the beginning.
+    fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError>;
+}
+
+impl<F: FnMut(&mut CheckpointWriter<'_>) -> Result<(), CheckpointError> + Send> Snapshot for F {
+    fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
+        self(writer)
+    }
+}
+
+/// Returns a snapshot that consists of `value`, which [`Checkpoint::read_value`] reads back.
+///
+/// Its serialization must be deterministic: use `BTreeMap` and `BTreeSet`, not their hashed forms.
+pub fn capture_value<T: Serialize + Send + 'static>(value: T) -> Box<dyn Snapshot> {
+    Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_value(&value))
+}
+
+/// The next checkpoint. It starts with everything that the previous one holds, at no cost.
+pub struct CheckpointWriter<'a> {
+    previous: &'a Checkpoint,
+    manifest: Manifest,
+}
+
+impl<'a> CheckpointWriter<'a> {
+    /// Begins the checkpoint after `previous`, in the same store.
+    pub fn new(previous: &'a Checkpoint) -> Self {
+        Self { previous, manifest: Manifest::clone(&previous.manifest) }
+    }
+
+    /// Returns the previous checkpoint, which this writer does not change.
+    pub fn get_previous(&self) -> &'a Checkpoint {
+        self.previous
+    }
+
+    /// Replaces the checkpoint's value, which may have any size. It is encoded with `postcard`.
+    pub fn write_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), CheckpointError> {
+        self.write_section(Section::Value, value)
+    }
+
+    /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`] bytes.
+    pub fn write_chunk(&mut self, key: u128, bytes: &[u8]) -> Result<(), CheckpointError> {
+        let id = store_bytes(&*self.previous.store, bytes)?;
+        self.manifest.entries.insert((Section::Chunks, key), id);
+        Ok(())
+    }
+
+    /// Removes the chunk under `key`, if there is one.
+    pub fn remove_chunk(&mut self, key: u128) {
+        self.manifest.entries.remove(&(Section::Chunks, key));
+    }
+
+    /// Stores the manifest, makes every chunk durable, and returns the checkpoint and its root.
+    pub fn finish_checkpoint(mut self) -> Result<(Checkpoint, ChunkId), CheckpointError> {
+        let store = Arc::clone(&self.previous.store);
+        let root = self.manifest.save_to(&*store)?;
+        store.sync_chunks()?;
+        Ok((Checkpoint { store, manifest: Arc::new(self.manifest) }, root))
+    }
+
+    pub(crate) fn write_section<T: Serialize + ?Sized>(
+        &mut self,
+        section: Section,
+        value: &T,
+    ) -> Result<(), CheckpointError> {
+        self.manifest.entries.retain(|&(other, _), _| other != section);
+        for (key, piece) in (0..).zip(encode_value(value)?.chunks(MAX_CHUNK_SIZE)) {
+            self.manifest
+                .entries
+                .insert((section, key), store_bytes(&*self.previous.store, piece)?);
+        }
+        Ok(())
+    }
+}
