@@ -8,8 +8,11 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
+use vsrlog_harness::runner::Interrupted;
 
-use self::commands::{balance, cluster, create_account, init, start, status, transfer};
+use self::commands::{
+    balance, bench, cluster, create_account, demo, init, start, status, transfer,
+};
 
 /// A replicated payments ledger.
 #[derive(Parser)]
@@ -35,11 +38,25 @@ enum Command {
     Transfer(transfer::Arguments),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
+    /// Move money on six local replicas, kill and restart the primary, and verify every answer.
+    Demo(demo::Arguments),
+    /// Run a scenario file: a load, a fault schedule and the figures to reach.
+    Bench(bench::Arguments),
+    #[command(hide = true, subcommand)]
+    BenchChild(bench::Child),
 }
 
 fn main() -> ExitCode {
     allocator::retain_freed_memory();
-    let result = match CommandLine::parse().command {
+    run_command(CommandLine::parse().command).unwrap_or_else(|error| {
+        let _ = writeln!(std::io::stderr(), "error: {error:#}");
+        // Shells report a command that SIGINT ended with this code.
+        if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
+    })
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let result = match command {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Start(arguments) => start::run_command(arguments),
         Command::Cluster(arguments) => cluster::run_command(arguments),
@@ -47,14 +64,11 @@ fn main() -> ExitCode {
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
+        Command::Demo(arguments) => return demo::run_command(arguments),
+        Command::Bench(arguments) => return bench::run_command(arguments),
+        Command::BenchChild(child) => bench::run_child(child),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            let _ = writeln!(std::io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 /// Sends log events to standard error, filtered by `RUST_LOG` or else by `default_filter`.

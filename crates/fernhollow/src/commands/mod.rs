@@ -1,8 +1,10 @@
 //! One module per command, and the arguments and setup that several commands share.
 
 pub(crate) mod balance;
+pub(crate) mod bench;
 pub(crate) mod cluster;
 pub(crate) mod create_account;
+pub(crate) mod demo;
 pub(crate) mod init;
 pub(crate) mod start;
 pub(crate) mod status;

@@ -1,0 +1,117 @@
+//! The harness's [`Driver`], over the typed client. The harness has its own copies of the ledger's
+//! records, so this file converts between the two.
+
+use fernhollow::{
+    Account, AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, Summary, Transfer,
+    TransferResult, WriteBatch,
+};
+use vsrlog::{Execution, ReplicaId};
+use vsrlog_harness::driver::{Driver, DriverError, LookupReply, WriteReply};
+use vsrlog_harness::records;
+
+pub(super) struct LedgerDriver(LedgerClient);
+
+/// One value for each of the two kinds of write.
+pub(super) enum Write<A, T> {
+    Accounts(A),
+    Transfers(T),
+}
+
+impl LedgerDriver {
+    pub(super) fn new(client: vsrlog::Client) -> Self {
+        Self(LedgerClient::new(client))
+    }
+}
+
+impl Driver for LedgerDriver {
+    type Request = Write<WriteBatch<AccountResult>, WriteBatch<TransferResult>>;
+
+    fn prepare_request(batch: &records::Batch) -> Self::Request {
+        let request = match batch {
+            records::Batch::Accounts(accounts) => {
+                let accounts: Vec<_> = accounts.iter().map(convert_account).collect();
+                WriteBatch::from_accounts(&accounts).map(Write::Accounts)
+            }
+            records::Batch::Transfers(transfers) => {
+                let transfers: Vec<_> = transfers.iter().map(convert_transfer).collect();
+                WriteBatch::from_transfers(&transfers).map(Write::Transfers)
+            }
+        };
+        request.expect("a scenario's batch sizes are validated")
+    }
+
+    fn submit_request(
+        &self,
+        request: Self::Request,
+    ) -> impl Future<Output = Result<WriteReply, DriverError>> + Send + use<> {
+        let reply = match request {
+            Write::Accounts(batch) => Write::Accounts(self.0.submit_batch(batch)),
+            Write::Transfers(batch) => Write::Transfers(self.0.submit_batch(batch)),
+        };
+        async {
+            match reply {
+                Write::Accounts(reply) => convert_reply(reply.await, |result| result as u8),
+                Write::Transfers(reply) => convert_reply(reply.await, |result| result as u8),
+            }
+        }
+    }
+
+    async fn lookup_accounts(
+        &self,
+        replica: Option<ReplicaId>,
+        ids: &[u128],
+    ) -> Result<LookupReply, DriverError> {
+        let reply = self.0.with_read_replica(replica).lookup_accounts(ids).await;
+        let BatchReply { op, results, .. } = reply.map_err(convert_error)?;
+        let states = results.into_iter().map(|state| state.map(convert_state)).collect();
+        Ok(LookupReply { op: op.0, states })
+    }
+
+    async fn get_summary(&self, replica: ReplicaId) -> Result<records::Summary, DriverError> {
+        let reply = self.0.with_read_replica(Some(replica)).get_summary().await;
+        Ok(convert_summary(&reply.map_err(convert_error)?.summary))
+    }
+}
+
+fn convert_account(account: &records::Account) -> Account {
+    let records::Account { id, ledger, code, flags } = *account;
+    Account { id, ledger, code, flags, reserved: 0 }
+}
+
+fn convert_transfer(transfer: &records::Transfer) -> Transfer {
+    let records::Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
+        *transfer;
+    Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
+}
+
+fn convert_state(state: AccountState) -> records::AccountState {
+    let AccountState { account: Account { id, ledger, code, flags, .. }, debits, credits } = state;
+    records::AccountState { account: records::Account { id, ledger, code, flags }, debits, credits }
+}
+
+fn convert_summary(summary: &Summary) -> records::Summary {
+    records::Summary {
+        total_debits: summary.total_debits,
+        total_credits: summary.total_credits,
+        account_count: summary.account_count,
+        batch_count: summary.batch_count,
+        transfer_count: summary.transfer_count,
+        ok_transfer_count: summary.ok_transfer_count,
+        remembered_id_count: summary.remembered_id_count,
+        balance_digest: summary.balance_digest,
+    }
+}
+
+fn convert_reply<R>(
+    reply: Result<BatchReply<R>, LedgerError>,
+    get_code: impl Fn(R) -> u8,
+) -> Result<WriteReply, DriverError> {
+    let BatchReply { op, time, results, .. } = reply.map_err(convert_error)?;
+    let result_codes = results.into_iter().map(get_code).collect();
+    Ok(WriteReply { op: op.0, timestamp_ns: time.timestamp_ns, result_codes })
+}
+
+fn convert_error(error: LedgerError) -> DriverError {
+    let may_have_executed = error.get_execution() != Execution::NotExecuted;
+    DriverError { message: error.to_string(), may_have_executed }
+}
