@@ -225,6 +225,8 @@ impl Replay<'_> {
             self.apply_record(&header, extents);
         }
         self.log.index.set_head(head.op);
+        // After a rollback, the log may hold uncommitted entries at ops that it once had committed.
+        self.log.commit = self.log.commit.min(commit);
         let last_confirmed = self.log.index.get_extents().iter().rev().find_map(|extent| {
             let last_op =
                 if extent.view == head.view { head.op } else { self.find_final_op(extent) };

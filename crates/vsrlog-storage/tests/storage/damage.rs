@@ -263,3 +263,15 @@ fn s5_repair_on_an_abandoned_branch_is_not_joined_to_the_log() {
     fixture.run_idle_steps();
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
 }
+
+#[test]
+fn s6_committed_entries_are_not_joined_to_a_segment_of_another_branch() {
+    let mut fixture = Fixture::new(create_options());
+    let mut other = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
+    fixture.replace_entries(0, 2, &[60_000], 1).unwrap();
+    other.append_entries(1, &[60_000, 60_000]);
+    let name = other.locate_entry(2).file_name;
+    fixture.disk.restore_file(&name, &other.disk);
+    fixture.log.clear();
+    assert!(fixture.restart_and_compare().durable_state.is_empty);
+}
