@@ -120,6 +120,7 @@ impl Replica {
     }
 
     pub(super) fn advance_admission(&mut self) {
+        let has_clock_quorum = self.has_clock_quorum();
         let Phase::Primary(primary) = &mut self.phase else { return };
         if !primary.admission.has_requested_sessions
             && self.apply_feed.get_sent_op() >= primary.start.view_start_op
@@ -128,8 +129,7 @@ impl Replica {
             self.actions
                 .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
         }
-        // With fewer clocks than this, a wrong one could be the median. Nothing could commit anyway.
-        if self.peers.get_heard().count_replicas() + 1 < self.membership.get_replication_quorum() {
+        if !has_clock_quorum {
             return;
         }
         let mut admission = std::mem::take(&mut primary.admission);
@@ -342,8 +342,17 @@ impl Replica {
         }
     }
 
+    /// Among fewer clocks than a replication quorum, a wrong one could be the median. Requests wait
+    /// meanwhile, which costs nothing because they could not commit.
+    fn has_clock_quorum(&self) -> bool {
+        self.peers.get_heard().count_replicas() + 1 >= self.membership.get_replication_quorum()
+    }
+
     /// Returns the timestamp for new entries.
     pub(super) fn compute_timestamp(&mut self) -> Timestamp {
+        if !self.has_clock_quorum() {
+            return self.log.get_head().timestamp;
+        }
         let timestamp = self.clock.compute_cluster_time(
             self.peers.iter_wall_clocks(self.get_now()),
             self.log.get_head().timestamp,
