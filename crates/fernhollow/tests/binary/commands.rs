@@ -1,0 +1,120 @@
+//! The commands in normal use.
+
+use std::net::UdpSocket;
+
+use fernhollow::generate_transfer_id;
+use rustix::process::Signal;
+use vsrlog::Config;
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::fixture::{
+    TestCluster, create_command, expect_error, expect_success, send_signal, wait_until,
+};
+
+#[test]
+fn init_creates_six_replicas_in_three_zones_and_overwrites_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(create_command().arg("init").current_dir(&directory));
+    let path = directory.path().join("fernhollow-cluster/cluster.toml");
+    let config = Config::load(&path).unwrap();
+    let zones: Vec<_> = config.replicas.iter().map(|replica| replica.zone).collect();
+    assert_eq!(zones, [0, 0, 1, 1, 2, 2]);
+    assert_eq!(config.replicas[5].address, "127.0.0.1:7405");
+    assert!(config.replicas.iter().all(|replica| replica.data_directory.is_dir()));
+
+    expect_error(create_command().arg("init").current_dir(&directory), "already exists");
+    assert_eq!(Config::load(&path).unwrap(), config);
+}
+
+#[test]
+fn init_accepts_every_cluster_size() {
+    let directory = tempfile::tempdir().unwrap();
+    for replica_count in 1..=9 {
+        let path = directory.path().join(replica_count.to_string());
+        expect_success(
+            create_command().arg("init").arg(&path).arg(format!("--replica-count={replica_count}")),
+        );
+        assert_eq!(Config::load(path.join("cluster.toml")).unwrap().replicas.len(), replica_count);
+    }
+}
+
+#[test]
+fn accounts_transfers_and_balances_work_from_the_command_line() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    assert_eq!((cluster.get_balance("1"), cluster.get_balance("0x2")), (-100, 100));
+    assert!(cluster.run_client("create-account 1").contains("already exists"));
+
+    let transfer = format!("transfer --from 2 --to 1 --id {}", generate_transfer_id());
+    assert!(cluster.run_client(&format!("{transfer} --amount 30")).contains("committed at op"));
+    assert!(cluster.run_client(&format!("{transfer} --amount 30")).contains("committed earlier"));
+    for (arguments, expected) in [
+        (&*format!("{transfer} --amount 31"), "exists_with_different_fields"),
+        ("transfer --from 2 --to 1 --amount 71", "exceeds_credits"),
+        ("transfer --from 2 --to 3 --amount 1", "credit_account_not_found"),
+        ("transfer --from 2 --to 1 --amount 1 --id 5", "id_out_of_window"),
+        ("create-account 1 --ledger 2", "exists_with_different_fields"),
+        ("balance 1 3", "account 3 does not exist"),
+        ("balance 1 --replica 7", "replica 7 does not exist"),
+    ] {
+        expect_error(&mut cluster.build_client_command(arguments), expected);
+    }
+    assert_eq!(cluster.get_balance("2"), 70);
+}
+
+#[test]
+fn start_exits_cleanly_on_sigterm_and_keeps_its_state() {
+    let cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    send_signal(processes.get_process_id(0).unwrap(), Signal::TERM);
+    let exit = wait_until("the replica exits", || processes.check_for_exit().err());
+    assert!(exit.status.success(), "{exit}");
+
+    let _processes = cluster.start_replicas();
+    assert_eq!(cluster.get_balance("2"), 100);
+}
+
+/// Starts `fernhollow cluster` as the only process of a launcher, and waits until it reports that the
+/// cluster serves. Returns the launcher and the process id of each replica.
+fn start_cluster_command(cluster: &TestCluster) -> (ReplicaProcesses, Vec<u32>) {
+    let log_directory = tempfile::tempdir_in(cluster.get_directory()).unwrap().keep();
+    let supervisor =
+        ReplicaProcesses::start_all(vec![cluster.build_command("cluster")], &log_directory)
+            .unwrap();
+    let output = wait_until("the cluster command is ready", || {
+        supervisor.check_for_exit().unwrap();
+        let output = std::fs::read_to_string(supervisor.get_log_path(0)).unwrap();
+        output.contains("Ctrl-C").then_some(output)
+    });
+    let parse_process_id =
+        |line: &str| line.split_once("is process ")?.1.split_once(',')?.0.parse().ok();
+    (supervisor, output.lines().filter_map(parse_process_id).collect())
+}
+
+fn are_ports_free(cluster: &TestCluster) -> bool {
+    cluster.config.replicas.iter().all(|replica| UdpSocket::bind(&replica.address).is_ok())
+}
+
+#[test]
+fn cluster_command_survives_a_replica_and_leaves_no_process_behind() {
+    let cluster = TestCluster::create(6);
+    let (supervisor, process_ids) = start_cluster_command(&cluster);
+    assert_eq!(process_ids.len(), 6);
+    send_signal(process_ids[0], Signal::KILL);
+    wait_until("the exit is reported", || {
+        supervisor.read_log_tail(0).contains("fernhollow start --replica 0").then_some(())
+    });
+    cluster.create_initial_balance();
+
+    send_signal(supervisor.get_process_id(0).unwrap(), Signal::TERM);
+    let exit = wait_until("the cluster command exits", || supervisor.check_for_exit().err());
+    assert!(exit.status.success(), "{exit}");
+    assert!(are_ports_free(&cluster));
+
+    let (supervisor, _) = start_cluster_command(&cluster);
+    assert_eq!(cluster.get_balance("2"), 100);
+    supervisor.kill_replica(0);
+    wait_until("the replicas have exited", || are_ports_free(&cluster).then_some(()));
+}

@@ -1,0 +1,175 @@
+//! A cluster that `fernhollow init` creates in a temporary directory, on free loopback ports.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use fernhollow::LedgerClient;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use vsrlog::{ClientOptions, Config, Connector};
+use vsrlog_harness::launcher::{ReplicaProcesses, find_free_addresses};
+
+/// Long enough for a loaded machine. No passing test waits for it.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) fn create_command() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_fernhollow"));
+    command.env_remove("RUST_LOG");
+    command
+}
+
+/// Returns the standard output of a command that must succeed.
+#[track_caller]
+pub(crate) fn expect_success(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns the error of a command that must exit with code 1 and one line that contains `expected`.
+#[track_caller]
+pub(crate) fn expect_error(command: &mut Command, expected: &str) -> String {
+    let output = command.output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!((output.status.code(), error.lines().count()), (Some(1), 1), "{command:?}: {error}");
+    assert!(error.starts_with("error: ") && error.contains(expected), "{command:?}: {error}");
+    error
+}
+
+#[track_caller]
+pub(crate) fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(start.elapsed() < TIMEOUT, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub(crate) fn send_signal(process_id: u32, signal: Signal) {
+    kill_process(Pid::from_raw(process_id.cast_signed()).unwrap(), signal).unwrap();
+}
+
+pub(crate) struct TestCluster {
+    pub(crate) config: Config,
+    config_path: PathBuf,
+    directory: TempDir,
+}
+
+impl TestCluster {
+    /// Creates a cluster with two replicas per zone, and starts nothing.
+    pub(crate) fn create(replica_count: usize) -> Self {
+        // The space checks that paths are passed as single arguments.
+        let directory = tempfile::Builder::new().prefix("fernhollow test").tempdir().unwrap();
+        let mut command = create_command();
+        command.arg("init").arg(directory.path());
+        for (index, address) in find_free_addresses(replica_count).unwrap().iter().enumerate() {
+            command.arg(format!("--replica={address},zone={}", index / 2));
+        }
+        expect_success(&mut command);
+        let config_path = directory.path().join("cluster.toml");
+        let mut config = Config::load(&config_path).unwrap();
+        config.storage.segment_size_mib = 4;
+        config.storage.spare_segment_count = 1;
+        config.save(&config_path).unwrap();
+        Self { config, config_path, directory }
+    }
+
+    pub(crate) fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Builds a command for this cluster. `arguments` is split at spaces.
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
+        build_command_for(&self.config_path, arguments)
+    }
+
+    /// Builds a command that uses a copy of the configuration, changed by `edit_config`.
+    pub(crate) fn build_misconfigured_command(
+        &self,
+        arguments: &str,
+        edit_config: impl FnOnce(&mut Config),
+    ) -> Command {
+        let (mut config, path) = (self.config.clone(), self.get_directory().join("changed.toml"));
+        edit_config(&mut config);
+        config.save(&path).unwrap();
+        build_command_for(&path, arguments)
+    }
+
+    /// Starts every replica and waits until all are ready.
+    pub(crate) fn start_replicas(&self) -> ReplicaProcesses {
+        let build = |replica| self.build_command(&format!("start --replica {replica}"));
+        let commands = self.config.iter_replica_ids().map(build).collect();
+        let processes = ReplicaProcesses::start_all(commands, self.get_directory()).unwrap();
+        self.wait_until_ready(&processes, self.config.replicas.len());
+        processes
+    }
+
+    /// Waits until the cluster serves with `ready_count` verified replicas, and returns its primary.
+    pub(crate) fn wait_until_ready(
+        &self,
+        processes: &ReplicaProcesses,
+        ready_count: usize,
+    ) -> usize {
+        wait_until("the replicas are ready", || {
+            processes.check_for_exit().unwrap();
+            let status = self.get_status();
+            let statuses = status["replicas"].as_array()?.iter().map(|replica| &replica["status"]);
+            let ready: Vec<_> = statuses
+                .filter(|status| {
+                    status["standing"] == "verified" && status["wait_reason"].is_null()
+                })
+                .collect();
+            let primary =
+                ready.iter().find(|status| status["role"] == "primary")?["id"].as_u64()?;
+            (status["is_serving"] == true && ready.len() == ready_count).then_some(primary as usize)
+        })
+    }
+
+    pub(crate) fn get_status(&self) -> Value {
+        let output = self.build_command("status --json --timeout-ms 1000").output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(status["is_serving"], output.status.success());
+        status
+    }
+
+    /// Builds a client command with a timeout that a loaded machine meets.
+    pub(crate) fn build_client_command(&self, arguments: &str) -> Command {
+        self.build_command(&format!("{arguments} --timeout-ms {}", TIMEOUT.as_millis()))
+    }
+
+    /// Runs a client command that must succeed.
+    #[track_caller]
+    pub(crate) fn run_client(&self, arguments: &str) -> String {
+        expect_success(&mut self.build_client_command(arguments))
+    }
+
+    /// Creates the accounts 1 and 2, and moves 100 from the first to the second.
+    pub(crate) fn create_initial_balance(&self) {
+        self.run_client("create-account 1");
+        self.run_client("create-account 2 --no-overdraft");
+        self.run_client("transfer --from 1 --to 2 --amount 100");
+    }
+
+    /// Returns the balance that `fernhollow balance` prints.
+    pub(crate) fn get_balance(&self, arguments: &str) -> i128 {
+        let table = self.run_client(&format!("balance {arguments}"));
+        table.split_whitespace().next_back().unwrap().parse().unwrap()
+    }
+
+    pub(crate) async fn connect_client(&self) -> LedgerClient {
+        let options =
+            ClientOptions { timeout: TIMEOUT, connect_timeout: TIMEOUT, ..Default::default() };
+        LedgerClient::new(Connector::new(&self.config, options).unwrap().connect().await.unwrap())
+    }
+}
+
+pub(crate) fn build_command_for(config_path: &Path, arguments: &str) -> Command {
+    let mut command = create_command();
+    command.args(arguments.split(' ')).arg("--config").arg(config_path);
+    command
+}

@@ -1,0 +1,6 @@
+//! Tests of the `fernhollow` binary and the typed client, with real processes on loopback.
+
+mod commands;
+mod errors;
+mod failover;
+mod fixture;

@@ -1,0 +1,96 @@
+//! A ledger with typed calls and a clock that the test sets.
+
+use fernhollow::wire::{LedgerTime, Operation, decode_reply, encode_request};
+use fernhollow::{
+    Account, AccountResult, AccountState, Ledger, LedgerLimits, Transfer, TransferResult,
+    TransferState, compose_transfer_id,
+};
+use vsrlog::{ApplyContext, OpNumber, StateMachine, Timestamp};
+
+pub(crate) const PERIOD_MS: u64 = 4_096;
+pub(crate) const DAY_MS: u64 = 86_400_000;
+/// The start of a period in 2027.
+pub(crate) const START_MS: u64 = 440_000_000 * PERIOD_MS;
+
+pub(crate) struct TestLedger {
+    pub(crate) ledger: Ledger,
+    pub(crate) now_ms: u64,
+    /// The op number of the last write.
+    pub(crate) op: OpNumber,
+    /// The header of the last reply to a batch of transfers.
+    pub(crate) time: LedgerTime,
+}
+
+impl TestLedger {
+    pub(crate) fn with_limits(limits: LedgerLimits) -> Self {
+        let ledger = Ledger::with_limits(limits).unwrap();
+        Self { ledger, now_ms: START_MS, op: OpNumber(0), time: LedgerTime::default() }
+    }
+
+    /// Creates a ledger with the accounts 1 and 2.
+    pub(crate) fn with_id_budget(id_budget: u32) -> Self {
+        let mut ledger = Self::with_limits(LedgerLimits { id_budget, ..LedgerLimits::default() });
+        ledger.create_accounts(&[build_account(1), build_account(2)]);
+        ledger
+    }
+
+    /// Creates a ledger with the default limits and the accounts 1 and 2.
+    pub(crate) fn new() -> Self {
+        Self::with_id_budget(LedgerLimits::default().id_budget)
+    }
+
+    pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
+        self.op.0 += 1;
+        self.ledger.apply(&ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000)), request)
+    }
+
+    pub(crate) fn create_accounts(&mut self, accounts: &[Account]) -> Vec<AccountResult> {
+        let reply = self.apply_request(&encode_request(Operation::CreateAccounts, accounts));
+        decode_reply(&reply, accounts.len(), AccountResult::from_code).unwrap().1
+    }
+
+    pub(crate) fn create_transfers(&mut self, transfers: &[Transfer]) -> Vec<TransferResult> {
+        let reply = self.apply_request(&encode_request(Operation::CreateTransfers, transfers));
+        let (time, results) =
+            decode_reply(&reply, transfers.len(), TransferResult::from_code).unwrap();
+        self.time = time;
+        results
+    }
+
+    pub(crate) fn create_transfer(&mut self, transfer: Transfer) -> TransferResult {
+        self.create_transfers(&[transfer])[0]
+    }
+
+    pub(crate) fn lookup_accounts(&self, ids: &[u128]) -> Vec<AccountState> {
+        let reply = self.ledger.read(&encode_request(Operation::LookupAccounts, ids));
+        decode_reply(&reply, ids.len(), Some).unwrap().1
+    }
+
+    pub(crate) fn lookup_transfer(&self, id: u128) -> TransferState {
+        let reply = self.ledger.read(&encode_request(Operation::LookupTransfers, &[id]));
+        decode_reply(&reply, 1, TransferState::from_bytes).unwrap().1[0]
+    }
+
+    /// Returns the debits and the credits of an account.
+    pub(crate) fn get_totals(&self, id: u128) -> (u128, u128) {
+        let state = self.lookup_accounts(&[id])[0];
+        (state.debits, state.credits)
+    }
+}
+
+pub(crate) fn build_account(id: u128) -> Account {
+    Account { id, ledger: 1, ..Account::default() }
+}
+
+/// Builds a transfer of 10 from account 1 to account 2.
+pub(crate) fn build_transfer(time_ms: u64, suffix: u128) -> Transfer {
+    Transfer {
+        id: compose_transfer_id(time_ms, suffix),
+        debit_account_id: 1,
+        credit_account_id: 2,
+        amount: 10,
+        ledger: 1,
+        code: 0,
+        flags: 0,
+    }
+}

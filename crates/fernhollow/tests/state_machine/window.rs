@@ -1,0 +1,116 @@
+//! The id window: its edges, its budget, and the reuse of forgotten partitions.
+
+use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
+use fernhollow::{Ledger, LedgerLimits, Transfer, TransferState};
+
+use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_transfer};
+
+#[test]
+fn both_edges_are_inclusive() {
+    let mut ledger = TestLedger::new();
+    let (start_ms, end_ms) = (START_MS - DAY_MS, START_MS + 60_000);
+    let transfers =
+        [start_ms - 1, start_ms, end_ms, end_ms + 1].map(|time_ms| build_transfer(time_ms, 0));
+    assert_eq!(ledger.create_transfers(&transfers), [IdOutOfWindow, Ok, Ok, IdOutOfWindow]);
+    assert_eq!((ledger.time.window_start_ms, ledger.time.window_end_ms), (start_ms, end_ms));
+    assert_eq!(ledger.time.timestamp_ns, START_MS * 1_000_000);
+
+    ledger.now_ms += 1;
+    assert_eq!(ledger.create_transfers(&transfers), [IdOutOfWindow, IdOutOfWindow, Exists, Ok]);
+}
+
+#[test]
+fn id_is_remembered_for_a_day_and_never_executes_again() {
+    let mut ledger = TestLedger::new();
+    let transfer = build_transfer(START_MS, 0);
+    assert_eq!(ledger.create_transfer(transfer), Ok);
+    ledger.now_ms = START_MS + DAY_MS;
+    assert_eq!(ledger.create_transfer(transfer), Exists);
+    ledger.now_ms += PERIOD_MS;
+    assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
+    assert_eq!(ledger.ledger.get_summary().remembered_id_count, 0);
+    assert_eq!(ledger.lookup_transfer(transfer.id), TransferState::BelowWindow);
+
+    ledger.now_ms = START_MS;
+    assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
+    assert_eq!(ledger.get_totals(1), (10, 0));
+}
+
+#[test]
+fn extreme_log_times_are_handled() {
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    for now_ms in [0, 1, DAY_MS, START_MS, u64::MAX / 1_000_000] {
+        ledger.now_ms = now_ms;
+        let results =
+            ledger.create_transfers(&[build_transfer(now_ms, 0), build_transfer(u64::MAX, 0)]);
+        assert_eq!(results, [fernhollow::TransferResult::DebitAccountNotFound, IdOutOfWindow]);
+    }
+    assert_eq!(ledger.ledger.get_summary().remembered_id_count, 1);
+}
+
+#[test]
+fn budget_forgets_the_lowest_period_and_raises_the_window() {
+    let mut ledger = TestLedger::with_id_budget(4);
+    let oldest = build_transfer(START_MS - 100 * PERIOD_MS, 0);
+    let older = build_transfer(START_MS - 10 * PERIOD_MS, 0);
+    let transfers = [older, oldest, build_transfer(START_MS, 1), build_transfer(START_MS, 2)];
+    assert_eq!(ledger.create_transfers(&transfers), [Ok; 4]);
+    assert_eq!(ledger.time.window_start_ms, START_MS - DAY_MS);
+
+    assert_eq!(ledger.create_transfer(oldest), IdOutOfWindow);
+    assert_eq!(ledger.time.window_start_ms, START_MS - 99 * PERIOD_MS);
+    assert_eq!(ledger.create_transfer(older), Exists);
+    assert_eq!(ledger.ledger.get_summary().remembered_id_count, 3);
+}
+
+#[test]
+fn ids_of_one_millisecond_are_exact_up_to_the_budget() {
+    let mut ledger = TestLedger::with_id_budget(408_000);
+    let build_batch = |batch: u128| -> Vec<Transfer> {
+        (0..8_000).map(|index| build_transfer(START_MS, batch * 8_000 + index)).collect()
+    };
+    for expected in [Ok, Exists] {
+        for batch in 0..50 {
+            assert_eq!(ledger.create_transfers(&build_batch(batch)), [expected; 8_000]);
+        }
+    }
+    assert_eq!(ledger.create_transfers(&build_batch(50)), [Ok; 8_000]);
+    assert_eq!(ledger.create_transfers(&build_batch(0)), [IdOutOfWindow; 8_000]);
+    assert_eq!(ledger.create_transfer(build_transfer(START_MS + PERIOD_MS, 0)), Ok);
+    assert_eq!(ledger.get_totals(2), (0, 10 * 408_001));
+}
+
+/// One id in every period is the worst case for the page pools, whose capacity is fixed.
+#[test]
+fn one_id_in_every_period_for_three_days_fits_the_tables() {
+    let mut ledger = TestLedger::with_id_budget(22_000);
+    let day_period_count = DAY_MS / PERIOD_MS;
+    for period in 0..3 * day_period_count {
+        ledger.now_ms = START_MS + period * PERIOD_MS;
+        assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms + 60_000, 0)), Ok);
+        let earlier_ms = START_MS + period.saturating_sub(day_period_count) * PERIOD_MS;
+        assert_eq!(ledger.create_transfer(build_transfer(earlier_ms + 60_000, 0)), Exists);
+    }
+}
+
+#[test]
+fn history_at_its_budget_reuses_memory() {
+    let mut ledger = TestLedger::with_id_budget(20_000);
+    // Without reuse, the record pool would be exhausted after 2.1 million ids.
+    for _ in 0..300 {
+        ledger.now_ms += PERIOD_MS;
+        let transfers: Vec<_> =
+            (0..8_000).map(|suffix| build_transfer(ledger.now_ms, suffix)).collect();
+        assert_eq!(ledger.create_transfers(&transfers), [Ok; 8_000]);
+        assert_eq!(ledger.create_transfers(&transfers[..100]), [Exists; 100]);
+        assert!(ledger.ledger.get_summary().remembered_id_count <= 20_000);
+    }
+}
+
+#[test]
+fn budget_beyond_the_row_numbers_is_an_error() {
+    let limits = LedgerLimits { id_budget: u32::MAX, ..LedgerLimits::default() };
+    assert!(
+        Ledger::with_limits(limits).is_err_and(|error| error.to_string().contains("id_budget"))
+    );
+}
