@@ -36,3 +36,8 @@ pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
 pub mod storage {
     pub use vsrlog_storage::{BLOCK_SIZE, Block, Disk, FileDisk, StorageError};
 }
+
+/// Compiles the examples of the guide.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide.md")]
+struct Guide;

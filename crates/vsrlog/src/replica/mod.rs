@@ -88,7 +88,7 @@ impl Replica {
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let identity =
             ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
-        let Storage { stored_state, writer, reader, preparer, .. } =
+        let Storage { stored_state, writer, reader, preparer, scrubber } =
             Storage::open(disk, &identity, &config.storage.to_options()).map_err(to_error)?;
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
@@ -133,8 +133,8 @@ impl Replica {
         workers.spawn_storage_thread("read", move |lifecycle| {
             storage_threads::run_reader(lifecycle, reader, &read_receiver, &events)
         })?;
-        workers.spawn_storage_thread("prepare", move |lifecycle| {
-            storage_threads::run_preparer(lifecycle, preparer)
+        workers.spawn_storage_thread("maintain", move |lifecycle| {
+            storage_threads::run_maintenance(lifecycle, preparer, scrubber)
         })?;
         workers.spawn_thread("apply", move |lifecycle| {
             apply_thread::run_executor(

@@ -4,11 +4,11 @@
 //! also drops the command channels, which ends these loops.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use vsrlog_core::storage::{ReadCommand, WriteCommand};
-use vsrlog_storage::{LogReader, LogWriter, SegmentPreparer, StorageError};
+use vsrlog_storage::{LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
 use super::lifecycle::Lifecycle;
 use super::protocol_thread::Event;
@@ -19,6 +19,7 @@ const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves the device to the writer between two zero-filling writes.
 const PREPARER_STEP_INTERVAL: Duration = Duration::from_millis(1);
 const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(10);
+const SCRUBBER_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Group commit: each write takes whatever has accumulated during the previous one.
 pub(super) fn run_writer(
@@ -90,11 +91,21 @@ pub(super) fn run_reader(
     Ok(())
 }
 
-pub(super) fn run_preparer(
+/// Prepares segments, and scrubs what the protocol's own scrubber does not read: record headers and
+/// the superblock.
+pub(super) fn run_maintenance(
     lifecycle: &Lifecycle,
     mut preparer: SegmentPreparer,
+    mut scrubber: Scrubber,
 ) -> Result<(), StorageError> {
+    let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
     loop {
+        if Instant::now() >= scrub_time {
+            if let Some(ops) = scrubber.run_step()? {
+                tracing::warn!(replica = lifecycle.replica.0, ?ops, "found damaged ops");
+            }
+            scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
+        }
         let has_worked = preparer.run_step()?;
         let interval = if has_worked { PREPARER_STEP_INTERVAL } else { PREPARER_IDLE_INTERVAL };
         if !lifecycle.sleep_while_running(interval) {

@@ -60,3 +60,24 @@ fn invalid_locations_create_nothing() {
         assert!(compute_checksums(directory.path()).is_empty());
     }
 }
+
+#[test]
+fn documented_configuration_loads_and_every_key_is_documented() {
+    let page = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md");
+    let page = fs::read_to_string(page).unwrap();
+    let example = page.split_once("```toml").unwrap().1.split_once("```").unwrap().0;
+    let directory = create_directory();
+    let path = directory.path().join(CONFIG_FILE_NAME);
+    fs::write(&path, example).unwrap();
+    let config = Config::load(path).unwrap();
+    for table in [
+        serde_json::to_value(&config.replicas[0]),
+        serde_json::to_value(&config.protocol),
+        serde_json::to_value(&config.storage),
+        serde_json::to_value(&config.network),
+    ] {
+        for key in table.unwrap().as_object().unwrap().keys() {
+            assert!(page.contains(&format!("| `{key}` |")), "{key} is not documented");
+        }
+    }
+}

@@ -1,15 +1,19 @@
 //! Disk failures and panics while a replica runs.
 
-use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, io};
 
 use vsrlog::storage::{Block, Disk, FileDisk};
 use vsrlog::{
     ApplyContext, Execution, Replica, ReplicaError, ReplicaId, ReplicaOptions, StateMachine,
 };
+use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
-use crate::fixture::{Cluster, RequestCounter, TEST_TIMEOUT, commit_requests, get_count};
+use crate::fixture::{
+    Cluster, RequestCounter, TEST_TIMEOUT, commit_requests, get_count, wait_until,
+};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -115,6 +119,22 @@ async fn full_disk_withholds_replies_until_space_returns() {
     cluster.stop_all_replicas();
     cluster.start_missing_replicas();
     cluster.assert_count(&client, count + 10).await;
+}
+
+#[tokio::test]
+async fn damaged_superblock_is_rewritten_while_the_replica_runs() {
+    let cluster = Cluster::start(1);
+    commit_requests(&cluster.connect_client().await, 0, 10).await;
+    let paths =
+        SUPERBLOCK_FILE_NAMES.map(|name| cluster.get_data_directory(ReplicaId(0)).join(name));
+    let are_copies_equal = || fs::read(&paths[0]).unwrap() == fs::read(&paths[1]).unwrap();
+    // Twice, because the write that follows the last request may overwrite the first damage.
+    for _ in 0..2 {
+        let file = fs::OpenOptions::new().write(true).open(&paths[0]).unwrap();
+        file.write_all_at(&[0xff; 4096], 0).unwrap();
+        file.sync_all().unwrap();
+        wait_until("the superblock is rewritten", are_copies_equal).await;
+    }
 }
 
 struct PanickingMachine;
