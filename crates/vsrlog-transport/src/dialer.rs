@@ -16,6 +16,8 @@ use crate::link::{DialTarget, LinkEvent, LinkId};
 const MAX_HANDSHAKE_COUNT: usize = 16;
 /// The delay before a link dials a replica that refused it.
 const REFUSAL_DELAY: Duration = Duration::from_millis(500);
+/// The delay after any other failed dial that did not already wait for a timeout.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) enum DialAction {
     Dial(DialTarget),
@@ -35,15 +37,15 @@ struct Destination {
     dialing: BTreeSet<LinkId>,
     connected: BTreeSet<LinkId>,
     is_reachable: bool,
-    /// Whether a connection was reset since all connections were last probed.
+    /// Whether a connection was reset or an outage ended since all connections were last probed.
     may_have_restarted: bool,
 }
 
 pub(crate) struct Dialer {
     links: HashMap<LinkId, Link>,
     destinations: HashMap<SocketAddr, Destination>,
-    /// Refused links, in the order of their next dials.
-    delayed: VecDeque<(Instant, LinkId)>,
+    /// Links whose last dial failed, by the time of the next one.
+    delayed: BTreeSet<(Instant, LinkId)>,
     probe_interval: Duration,
     probe_at: Instant,
     may_dial: bool,
@@ -78,6 +80,7 @@ impl Dialer {
         link.reported_error = None;
         destination.dialing.remove(&id);
         destination.connected.insert(id);
+        destination.may_have_restarted |= !destination.is_reachable;
         destination.is_reachable = true;
         true
     }
@@ -92,8 +95,9 @@ impl Dialer {
         let is_silent = matches!(error, ConnectionError::NoResponse(_));
         destination.is_reachable = !is_silent && *error != ConnectionError::Closed;
         destination.may_have_restarted |= was_connected && *error == ConnectionError::Reset;
-        if !was_connected && !is_silent && *error != ConnectionError::Reset {
-            self.delayed.push_back((now + REFUSAL_DELAY, id));
+        if !was_connected && !is_silent {
+            let delay = if error.is_refusal() { REFUSAL_DELAY } else { RETRY_DELAY };
+            self.delayed.insert((now + delay, id));
             return;
         }
         destination.waiting.push_back(id);
@@ -107,12 +111,13 @@ impl Dialer {
 
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
         let probe_at = (!self.links.is_empty()).then_some(self.probe_at);
-        probe_at.into_iter().chain(self.delayed.front().map(|&(dial_at, _)| dial_at)).min()
+        probe_at.into_iter().chain(self.delayed.first().map(|&(dial_at, _)| dial_at)).min()
     }
 
     pub(crate) fn poll_actions(&mut self, now: Instant) -> Vec<DialAction> {
         let mut actions = Vec::new();
-        while let Some((_, id)) = self.delayed.pop_front_if(|(dial_at, _)| *dial_at <= now) {
+        while let Some(&(_, id)) = self.delayed.first().filter(|(dial_at, _)| *dial_at <= now) {
+            self.delayed.pop_first();
             if let Some((_, destination)) = self.get_link(id) {
                 destination.waiting.push_back(id);
             }

@@ -75,6 +75,7 @@ struct Slot {
     /// The share of this slot in `Driver::queued_bytes`.
     queued_bytes: usize,
     is_active: bool,
+    is_blocked: bool,
 }
 
 pub(crate) struct Driver {
@@ -91,8 +92,8 @@ pub(crate) struct Driver {
     links: HashMap<LinkId, ConnectionHandle>,
     /// The connections that get a quantum in the next turn.
     active: VecDeque<ConnectionHandle>,
-    /// The connections that wait for inbound credit.
-    blocked: BTreeSet<ConnectionHandle>,
+    /// The connections that wait for inbound credit. Whichever gets some moves to the back.
+    blocked: Vec<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     incoming: VecDeque<Incoming>,
     handshake_count: usize,
@@ -141,7 +142,7 @@ impl Driver {
             slots: Vec::new(),
             links: HashMap::new(),
             active: VecDeque::new(),
-            blocked: BTreeSet::new(),
+            blocked: Vec::new(),
             timers: BTreeSet::new(),
             incoming: VecDeque::new(),
             handshake_count: 0,
@@ -241,7 +242,7 @@ impl Driver {
             Command::ProbeLink(link) => self.probe_link(now, link, Duration::ZERO),
             Command::ResumeReading => {
                 for handle in mem::take(&mut self.blocked) {
-                    self.activate_slot(handle);
+                    self.activate_slot(handle).is_blocked = false;
                 }
             }
             Command::Stop => {
@@ -367,13 +368,15 @@ impl Driver {
             self.timers.extend(deadline.map(|deadline| (deadline, handle)));
         }
         if is_drained {
+            if slot.is_blocked {
+                self.blocked.retain(|&other| other != handle);
+            }
             self.close_connection(now, handle, &ConnectionError::Closed);
-            self.blocked.remove(&handle);
             self.slots[handle.0] = None;
             return;
         }
-        if backlog.is_blocked {
-            self.blocked.insert(handle);
+        if backlog.is_blocked && !mem::replace(&mut slot.is_blocked, true) {
+            self.blocked.push(handle);
         }
         slot.is_active = may_send || backlog.is_readable;
         if slot.is_active {
@@ -430,7 +433,7 @@ impl Driver {
         connection.close(now, error);
         self.queued_bytes -= mem::take(&mut slot.queued_bytes);
         self.handshake_count -= usize::from(was_opening);
-        if error.is_permanent() || *error == ConnectionError::TooManyClients {
+        if error.is_refusal() {
             self.context.counters.refused_connection_count.add(1);
         }
         if let Some(link) = link {
@@ -452,7 +455,13 @@ impl Driver {
         if self.slots.len() <= handle.0 {
             self.slots.resize_with(handle.0 + 1, || None);
         }
-        let slot = Slot { connection, deadline: None, queued_bytes: 0, is_active: false };
+        let slot = Slot {
+            connection,
+            deadline: None,
+            queued_bytes: 0,
+            is_active: false,
+            is_blocked: false,
+        };
         self.slots[handle.0] = Some(Box::new(slot));
         self.handshake_count += 1;
         self.activate_slot(handle);

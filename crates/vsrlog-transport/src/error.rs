@@ -60,6 +60,10 @@ pub enum ConnectionError {
 }
 
 impl ConnectionError {
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.is_permanent() || *self == Self::TooManyClients
+    }
+
     /// Returns whether the error persists until a configuration or a certificate is changed.
     pub fn is_permanent(&self) -> bool {
         matches!(

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use vsrlog_core::types::Checksum;
 
@@ -46,7 +46,7 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     /// Generates an authority with a new key.
     pub fn generate() -> Result<Self, CertificateError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let parameters = build_authority_parameters(&key);
         let certificate_pem = parameters.self_signed(&key)?.pem();
         Ok(Self { certificate_pem, issuer: Issuer::new(parameters, key) })
@@ -109,7 +109,7 @@ impl CertificateAuthority {
         parameters.distinguished_name.push(DnType::CommonName, identity.to_string());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate_pem = parameters.signed_by(&key, &self.issuer)?.pem();
         Ok(IssuedCertificate { certificate_pem, private_key_pem: key.serialize_pem() })
     }
@@ -130,6 +130,11 @@ impl CertificateAuthority {
         let private_key = PemFile::from_generated_text(issued.private_key_pem);
         Credentials::parse(authority, &certificate, &private_key)
     }
+}
+
+/// rcgen's default of P-384 makes a handshake several times as expensive.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 /// The name derives from the key: it differs between clusters, and loading needs no X.509 parser.

@@ -1,4 +1,10 @@
 //! Tests of the public API over loopback sockets.
 
+mod authentication;
+mod certificates;
+mod damage;
 mod delivery;
+mod limits;
+mod recovery;
+mod relay;
 mod support;

@@ -23,12 +23,13 @@ pub(crate) struct Cluster {
 }
 
 /// A transport and the events of its sink.
-pub(crate) struct Party<T, E> {
+pub(crate) struct Party<C, T, E> {
+    config: C,
     pub(crate) transport: T,
     pub(crate) events: Receiver<E>,
 }
-pub(crate) type Replica = Party<ReplicaTransport, ReplicaEvent>;
-pub(crate) type Client = Party<ClientTransport, ClientEvent>;
+pub(crate) type Replica = Party<ReplicaTransportConfig, ReplicaTransport, ReplicaEvent>;
+pub(crate) type Client = Party<ClientTransportConfig, ClientTransport, ClientEvent>;
 
 impl Cluster {
     pub(crate) fn new() -> Self {
@@ -71,7 +72,11 @@ impl Cluster {
         let _guard = self.runtime.enter();
         let (sender, events) = crossbeam_channel::unbounded();
         let sink = move |event| drop(sender.send(event));
-        Client { transport: ClientTransport::connect(&self.pool, config, sink).unwrap(), events }
+        Client {
+            transport: ClientTransport::connect(&self.pool, config.clone(), sink).unwrap(),
+            events,
+            config,
+        }
     }
 
     /// Connects a client to replica 0 at `address`.
@@ -86,7 +91,7 @@ impl Cluster {
     }
 }
 
-impl<T, E> Party<T, E> {
+impl<C, T, E> Party<C, T, E> {
     /// Discards events until `select` returns a value.
     pub(crate) fn wait_for_event<R>(&self, mut select: impl FnMut(E) -> Option<R>) -> R {
         let deadline = Instant::now() + TIMEOUT;
@@ -115,7 +120,13 @@ impl Replica {
     pub(crate) fn start(config: ReplicaTransportConfig) -> Self {
         let (sender, events) = crossbeam_channel::unbounded();
         let sink = move |event| drop(sender.send(event));
-        Self { transport: ReplicaTransport::start(config, sink).unwrap(), events }
+        Self { transport: ReplicaTransport::start(config.clone(), sink).unwrap(), events, config }
+    }
+
+    /// Starts the same replica on a new port. It is silent only if a relay drops the close.
+    pub(crate) fn restart(self) -> Self {
+        drop(self.transport);
+        Self::start(self.config)
     }
 
     pub(crate) fn get_address(&self) -> SocketAddr {

@@ -1,0 +1,124 @@
+//! Queues are bounded, and one full queue does not block another.
+
+use vsrlog_core::message::{Lane, Message, Payload};
+use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_transport::{MessageBatch, ReplicaEvent};
+
+use crate::support::*;
+
+const MIB: usize = 1 << 20;
+
+fn receive_batch(replica: &Replica) -> MessageBatch {
+    replica.wait_for_event(|event| match event {
+        ReplicaEvent::ReplicaMessages(_, batch) | ReplicaEvent::ClientMessages(_, batch) => {
+            Some(batch)
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn full_lanes_drop_the_excess_and_do_not_block_control() {
+    let cluster = Cluster::new();
+    let receiver = cluster.start_replica(1, &[]);
+    let sender = cluster.start_replica(0, &[receiver.get_address()]);
+    sender.wait_for_connections(2);
+    let send = |message| sender.transport.send_to_replica(ReplicaId(1), message);
+    let get_dropped_count = || sender.transport.get_statistics().dropped_message_count;
+
+    // Nothing is taken from `receiver.events`, so it stops reading.
+    for (lane, burst_mib) in [(Lane::Replication, 100), (Lane::Bulk, 50)] {
+        let (message, dropped_count) = (create_prepare(lane, 0, MIB), get_dropped_count());
+        (0..300).for_each(|number| send(Message { view: View(number), ..message.clone() }));
+        // The receiver's limit, the stream's window and the sender's limit total below 200 MiB.
+        wait_until(|| get_dropped_count() >= dropped_count + 100);
+        assert!(get_dropped_count() <= dropped_count + 300 - burst_mib);
+    }
+    send(create_prepare_ok(7));
+    let (mut batches, mut views) = (Vec::new(), Vec::new());
+    let mut has_control = false;
+    let mut record_messages = |batch: &mut MessageBatch| {
+        let messages: Vec<_> = batch.collect();
+        let replicated = messages.iter().filter(|it| it.payload.get_lane() == Lane::Replication);
+        views.extend(replicated.map(|message| message.view.0));
+        (messages.iter().any(|it| matches!(it.payload, Payload::PrepareOk(_))), views.len())
+    };
+    while !has_control {
+        let mut batch = receive_batch(&receiver);
+        let replicated_count;
+        (has_control, replicated_count) = record_messages(&mut batch);
+        assert!(replicated_count <= 65, "{replicated_count} MiB are delivered and not dropped");
+        batches.push(batch);
+    }
+
+    drop(batches);
+    while record_messages(&mut receive_batch(&receiver)).1 < 100 {}
+    assert!(views[..100].iter().copied().eq(0..100));
+}
+
+#[test]
+fn messages_to_absent_peers_are_dropped() {
+    let replica = Cluster::new().start_replica(1, &[]);
+    for id in [0, 1, 2, 255] {
+        replica.transport.send_to_replica(ReplicaId(id), create_prepare_ok(1));
+        replica.transport.send_to_replica(ReplicaId(id), create_prepare(Lane::Bulk, 1, 1));
+    }
+    replica.transport.send_to_client(Default::default(), create_reply(1, 1));
+    wait_until(|| replica.transport.get_statistics().dropped_message_count == 9);
+}
+
+#[test]
+fn client_that_does_not_read_is_disconnected_and_others_are_served() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let (_slow_client, slow_address) = cluster.connect_client(&replica, replica.get_address());
+    let (client, address) = cluster.connect_client(&replica, replica.get_address());
+    let reply = create_reply(1, MIB);
+    for _ in 0..100 {
+        replica.transport.send_to_client(slow_address.connection, reply.clone());
+        replica.transport.send_to_client(address.connection, reply.clone());
+        assert_eq!(client.receive_messages(1), std::slice::from_ref(&reply));
+    }
+    let disconnected = replica.wait_for_event(|event| match event {
+        ReplicaEvent::ClientDisconnected(connection) => Some(connection),
+        _ => None,
+    });
+    assert_eq!(disconnected, slow_address.connection);
+    assert_eq!(replica.transport.get_statistics().slow_client_count, 1);
+}
+
+#[test]
+fn flooding_client_is_limited_to_its_share() {
+    let cluster = Cluster::new();
+    let mut config = cluster.configure_replica(0, &[]);
+    config.client_thread_count = 1;
+    let replica = Replica::start(config);
+    let (flooder, _) = cluster.connect_client(&replica, replica.get_address());
+    let (client, _) = cluster.connect_client(&replica, replica.get_address());
+    let request = create_request(1, MIB);
+    (0..100).for_each(|_| flooder.transport.send_to_replica(ReplicaId(0), request.clone()));
+    let mut batches = Vec::new();
+    while batches.iter().map(MessageBatch::len).sum::<usize>() < 4 {
+        batches.push(receive_batch(&replica));
+    }
+    for number in 2..50 {
+        client.transport.send_to_replica(ReplicaId(0), create_request(number, 10));
+        assert_eq!(replica.receive_messages(1), [create_request(number, 10)]);
+    }
+    drop(batches);
+    assert_eq!(replica.receive_messages(96).len(), 96);
+}
+
+#[test]
+fn small_body_owns_an_allocation_of_its_own_size() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let (client, _) = cluster.connect_client(&replica, replica.get_address());
+    (0..1000).for_each(|it| client.transport.send_to_replica(ReplicaId(0), create_request(it, 64)));
+    for message in replica.receive_messages(1000) {
+        let Payload::Request(_, body) = message.payload else { panic!("expected a request") };
+        let bytes = body.get_bytes().clone();
+        drop(body);
+        assert_eq!(bytes.try_into_mut().expect("nothing shares the body").capacity(), 64);
+    }
+}

@@ -1,0 +1,166 @@
+//! Loss, outages, restarts and narrow links, through a relay.
+
+use std::time::Duration;
+
+use vsrlog_core::message::Lane;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::{ClientEvent, ConnectionError, ReplicaEvent};
+
+use crate::relay::{Conditions, Relay};
+use crate::support::*;
+
+const HEALTHY: Conditions =
+    Conditions { delay: Duration::from_millis(1), loss_probability: 0.0, bottleneck: None };
+const LOSSY: Conditions = Conditions { loss_probability: 0.3, ..HEALTHY };
+const CUT: Conditions = Conditions { loss_probability: 1.0, ..HEALTHY };
+
+/// Returns replica 0, the relay through which it dials, and replica 1.
+fn connect_pair(cluster: &Cluster, conditions: Conditions) -> (Replica, Relay, Replica) {
+    let acceptor = cluster.start_replica(1, &[]);
+    let relay = Relay::start(acceptor.get_address(), conditions);
+    let dialer = cluster.start_replica(0, &[relay.address]);
+    dialer.wait_for_connections(2);
+    (dialer, relay, acceptor)
+}
+
+fn assert_delivery(source: &Replica, destination: &Replica, id: u8, lane: Lane, count: u32) {
+    let get_size = |number| if number % 4 == 0 { 512 << 10 } else { 64 };
+    let messages: Vec<_> = (0..count).map(|it| create_prepare(lane, it, get_size(it))).collect();
+    messages.iter().for_each(|it| source.transport.send_to_replica(ReplicaId(id), it.clone()));
+    assert_eq!(destination.receive_messages(messages.len()), messages);
+}
+
+fn assert_delivery_on_both_connections(dialer: &Replica, acceptor: &Replica, count: u32) {
+    for lane in [Lane::Replication, Lane::Bulk] {
+        assert_delivery(dialer, acceptor, 1, lane, count);
+        assert_delivery(acceptor, dialer, 0, lane, count);
+    }
+}
+
+/// Drops the packets that a replica sends when it stops, as if it had been killed.
+fn restart_silently(replica: Replica, relay: &Relay, is_destination: bool) -> Replica {
+    relay.lock_state().conditions = CUT;
+    let replica = replica.restart();
+    std::thread::sleep(Duration::from_millis(200));
+    let mut state = relay.lock_state();
+    state.conditions = HEALTHY;
+    if is_destination {
+        state.destination = replica.get_address();
+    }
+    replica
+}
+
+#[test]
+fn replicas_deliver_everything_at_30_percent_loss_without_reconnecting() {
+    let (dialer, _relay, acceptor) = connect_pair(&Cluster::new(), LOSSY);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 100);
+    let statistics = dialer.transport.get_statistics();
+    assert_eq!(statistics.established_connection_count, 2);
+    assert!(statistics.lost_packet_count > 1000);
+}
+
+#[test]
+fn clients_connect_and_exchange_messages_at_30_percent_loss() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let relay = Relay::start(replica.get_address(), LOSSY);
+    for number in 0..20 {
+        let (client, address) = cluster.connect_client(&replica, relay.address);
+        client.transport.send_to_replica(ReplicaId(0), create_request(number, 100_000));
+        assert_eq!(replica.receive_messages(1), [create_request(number, 100_000)]);
+        replica.transport.send_to_client(address.connection, create_reply(number, 10));
+        assert_eq!(client.receive_messages(1), [create_reply(number, 10)]);
+    }
+}
+
+#[test]
+fn short_outage_with_a_full_window_loses_nothing() {
+    let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
+    relay.lock_state().conditions = CUT;
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 40));
+        std::thread::sleep(Duration::from_millis(500));
+        relay.lock_state().conditions = HEALTHY;
+    });
+    assert_eq!(dialer.transport.get_statistics().established_connection_count, 2);
+}
+
+#[test]
+fn long_outage_is_reported_and_ends_with_a_new_connection() {
+    let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
+    relay.lock_state().conditions = CUT;
+    let [error, _] = [&dialer, &acceptor].map(|replica| {
+        replica.wait_for_event(|event| match event {
+            ReplicaEvent::ReplicaDisconnected(_, error) => Some(error),
+            _ => None,
+        })
+    });
+    assert_eq!(error, ConnectionError::NoResponse(relay.address));
+    relay.lock_state().conditions = HEALTHY;
+    dialer.wait_for_event(|event| matches!(event, ReplicaEvent::ReplicaConnected(_)).then_some(()));
+    assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 4);
+}
+
+#[test]
+fn silent_restart_of_the_acceptor_is_detected_by_a_reset() {
+    let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
+    let acceptor = restart_silently(acceptor, &relay, true);
+    dialer.wait_for_event(|event| {
+        matches!(event, ReplicaEvent::ReplicaDisconnected(_, ConnectionError::Reset)).then_some(())
+    });
+    dialer.wait_for_connections(4);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 4);
+}
+
+#[test]
+fn silent_restart_of_the_dialer_replaces_its_connections() {
+    let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
+    let dialer = restart_silently(dialer, &relay, false);
+    dialer.wait_for_connections(2);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 4);
+}
+
+#[test]
+fn idle_clients_reconnect_after_a_silent_restart() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let relay = Relay::start(replica.get_address(), HEALTHY);
+    let config = cluster.configure_client(&[relay.address]);
+    let clients: Vec<_> = (0..100).map(|_| cluster.start_client(config.clone())).collect();
+    clients.iter().for_each(Client::wait_until_connected);
+    let replica = restart_silently(replica, &relay, true);
+    for (number, client) in (0..).zip(&clients) {
+        client.wait_for_event(|event| {
+            matches!(event, ClientEvent::Disconnected(_, ConnectionError::Reset)).then_some(())
+        });
+        client.wait_until_connected();
+        client.transport.send_to_replica(ReplicaId(0), create_request(number, 10));
+        assert_eq!(replica.receive_messages(1), [create_request(number, 10)]);
+    }
+}
+
+#[test]
+fn narrow_link_is_not_flooded() {
+    let bottleneck = Some((12.5e6, Duration::from_millis(30)));
+    let (dialer, relay, acceptor) =
+        connect_pair(&Cluster::new(), Conditions { bottleneck, ..HEALTHY });
+    assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 200);
+    let state = relay.lock_state();
+    let (overflowed, received) = (state.overflowed_bytes, state.received_bytes);
+    assert!(overflowed < received / 2, "{overflowed} of {received} bytes overflowed the queue");
+}
+
+#[test]
+fn stock_socket_buffers_and_a_small_mtu_deliver_everything() {
+    let cluster = Cluster::new();
+    let start_replica = |id, addresses: &[_], udp_payload_size| {
+        let mut config = cluster.configure_replica(id, addresses);
+        config.network =
+            vsrlog_transport::NetworkOptions { udp_payload_size, socket_buffer_size: 208 << 10 };
+        Replica::start(config)
+    };
+    let acceptor = start_replica(1, &[], 1200);
+    let dialer = start_replica(0, &[acceptor.get_address()], 1452);
+    dialer.wait_for_connections(2);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 200);
+}
