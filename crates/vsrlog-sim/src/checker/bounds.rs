@@ -1,0 +1,94 @@
+//! The queues between a replica and its environment stay within their configured sizes.
+//!
+//! Each limit may be exceeded by the one item that reaches it.
+
+use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
+use vsrlog_core::message::{HEADER_SIZE, Payload};
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::session::Registration;
+use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
+
+/// One read each for the executor and the scrubber, and two for each peer.
+const MAX_READ_COUNT: usize = 2 * MAX_REPLICA_COUNT;
+
+/// What one boot has issued and its environment has not finished.
+#[derive(Clone, Default)]
+pub(crate) struct QueueSizes {
+    append_bytes: usize,
+    read_count: usize,
+    apply_bytes: usize,
+    query_bytes: usize,
+}
+
+impl QueueSizes {
+    pub(crate) fn add_action(&mut self, action: &Action, config: &ProtocolConfig) {
+        let max_body_bytes = config.max_request_bytes.max(size_of::<Registration>());
+        let max_range_bytes = config.max_range_bytes.max(ENTRY_HEADER_SIZE + max_body_bytes);
+        match action {
+            Action::SendToReplica(_, message) => {
+                if let Payload::Prepare(_, entries) = &message.payload {
+                    check_bound("a Prepare", entries.compute_encoded_size(), max_range_bytes);
+                }
+            }
+            Action::Write(command) => {
+                // A new primary may have a backup's backlog and then its own pipeline.
+                let limit = 2 * (config.max_pipeline_bytes + max_range_bytes);
+                self.append_bytes += count_limited_bytes(command);
+                check_bound("the write queue", self.append_bytes, limit);
+            }
+            Action::Read(_) => {
+                self.read_count += 1;
+                check_bound("the disk read queue", self.read_count, MAX_READ_COUNT);
+            }
+            Action::Execute(ExecutorCommand::Apply(entries)) => {
+                self.apply_bytes += entries.compute_encoded_size();
+                check_bound(
+                    "the apply queue",
+                    self.apply_bytes,
+                    config.max_queue_bytes + max_range_bytes,
+                );
+            }
+            Action::Execute(ExecutorCommand::Read { query, .. }) => {
+                self.query_bytes += HEADER_SIZE + query.len();
+                let limit = config.max_queue_bytes + HEADER_SIZE + max_body_bytes;
+                check_bound("the query queue", self.query_bytes, limit);
+            }
+            _ => {}
+        }
+    }
+
+    /// Records the progress of the writer: `unwritten` are the commands that remain.
+    pub(crate) fn set_writes<'a>(&mut self, unwritten: impl Iterator<Item = &'a WriteCommand>) {
+        self.append_bytes = unwritten.map(count_limited_bytes).sum();
+    }
+
+    pub(crate) fn remove_read(&mut self) {
+        self.read_count -= 1;
+    }
+
+    pub(crate) fn remove_command(&mut self, command: &ExecutorCommand) {
+        match command {
+            ExecutorCommand::Apply(entries) => self.apply_bytes -= entries.compute_encoded_size(),
+            ExecutorCommand::Read { query, .. } => self.query_bytes -= HEADER_SIZE + query.len(),
+            _ => {}
+        }
+    }
+}
+
+/// `ViewStart` entries are exempt from the limits.
+fn count_limited_bytes(command: &WriteCommand) -> usize {
+    let count_bytes = |entries: &EntryRange| {
+        let limited =
+            entries.iter().filter(|entry| entry.get_header().kind != EntryKind::ViewStart);
+        limited.map(|entry| entry.get_encoded_size()).sum()
+    };
+    match &command.operation {
+        WriteOperation::Append { entries, .. } => count_bytes(entries),
+        WriteOperation::SaveState(_) | WriteOperation::Repair(_) => 0,
+    }
+}
+
+pub(crate) fn check_bound(name: &str, size: usize, limit: usize) {
+    assert!(size <= limit, "{name} has a size of {size}, above its bound of {limit}");
+}

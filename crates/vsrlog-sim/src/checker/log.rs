@@ -1,0 +1,281 @@
+//! Agreement and durability.
+//!
+//! The checker keeps every entry that any primary has created. They form a tree with one branch
+//! per view. It decides by itself which entries are committed, from the disks and from the
+//! acknowledgements as they are *sent*: an entry is committed as soon as a primary could learn
+//! that, even if none ever does. Replicas may apply only those entries, and every later view must
+//! contain them.
+
+use std::collections::BTreeMap;
+
+use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View};
+
+use crate::network::Node;
+
+struct EntryRecord {
+    header: EntryHeader,
+    /// The replicas whose disks have held the entry.
+    synced_on: ReplicaSet,
+}
+
+/// The entries that one view has created.
+struct Branch {
+    /// The view of the entry that precedes the `ViewStart` entry.
+    parent_view: View,
+    entries: Vec<EntryRecord>,
+    acknowledged_ops: [OpNumber; MAX_REPLICA_COUNT],
+    /// The highest op that a replication quorum has acknowledged in this view, or zero.
+    commit: OpNumber,
+}
+
+impl Branch {
+    fn get_start_op(&self) -> OpNumber {
+        self.entries[0].header.op
+    }
+}
+
+pub(crate) struct LogChecker {
+    replication_quorum: usize,
+    branches: BTreeMap<View, Branch>,
+    /// The committed log. Op 1 is at index 0.
+    committed: Vec<EntryHeader>,
+    last_request_numbers: BTreeMap<SessionId, RequestNumber>,
+}
+
+impl LogChecker {
+    pub(crate) fn new(zones: &[u8]) -> Self {
+        // The quorum is restated here, so that a mistake in the core's arithmetic is not shared. It
+        // is larger than every zone, so its replicas are in at least two.
+        let zone_sizes =
+            zones.iter().map(|zone| zones.iter().filter(|&other| other == zone).count());
+        let largest_zone = zone_sizes.filter(|&size| size < zones.len()).max().unwrap_or(0);
+        let replication_quorum =
+            zones.len().div_ceil(2).max(zones.len().min(2)).max(largest_zone + 1);
+        let (branches, committed, last_request_numbers) = Default::default();
+        Self { replication_quorum, branches, committed, last_request_numbers }
+    }
+
+    pub(crate) fn get_committed_log(&self) -> &[EntryHeader] {
+        &self.committed
+    }
+
+    pub(crate) fn get_commit(&self) -> OpNumber {
+        OpNumber(self.committed.len() as u64)
+    }
+
+    pub(crate) fn count_started_views(&self) -> usize {
+        self.branches.len()
+    }
+
+    /// Returns the entry at `op` in the log whose last entries belong to `view`.
+    pub(crate) fn find_header(&self, view: View, op: OpNumber) -> Option<&EntryHeader> {
+        self.find_record(view, op).map(|record| &record.header)
+    }
+
+    fn find_record(&self, mut view: View, op: OpNumber) -> Option<&EntryRecord> {
+        loop {
+            let branch = self.branches.get(&view)?;
+            if op >= branch.get_start_op() {
+                return branch.entries.get(op.count_since(branch.get_start_op()) as usize);
+            }
+            view = branch.parent_view;
+        }
+    }
+
+    /// Returns whether the log that ends at `head` contains the entry at `op` of the log of `view`.
+    pub(crate) fn contains_entry(&self, head: &LogHead, view: View, op: OpNumber) -> bool {
+        let find_checksum = |view| self.find_header(view, op).map(|header| header.checksum);
+        op == OpNumber(0) || (op <= head.op && find_checksum(head.view) == find_checksum(view))
+    }
+
+    /// Returns whether the log that ends at `head` contains the committed log up to `op`.
+    pub(crate) fn contains_committed(&self, head: &LogHead, op: OpNumber) -> bool {
+        op == OpNumber(0)
+            || (self.committed.get(op.0 as usize - 1))
+                .is_some_and(|header| self.contains_entry(head, header.view, op))
+    }
+
+    /// Observes an entry that a replica writes or sends. Returns whether it is new.
+    pub(crate) fn observe_entry(&mut self, entry: &Entry) -> bool {
+        let header = *entry.get_header();
+        let (view, op) = (header.view, header.op);
+        let record = EntryRecord { header, synced_on: ReplicaSet(0) };
+        let Some(branch) = self.branches.get_mut(&view) else {
+            self.start_view(record);
+            return true;
+        };
+        if header.kind == EntryKind::ViewStart {
+            assert!(branch.entries[0].header == header, "view {view} started twice");
+            return false;
+        }
+        if let Some(known) = branch.entries.get(op.count_since(branch.get_start_op()) as usize) {
+            assert!(known.header == header, "viewstamp {view}.{op} was assigned twice");
+            return false;
+        }
+        check_parent(&branch.entries.last().expect("a branch is not empty").header, &header);
+        branch.entries.push(record);
+        true
+    }
+
+    fn start_view(&mut self, record: EntryRecord) {
+        let header = record.header;
+        let view = header.view;
+        assert!(header.kind == EntryKind::ViewStart, "view {view} starts with {:?}", header.kind);
+        let mut parent_view = View(0);
+        if header.op > OpNumber(1) {
+            let candidates = self.branches.range(..view).rev();
+            let parent = candidates
+                .filter_map(|(&view, _)| self.find_header(view, header.op - 1))
+                .find(|parent| parent.checksum == header.parent_checksum)
+                .unwrap_or_else(|| panic!("view {view} starts after an unknown entry"));
+            check_parent(parent, &header);
+            parent_view = parent.view;
+        }
+        let (acknowledged_ops, commit) = Default::default();
+        let branch = Branch { parent_view, entries: vec![record], acknowledged_ops, commit };
+        self.branches.insert(view, branch);
+        for &earlier_view in self.branches.range(..view).map(|(view, _)| view) {
+            self.check_commit_survives(earlier_view, view);
+        }
+    }
+
+    fn check_commit_survives(&self, view: View, later_view: View) {
+        let op = self.branches[&view].commit;
+        let start = self.branches[&later_view].entries[0].header.to_head();
+        assert!(
+            self.contains_entry(&start, view, op),
+            "op {op} committed in view {view} but is missing from the log of view {later_view}"
+        );
+    }
+
+    /// Records that the disk of `replica` holds the log that ends at `head`.
+    pub(crate) fn record_synced(&mut self, replica: ReplicaId, head: &LogHead) {
+        let known_head = self.find_header(head.view, head.op).map(EntryHeader::to_head);
+        assert!(known_head.unwrap_or_default() == *head, "no primary created the head {head:?}");
+        let (mut view, mut op) = (head.view, head.op);
+        while let Some(branch) = self.branches.get_mut(&view) {
+            let start_op = branch.get_start_op();
+            for record in branch.entries[..=op.count_since(start_op) as usize].iter_mut().rev() {
+                if record.synced_on.contains(replica) {
+                    return;
+                }
+                record.synced_on.insert(replica);
+            }
+            (view, op) = (branch.parent_view, start_op - 1);
+        }
+    }
+
+    /// Records that `replica`, whose disk ends at `synced_head`, acknowledges `op` in `view`.
+    pub(crate) fn record_acknowledgement(
+        &mut self,
+        replica: ReplicaId,
+        synced_head: &LogHead,
+        view: View,
+        op: OpNumber,
+    ) {
+        let name = Node::Replica(replica);
+        assert!(
+            self.find_header(view, op).is_some() && self.contains_entry(synced_head, view, op),
+            "{name} acknowledged op {op} in view {view} before syncing it; its disk ends at {}.{}",
+            synced_head.view,
+            synced_head.op
+        );
+        let branch = self.branches.get_mut(&view).expect("checked above");
+        let acknowledged_op = &mut branch.acknowledged_ops[replica.to_index()];
+        if op <= *acknowledged_op {
+            return;
+        }
+        *acknowledged_op = op;
+        let (ops, lowest_op) =
+            (branch.acknowledged_ops, branch.get_start_op().max(branch.commit + 1));
+        let find_holders =
+            |op| (0..).zip(ops).filter(move |&(_, other)| other >= op).map(|(id, _)| ReplicaId(id));
+        let candidates = ops.into_iter().filter(|&op| op >= lowest_op);
+        if let Some(op) = candidates.filter(|&op| self.is_quorum(find_holders(op).collect())).max()
+        {
+            self.commit_entries(view, op);
+        }
+    }
+
+    /// Checks that a replica that becomes verified in `view`, with a disk that ends at `head`, has
+    /// regained what its earlier boots acknowledged.
+    pub(crate) fn check_caught_up(&self, replica: ReplicaId, head: &LogHead, view: View) {
+        let name = Node::Replica(replica);
+        assert!(head.view == view, "{name} is verified in view {view} without its ViewStart entry");
+        for (&other_view, branch) in self.branches.range(view..) {
+            let op = branch.acknowledged_ops[replica.to_index()];
+            assert!(
+                op < branch.get_start_op() || self.contains_entry(head, other_view, op),
+                "{name} is verified without op {op}, which it acknowledged in view {other_view}"
+            );
+        }
+    }
+
+    fn commit_entries(&mut self, view: View, commit: OpNumber) {
+        self.branches.get_mut(&view).expect("the view has started").commit = commit;
+        for &later_view in self.branches.range(view + 1..).map(|(view, _)| view) {
+            self.check_commit_survives(view, later_view);
+        }
+        for op in (self.get_commit().0 + 1..=commit.0).map(OpNumber) {
+            let record = self.find_record(view, op).expect("an acknowledged entry is known");
+            let (header, synced_on) = (record.header, record.synced_on);
+            assert!(self.is_quorum(synced_on), "op {op} committed without a quorum of disks");
+            if header.kind == EntryKind::Request {
+                let last_number = self.last_request_numbers.entry(header.session).or_default();
+                assert!(
+                    header.request_number == *last_number + 1,
+                    "op {op} is request {} of session {}, but follows request {last_number}",
+                    header.request_number,
+                    header.session
+                );
+                *last_number = header.request_number;
+            }
+            self.committed.push(header);
+        }
+    }
+
+    pub(crate) fn get_replication_quorum(&self) -> usize {
+        self.replication_quorum
+    }
+
+    fn is_quorum(&self, replicas: ReplicaSet) -> bool {
+        replicas.count_replicas() >= self.replication_quorum
+    }
+
+    /// Checks that `replica` may apply `entry`.
+    pub(crate) fn check_applied_entry(&self, replica: ReplicaId, entry: &Entry) {
+        let (name, header) = (Node::Replica(replica), entry.get_header());
+        let Some(committed) = self.committed.get(header.op.0 as usize - 1) else {
+            panic!("{name} applies {entry:?}, which no quorum has synced and acknowledged");
+        };
+        assert!(committed == header, "{name} applies {entry:?}, but {committed:?} is committed");
+    }
+
+    /// Checks that a replica in `view` keeps the committed entries when its log changes from
+    /// `old_head` to `new_head`. Commits of later views are exempt: it need not know of them.
+    pub(crate) fn check_truncation(
+        &self,
+        replica: ReplicaId,
+        view: View,
+        old_head: &LogHead,
+        new_head: &LogHead,
+    ) {
+        let commit = self.branches.range(..=view).map(|(_, branch)| branch.commit).max();
+        let mut ops = (1..=old_head.op.min(commit.unwrap_or_default()).0).rev().map(OpNumber);
+        let op = ops.find(|&op| self.contains_committed(old_head, op)).unwrap_or_default();
+        assert!(
+            self.contains_committed(new_head, op),
+            "{} truncates the committed op {op} in view {view}",
+            Node::Replica(replica)
+        );
+    }
+}
+
+fn check_parent(parent: &EntryHeader, child: &EntryHeader) {
+    let (view, op) = (child.view, child.op);
+    let is_chained = child.parent_checksum == parent.checksum && op == parent.op + 1;
+    assert!(is_chained, "entry {view}.{op} does not follow the last entry of its view");
+    assert!(child.timestamp >= parent.timestamp, "the timestamp decreases at entry {view}.{op}");
+}

@@ -1,0 +1,7 @@
+//! The checkers. Each is incremental, sees every step, and panics on a violation.
+
+mod bounds;
+pub(crate) mod history;
+pub(crate) mod log;
+pub(crate) mod protocol;
+mod timestamps;

@@ -1,0 +1,327 @@
+//! Checks each replica's status and actions against what its disk really holds.
+//!
+//! Most rules here are stricter than the guarantees: they fail at the step at which a replica makes
+//! a promise that it could not keep, without waiting for the faults that would turn it into a loss.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use vsrlog_core::entry::{Entry, EntryKind, EntryRange, LogHead};
+use vsrlog_core::message::{Message, Payload, Role, Standing, StartView};
+use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
+use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId, View};
+use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
+
+use super::bounds::{QueueSizes, check_bound};
+use super::log::LogChecker;
+use super::timestamps::TimestampChecker;
+use crate::network::Node;
+
+#[derive(Clone, Default)]
+struct ReplicaRecord {
+    /// What the disk must hold at the next boot: the effect of all completed writes.
+    synced_head: LogHead,
+    synced_state: DurableState,
+    /// Whether the replica booted from a disk that had silently lost synced data, and has not been
+    /// verified since.
+    is_rolled_back: bool,
+    /// The remaining fields describe the current boot.
+    issued_head: LogHead,
+    view: View,
+    commit: OpNumber,
+    is_verified: bool,
+    queues: QueueSizes,
+}
+
+pub(crate) struct ProtocolChecker {
+    pub(crate) log: LogChecker,
+    timestamps: TimestampChecker,
+    config: ProtocolConfig,
+    replicas: Vec<ReplicaRecord>,
+    /// The standing with which each boot voted in each view.
+    votes: BTreeMap<(View, BootId), Standing>,
+}
+
+impl ProtocolChecker {
+    pub(crate) fn new(zones: &[u8], config: ProtocolConfig) -> Self {
+        Self {
+            timestamps: TimestampChecker::new(zones.len(), &config),
+            replicas: vec![ReplicaRecord::default(); zones.len()],
+            log: LogChecker::new(zones),
+            config,
+            votes: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn get_synced_head(&self, replica: ReplicaId) -> LogHead {
+        self.replicas[replica.to_index()].synced_head
+    }
+
+    pub(crate) fn is_marked_empty(&self, replica: ReplicaId) -> bool {
+        self.replicas[replica.to_index()].synced_state.is_empty
+    }
+
+    pub(crate) fn is_rolled_back(&self, replica: ReplicaId) -> bool {
+        self.replicas[replica.to_index()].is_rolled_back
+    }
+
+    pub(crate) fn find_max_timestamp_error(&self) -> Option<Duration> {
+        self.timestamps.find_max_error()
+    }
+
+    pub(crate) fn record_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
+        self.timestamps.record_clock_offset(replica, offset_ms);
+    }
+
+    /// Returns whether the guarantees cover a rollback of `replica` now. They cover
+    /// `rollback_tolerance` disks, but never a whole quorum.
+    pub(crate) fn can_roll_back(&self, replica: ReplicaId) -> bool {
+        let limit = (self.config.rollback_tolerance)
+            .min(self.log.get_replication_quorum() - 1)
+            .min(self.replicas.len() / 2);
+        let others = (0..).zip(&self.replicas).filter(|&(id, _)| ReplicaId(id) != replica);
+        others.filter(|(_, record)| record.is_rolled_back).count() < limit
+    }
+
+    /// Checks what storage found at a boot, and returns whether it is a silent rollback.
+    pub(crate) fn check_stored_state(
+        &self,
+        replica: ReplicaId,
+        stored: &StoredState,
+        has_undetectable_fault: bool,
+    ) -> bool {
+        let (name, record) = (Node::from(replica), &self.replicas[replica.to_index()]);
+        let (head, state) = (record.synced_head, record.synced_state);
+        assert!(
+            self.log.contains_committed(&stored.head, stored.commit),
+            "{name} has stored commit {}, but its log is not committed up to there",
+            stored.commit
+        );
+        for op in (stored.commit.0.max(1)..=stored.head.op.0).map(OpNumber) {
+            let view = self.log.find_header(stored.head.view, op).map(|header| header.view);
+            assert!(stored.history.find_view(op) == view, "{name} has a wrong history at op {op}");
+        }
+        if stored.durable_state.is_empty {
+            return false;
+        }
+        let has_lost_data = state.is_empty
+            || stored.durable_state.view < state.view
+            || !self.log.contains_entry(&stored.head, head.view, head.op);
+        assert!(
+            !has_lost_data || has_undetectable_fault,
+            "{name} silently lost synced data: it had {state:?} and {head:?}, and found {stored:?}"
+        );
+        has_lost_data || record.is_rolled_back
+    }
+
+    pub(crate) fn record_boot(
+        &mut self,
+        replica: ReplicaId,
+        stored: &StoredState,
+        is_rolled_back: bool,
+    ) {
+        self.log.record_synced(replica, &stored.head);
+        self.replicas[replica.to_index()] = ReplicaRecord {
+            synced_head: stored.head,
+            synced_state: stored.durable_state,
+            is_rolled_back,
+            issued_head: stored.head,
+            view: stored.durable_state.view,
+            commit: stored.commit,
+            is_verified: false,
+            queues: QueueSizes::default(),
+        };
+    }
+
+    /// Records that a group commit starts with `command`. From now on, a crash may leave its
+    /// truncation or its removal of the empty mark.
+    pub(crate) fn record_write_start(&mut self, replica: ReplicaId, command: &WriteCommand) {
+        let record = &mut self.replicas[replica.to_index()];
+        match &command.operation {
+            WriteOperation::Append { entries, .. }
+                if entries.get_first_op() <= record.synced_head.op =>
+            {
+                let parent =
+                    self.log.find_header(entries.get_head().view, entries.get_first_op() - 1);
+                record.synced_head = parent.map(|header| header.to_head()).unwrap_or_default();
+            }
+            WriteOperation::SaveState(state) => record.synced_state.is_empty &= state.is_empty,
+            WriteOperation::Append { .. } | WriteOperation::Repair(_) => {}
+        }
+    }
+
+    /// Records that a group commit has completed the `completed` commands and appended up to
+    /// `last_entry`.
+    pub(crate) fn record_write_end<'a>(
+        &mut self,
+        status: &ReplicaStatus,
+        completed: impl Iterator<Item = &'a WriteCommand>,
+        last_entry: Option<&Entry>,
+        unwritten: impl Iterator<Item = &'a WriteCommand>,
+    ) {
+        let record = &mut self.replicas[status.id.to_index()];
+        record.queues.set_writes(unwritten);
+        for command in completed {
+            if let WriteOperation::SaveState(state) = command.operation {
+                record.synced_state = state;
+            }
+        }
+        if let Some(entry) = last_entry {
+            let head = entry.get_header().to_head();
+            record.synced_head = head;
+            self.log.record_synced(status.id, &head);
+            // The primary acknowledges to itself, without a message.
+            if status.role == Role::Primary && status.view == head.view {
+                self.log.record_acknowledgement(status.id, &head, head.view, head.op);
+            }
+        }
+    }
+
+    pub(crate) fn record_read_completion(&mut self, replica: ReplicaId) {
+        self.replicas[replica.to_index()].queues.remove_read();
+    }
+
+    pub(crate) fn record_execution(&mut self, replica: ReplicaId, command: &ExecutorCommand) {
+        self.replicas[replica.to_index()].queues.remove_command(command);
+    }
+
+    /// Checks the `actions` that a batch of events has caused, and the `status` after them.
+    pub(crate) fn check_step(&mut self, now: Instant, status: &ReplicaStatus, actions: &[Action]) {
+        for action in actions {
+            self.replicas[status.id.to_index()].queues.add_action(action, &self.config);
+            match action {
+                Action::SendToReplica(_, message) if message.sender == status.id => {
+                    self.check_message(now, status, message);
+                }
+                Action::Write(command) => self.check_write(now, status, &command.operation),
+                Action::Execute(ExecutorCommand::Apply(entries)) => {
+                    entries.iter().for_each(|entry| self.log.check_applied_entry(status.id, entry));
+                }
+                Action::Execute(ExecutorCommand::Read { .. }) => require_verified(status, "a read"),
+                _ => {}
+            }
+        }
+        self.check_status(status);
+    }
+
+    fn check_status(&mut self, status: &ReplicaStatus) {
+        let (name, record) = (Node::from(status.id), &mut self.replicas[status.id.to_index()]);
+        let ReplicaStatus { view, commit, .. } = *status;
+        assert!(view >= record.view, "the view of {name} decreased from {} to {view}", record.view);
+        if commit != record.commit {
+            assert!(commit > record.commit, "the commit of {name} decreased to {commit}");
+            let is_committed = self.log.contains_committed(&status.head, commit);
+            assert!(is_committed, "{name} takes op {commit} as committed, which it is not");
+        }
+        let is_verified = status.standing == Standing::Verified;
+        if is_verified && !record.is_verified {
+            self.log.check_caught_up(status.id, &record.synced_head, view);
+            record.is_rolled_back = false;
+        }
+        (record.view, record.commit, record.is_verified) = (view, commit, is_verified);
+    }
+
+    fn check_message(&mut self, now: Instant, status: &ReplicaStatus, message: &Message) {
+        let (name, view) = (Node::from(status.id), message.view);
+        match &message.payload {
+            Payload::Heartbeat(heartbeat) if heartbeat.acknowledged_op > OpNumber(0) => {
+                self.check_acknowledgement(status, view, heartbeat.acknowledged_op);
+            }
+            Payload::PrepareOk(prepare_ok) => {
+                self.check_acknowledgement(status, view, prepare_ok.op)
+            }
+            Payload::Prepare(_, entries) => self.observe_entries(now, status, entries),
+            Payload::DoViewChange(vote, _) => {
+                let record = &self.replicas[status.id.to_index()];
+                assert!(
+                    record.synced_state.view >= view,
+                    "{name} votes before it syncs view {view}"
+                );
+                assert!(vote.standing != Standing::Empty, "{name} votes although it is empty");
+                // Joining the view later in the same batch may have changed the log again.
+                let is_current = vote.head == record.issued_head || status.role != Role::Voter;
+                assert!(is_current, "{name} votes with {:?}, which is not its head", vote.head);
+                self.votes.insert((view, vote.boot_id), vote.standing);
+            }
+            Payload::StartView(start, _) if status.role == Role::Primary && status.view == view => {
+                self.check_vote_quorum(status, start);
+            }
+            Payload::RecoveryResponse(_) => require_verified(status, "a probe"),
+            Payload::ConfirmViewOk(_) => require_verified(status, "a round of reads"),
+            _ => {}
+        }
+    }
+
+    fn check_acknowledgement(&mut self, status: &ReplicaStatus, view: View, op: OpNumber) {
+        require_verified(status, "a Prepare");
+        let record = &self.replicas[status.id.to_index()];
+        assert!(
+            view >= record.view,
+            "{} acknowledges in the old view {view}",
+            Node::from(status.id)
+        );
+        self.log.record_acknowledgement(status.id, &record.synced_head, view, op);
+    }
+
+    /// Checks that the cluster has waited for the votes that the restart rules require.
+    fn check_vote_quorum(&mut self, status: &ReplicaStatus, start: &StartView) {
+        let (view, replica_count) = (status.view, self.replicas.len());
+        self.votes.entry((view, status.boot_id)).or_insert(status.standing);
+        let (mut vote_count, mut unverified_count) = (0, 0);
+        for &boot_id in start.voter_boot_ids.iter().filter(|&&boot_id| boot_id != BootId(0)) {
+            let standing = self.votes.get(&(view, boot_id));
+            let standing = standing.unwrap_or_else(|| panic!("view {view} counts an uncast vote"));
+            vote_count += usize::from(*standing != Standing::Empty);
+            unverified_count += usize::from(*standing == Standing::Unverified);
+        }
+        let quorum = replica_count / 2 + 1 + unverified_count.min(self.config.rollback_tolerance);
+        assert!(
+            vote_count >= quorum.min(replica_count),
+            "view {view} started with {vote_count} votes, {unverified_count} of them unverified"
+        );
+    }
+
+    fn check_write(&mut self, now: Instant, status: &ReplicaStatus, operation: &WriteOperation) {
+        match operation {
+            WriteOperation::SaveState(_) => {}
+            WriteOperation::Append { entries, .. } => {
+                self.observe_entries(now, status, entries);
+                let record = &mut self.replicas[status.id.to_index()];
+                let old_head = std::mem::replace(&mut record.issued_head, entries.get_head());
+                if entries.get_first_op() <= old_head.op {
+                    // The replica may have entered `status.view` after this write.
+                    let view = record.view.max(record.issued_head.view);
+                    self.log.check_truncation(status.id, view, &old_head, &record.issued_head);
+                }
+            }
+            WriteOperation::Repair(entries) => {
+                let head = &self.replicas[status.id.to_index()].issued_head;
+                assert!(
+                    self.log.contains_entry(head, entries.get_head().view, entries.get_last_op()),
+                    "{} repairs its log with {entries:?} of another log",
+                    Node::from(status.id)
+                );
+            }
+        }
+    }
+
+    fn observe_entries(&mut self, now: Instant, status: &ReplicaStatus, entries: &EntryRange) {
+        for entry in entries.iter() {
+            if !self.log.observe_entry(entry) {
+                continue;
+            }
+            let header = entry.get_header();
+            self.timestamps.check_new_entry(now, header);
+            if header.kind != EntryKind::ViewStart {
+                let op_count = header.op.count_since(status.synced_op.min(status.applied_op));
+                check_bound("the pipeline", op_count as usize, self.config.max_pipeline_ops);
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn require_verified(status: &ReplicaStatus, subject: &str) {
+    let (name, standing) = (Node::from(status.id), status.standing);
+    assert!(standing == Standing::Verified, "{name} answers {subject} while it is {standing:?}");
+}

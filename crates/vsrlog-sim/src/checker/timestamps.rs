@@ -1,0 +1,61 @@
+//! One wrong clock must not move the log's time ahead, because timestamps never come back.
+//!
+//! A timestamp may lag while heartbeats are late, so the driver checks the lower bound only after
+//! the faults have stopped.
+
+use std::time::Duration;
+
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::entry::EntryHeader;
+use vsrlog_core::types::{Instant, ReplicaId, ReplicaSet};
+
+use crate::clock::get_true_wall_time;
+
+/// A replica extrapolates a peer's clock with its own monotonic clock, which may be fast, for up to
+/// this many suspicion timeouts.
+const MAX_EXTRAPOLATION_TIMEOUTS: u64 = 32;
+
+pub(crate) struct TimestampChecker {
+    replica_count: usize,
+    max_clock_offset_ms: u64,
+    extrapolation_error_ms: u64,
+    /// The replicas whose wall clock has ever been off by more than `max_clock_offset_ms`.
+    wrong_clocks: ReplicaSet,
+}
+
+impl TimestampChecker {
+    pub(crate) fn new(replica_count: usize, config: &ProtocolConfig) -> Self {
+        Self {
+            replica_count,
+            max_clock_offset_ms: config.max_clock_offset_ms,
+            extrapolation_error_ms: MAX_EXTRAPOLATION_TIMEOUTS * config.suspicion_timeout_ms,
+            wrong_clocks: ReplicaSet(0),
+        }
+    }
+
+    pub(crate) fn record_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
+        if offset_ms.unsigned_abs() > self.max_clock_offset_ms {
+            self.wrong_clocks.insert(replica);
+        }
+    }
+
+    /// Returns how far a timestamp may be from the true time, or `None` if the median clock may
+    /// have been wrong.
+    pub(crate) fn find_max_error(&self) -> Option<Duration> {
+        let max_wrong_count = usize::from(self.replica_count >= 3);
+        (self.wrong_clocks.count_replicas() <= max_wrong_count).then(|| {
+            Duration::from_millis(2 * self.max_clock_offset_ms + self.extrapolation_error_ms)
+        })
+    }
+
+    pub(crate) fn check_new_entry(&self, now: Instant, header: &EntryHeader) {
+        let lead =
+            Duration::from_nanos(header.timestamp.0.saturating_sub(get_true_wall_time(now).0));
+        assert!(
+            self.find_max_error().is_none_or(|max_error| lead <= max_error),
+            "the timestamp of entry {}.{} is {lead:?} ahead of the correct clocks",
+            header.view,
+            header.op
+        );
+    }
+}

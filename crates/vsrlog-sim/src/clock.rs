@@ -1,0 +1,55 @@
+//! The two clocks of a machine, as functions of the simulator's true time.
+
+use std::time::Duration;
+
+use vsrlog_core::types::{Instant, Timestamp};
+
+/// The wall-clock time at which every simulation starts: January 2027.
+const START_WALL_TIME_NS: u64 = 1_800_000_000_000_000_000;
+
+/// Returns what a correct wall clock shows at the true time `now`.
+pub fn get_true_wall_time(now: Instant) -> Timestamp {
+    Timestamp(START_WALL_TIME_NS + now.0)
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Clock {
+    /// The monotonic clock showed `base_reading` at the true time `base_time`.
+    base_time: Instant,
+    base_reading: Instant,
+    rate_percent: u64,
+    pub(crate) wall_offset_ns: i64,
+}
+
+impl Default for Clock {
+    fn default() -> Self {
+        let (base_time, base_reading) = Default::default();
+        Self { base_time, base_reading, rate_percent: 100, wall_offset_ns: 0 }
+    }
+}
+
+impl Clock {
+    pub(crate) fn get_monotonic_time(&self, now: Instant) -> Instant {
+        Instant(self.base_reading.0 + (now.0 - self.base_time.0) * self.rate_percent / 100)
+    }
+
+    pub(crate) fn get_wall_time(&self, now: Instant) -> Timestamp {
+        Timestamp(get_true_wall_time(now).0.saturating_add_signed(self.wall_offset_ns))
+    }
+
+    /// Returns the first true time at which the monotonic clock shows at least `reading`.
+    pub(crate) fn find_true_time(&self, reading: Instant) -> Instant {
+        let elapsed_ns = reading.0.saturating_sub(self.base_reading.0);
+        self.base_time
+            + Duration::from_nanos(elapsed_ns.saturating_mul(100).div_ceil(self.rate_percent))
+    }
+
+    pub(crate) fn set_monotonic_time(&mut self, now: Instant, reading: Instant) {
+        (self.base_time, self.base_reading) = (now, reading);
+    }
+
+    pub(crate) fn set_rate(&mut self, now: Instant, rate_percent: u64) {
+        self.set_monotonic_time(now, self.get_monotonic_time(now));
+        self.rate_percent = rate_percent;
+    }
+}

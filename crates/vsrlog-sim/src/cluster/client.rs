@@ -1,0 +1,289 @@
+//! The clients of a cluster: their calls and their connections.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use vsrlog_core::client::{self, CallError, Client, ClientAction, Execution, ReadTarget, Reply};
+use vsrlog_core::entry::Body;
+use vsrlog_core::message::Message;
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId};
+
+use super::host::Input;
+use super::{Cluster, Event};
+use crate::checker::history::CallKind;
+use crate::network::{ClientId, MAX_CLIENT_COUNT, Node};
+use crate::random::RngExt;
+use crate::state_machine::{CallId, MIN_PAYLOAD_SIZE, State, decode_reply, encode_call};
+
+/// The sizes and the timeout of a call.
+#[derive(Clone, Copy, Debug)]
+pub struct CallOptions {
+    /// The size of the request or query in bytes; raised to [`MIN_PAYLOAD_SIZE`].
+    pub request_size: usize,
+    /// The size of the reply in bytes; raised to [`MIN_PAYLOAD_SIZE`].
+    pub reply_size: usize,
+    /// The time after which the call fails. The default is one hour.
+    pub timeout: Duration,
+}
+
+impl Default for CallOptions {
+    fn default() -> Self {
+        let timeout = Duration::from_secs(3600);
+        Self { request_size: MIN_PAYLOAD_SIZE, reply_size: MIN_PAYLOAD_SIZE, timeout }
+    }
+}
+
+/// The content of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The op of a request, or the last op that was applied before a read.
+    pub op: OpNumber,
+    /// The state after that op.
+    pub state: State,
+}
+
+pub(super) struct ClientHost {
+    client: Client,
+    pending_calls: BTreeMap<client::CallId, CallId>,
+    connections: [Option<ConnectionId>; MAX_REPLICA_COUNT],
+    /// The earliest scheduled [`Event::ClientTimer`].
+    timer: Option<Instant>,
+}
+
+impl Cluster {
+    /// Starts a client and connects it to every running replica.
+    pub fn add_client(&mut self) -> ClientId {
+        let id = ClientId(self.clients.len());
+        assert!(id.0 < MAX_CLIENT_COUNT, "a cluster has at most {MAX_CLIENT_COUNT} clients");
+        let host = self.create_client_host();
+        self.clients.push(host);
+        self.connect_to_all_replicas(id);
+        id
+    }
+
+    /// Crashes `client` and starts a new one with the same identity. Pending calls never complete.
+    pub fn restart_client(&mut self, client: ClientId) {
+        self.trace(Node::from(client), format_args!("restarts"));
+        self.clients[client.0] = self.create_client_host();
+        self.history.record_client_restart(client);
+        self.connect_to_all_replicas(client);
+    }
+
+    /// Fails the pending calls of `client` and ends its session.
+    pub fn close_client(&mut self, client: ClientId) {
+        self.trace(Node::from(client), format_args!("closes"));
+        self.drive_client(client, Client::close);
+    }
+
+    /// Returns the protocol state of `client`.
+    pub fn get_client(&self, client: ClientId) -> &Client {
+        &self.clients[client.0].client
+    }
+
+    /// Submits a small request.
+    pub fn submit_request(&mut self, client: ClientId) -> CallId {
+        self.submit_request_with(client, CallOptions::default())
+    }
+
+    /// Submits a request with `options`.
+    pub fn submit_request_with(&mut self, client: ClientId, options: CallOptions) -> CallId {
+        self.start_call(client, None, options)
+    }
+
+    /// Submits a small request and runs until it is answered.
+    #[track_caller]
+    pub fn commit_request(&mut self, client: ClientId) -> Answer {
+        let call = self.submit_request(client);
+        self.wait_for_answer(call)
+    }
+
+    /// Starts a read that only `replica` may answer.
+    pub fn start_read(&mut self, client: ClientId, replica: ReplicaId) -> CallId {
+        self.start_read_with(client, ReadTarget::Replica(replica), CallOptions::default())
+    }
+
+    /// Starts a read with `options`.
+    pub fn start_read_with(
+        &mut self,
+        client: ClientId,
+        target: ReadTarget,
+        options: CallOptions,
+    ) -> CallId {
+        self.start_call(client, Some(target), options)
+    }
+
+    /// Cancels `call` unless it is complete.
+    pub fn cancel_call(&mut self, call: CallId) {
+        let client = self.history.get_client(call);
+        let mut calls = self.clients[client.0].pending_calls.iter();
+        if let Some((&id, _)) = calls.find(|&(_, &pending_call)| pending_call == call) {
+            self.drive_client(client, |client, now| client.cancel(now, id));
+        }
+    }
+
+    /// Returns the incomplete calls of `client`, oldest first.
+    pub fn iter_pending_calls(&self, client: ClientId) -> impl ExactSizeIterator<Item = CallId> {
+        self.clients[client.0].pending_calls.values().copied()
+    }
+
+    /// Returns the result of `call`, or `None` while it is pending.
+    pub fn get_result(&self, call: CallId) -> Option<Result<Answer, CallError>> {
+        let to_answer = |reply: &Reply| Answer { op: reply.op, state: decode_reply(&reply.body).1 };
+        self.history
+            .get_result(call)
+            .map(|result| result.as_ref().map(to_answer).map_err(Clone::clone))
+    }
+
+    /// Returns the op at which any replica has executed the request `call`.
+    pub fn find_executed_op(&self, call: CallId) -> Option<OpNumber> {
+        self.history.get_execution(call).map(|execution| execution.op)
+    }
+
+    /// Runs until `call` is complete.
+    #[track_caller]
+    pub fn wait_for_result(&mut self, call: CallId) -> Result<Answer, CallError> {
+        self.wait_until(|cluster| cluster.history.get_result(call).is_some());
+        self.get_result(call).expect("the call is complete")
+    }
+
+    /// Runs until `call` is complete, and panics if it failed.
+    #[track_caller]
+    pub fn wait_for_answer(&mut self, call: CallId) -> Answer {
+        match self.wait_for_result(call) {
+            Ok(answer) => answer,
+            Err(error) => panic!("{call:?} failed: {error}"),
+        }
+    }
+
+    /// Closes the connection between `client` and `replica`. A new one follows shortly if `replica`
+    /// is running.
+    pub fn reset_connection(&mut self, client: ClientId, replica: ReplicaId) {
+        self.clients[client.0].connections[replica.to_index()] = None;
+        for event in [Event::Disconnect(client, replica), Event::Connect(client, replica)] {
+            let options = &self.network.options;
+            let delay = self.rng.draw_duration(options.min_delay, 8 * options.max_delay);
+            self.schedule_event(self.now + delay, event);
+        }
+    }
+
+    fn create_client_host(&mut self) -> ClientHost {
+        let config = self.options.client.clone();
+        ClientHost {
+            client: Client::new(self.membership.clone(), config, self.rng.u128(..)),
+            pending_calls: BTreeMap::new(),
+            connections: [None; MAX_REPLICA_COUNT],
+            timer: None,
+        }
+    }
+
+    fn connect_to_all_replicas(&mut self, client: ClientId) {
+        for replica in self.iter_replicas() {
+            self.connect_client(client, replica);
+            self.report_disconnection(client, replica);
+        }
+    }
+
+    fn start_call(
+        &mut self,
+        client: ClientId,
+        read_target: Option<ReadTarget>,
+        options: CallOptions,
+    ) -> CallId {
+        let kind = if read_target.is_some() { CallKind::Read } else { CallKind::Request };
+        let call = self.history.record_invocation(client, kind);
+        self.trace(Node::from(client), format_args!("starts {call:?}: {kind:?} {options:?}"));
+        let body = Body::new(encode_call(call, options.request_size, options.reply_size));
+        let (host, deadline) = (&mut self.clients[client.0], self.now + options.timeout);
+        let accepted = match read_target {
+            Some(target) => host.client.read(self.now, target, body, deadline),
+            None => host.client.submit(self.now, body, deadline),
+        };
+        match accepted {
+            Ok(id) => assert!(host.pending_calls.insert(id, call).is_none(), "{id:?} was reused"),
+            Err(error) => self.history.record_result(call, Err(error)),
+        }
+        self.drive_client(client, |_, _| {});
+        call
+    }
+
+    pub(super) fn connect_client(&mut self, client: ClientId, replica: ReplicaId) {
+        if !self.is_running(replica) || self.find_client_address(client, replica).is_some() {
+            return;
+        }
+        self.connection_count += 1;
+        let id = ConnectionId((self.connection_count * MAX_CLIENT_COUNT + client.0) as u64);
+        self.clients[client.0].connections[replica.to_index()] = Some(id);
+        self.push_input(replica, Input::ClientConnected(id));
+        self.drive_client(client, |client, now| client.handle_connected(now, replica));
+    }
+
+    pub(super) fn report_disconnection(&mut self, client: ClientId, replica: ReplicaId) {
+        if self.find_client_address(client, replica).is_none() {
+            self.drive_client(client, |client, now| client.handle_disconnected(now, replica));
+        }
+    }
+
+    /// Returns the address under which `replica` sees `client`, if they are connected.
+    pub(super) fn find_client_address(
+        &self,
+        client: ClientId,
+        replica: ReplicaId,
+    ) -> Option<ClientAddress> {
+        let connection = self.clients[client.0].connections[replica.to_index()]?;
+        Some(ClientAddress { connection, identity: (client.0 as u128 + 1).into() })
+    }
+
+    /// Returns the client at the other end of `connection`, if that is still open.
+    pub(super) fn find_client(&self, replica: ReplicaId, id: ConnectionId) -> Option<ClientId> {
+        let client = ClientId(id.0 as usize % MAX_CLIENT_COUNT);
+        let host = self.clients.get(client.0)?;
+        (host.connections[replica.to_index()] == Some(id)).then_some(client)
+    }
+
+    pub(super) fn deliver_to_client(&mut self, client: ClientId, message: Message) {
+        self.drive_client(client, |client, now| client.handle_message(now, message));
+    }
+
+    pub(super) fn handle_client_timer(&mut self, client: ClientId) {
+        if self.clients[client.0].timer.take_if(|time| *time <= self.now).is_some() {
+            self.drive_client(client, Client::handle_time);
+        }
+    }
+
+    /// Passes one event to a client and performs its actions.
+    fn drive_client(&mut self, client: ClientId, handle_event: impl FnOnce(&mut Client, Instant)) {
+        handle_event(&mut self.clients[client.0].client, self.now);
+        while let Some(action) = self.clients[client.0].client.poll_action() {
+            match action {
+                ClientAction::Send(replica, message) => self.send_message(client, replica, message),
+                ClientAction::Complete(id, result) => {
+                    let call = self.clients[client.0].pending_calls.remove(&id);
+                    let call =
+                        call.unwrap_or_else(|| panic!("{id:?} completed but is not pending"));
+                    let op = result.as_ref().map(|reply| reply.op);
+                    self.trace(Node::from(client), format_args!("completes {call:?}: {op:?}"));
+                    self.coverage.record_mark(describe_result(&result));
+                    self.history.record_result(call, result);
+                }
+            }
+        }
+        let host = &mut self.clients[client.0];
+        let Some(deadline) = host.client.get_next_deadline() else { return };
+        let deadline = deadline.max(self.now);
+        if host.timer.is_none_or(|time| deadline < time) {
+            host.timer = Some(deadline);
+            self.schedule_event(deadline, Event::ClientTimer(client));
+        }
+    }
+}
+
+fn describe_result(result: &Result<Reply, CallError>) -> &'static str {
+    match result {
+        Ok(_) => "call: Answered",
+        Err(CallError::SessionExpired) => "call: SessionExpired",
+        Err(CallError::ReplyUnavailable) => "call: ReplyUnavailable",
+        Err(error) if error.get_execution() == Execution::NotExecuted => "call: NotExecuted",
+        Err(_) => "call: OutcomeUnknown",
+    }
+}

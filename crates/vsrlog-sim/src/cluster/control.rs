@@ -1,0 +1,262 @@
+//! The faults of one machine: its process, threads, clocks and disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog_core::storage::{ReadCommand, ReadOutcome};
+use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId};
+use vsrlog_core::{Executor, Replica, ReplicaOptions};
+use vsrlog_storage::{Storage, StorageOptions};
+
+use super::Cluster;
+use super::host::{Process, Task, check_storage_error};
+use crate::disk::{DiskImage, SimulatedDisk};
+use crate::network::Node;
+use crate::random::RngExt;
+use crate::state_machine::HashChain;
+
+/// Work of a replica outside its protocol thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Disk writes. A stalled write has not reached the disk.
+    Write,
+    /// Disk reads. A stalled read has its result, which arrives when the stall ends.
+    Read,
+    /// The executor.
+    Apply,
+}
+
+/// Why a replica did not boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BootFailure {
+    /// The disk failed while it was opened.
+    DeviceError,
+    /// The disk has silently lost synced data, and the guarantees do not cover that now: another
+    /// such replica is not verified yet, or the operator would vouch for this one.
+    ExcessRollback,
+}
+
+impl Cluster {
+    /// Cuts the power of `replica`. Its pending writes are lost.
+    pub fn crash_replica(&mut self, replica: ReplicaId) {
+        self.kill_replica(replica);
+        self.get_disk(replica).get_memory().cut_power();
+    }
+
+    /// Cuts the power of `replica` at a random point of its next group commit, which is torn or
+    /// survives unreported. Without a pending write, this is [`Cluster::crash_replica`].
+    pub fn crash_during_write(&mut self, replica: ReplicaId) {
+        if self.is_running(replica) && !self.get_process(replica).writes.is_empty() {
+            let operation_count = self.rng.draw_element(&[0, 0, 0, 1, 1, 2, 3, 4]);
+            self.get_disk(replica).get_memory().schedule_power_loss(operation_count);
+            if let Err(error) = self.write_group(replica) {
+                check_storage_error(replica, &error);
+                self.coverage.record_mark("host: InterruptedWrite");
+            }
+        }
+        self.crash_replica(replica);
+    }
+
+    /// Ends the process of `replica`, if it has one. Unsynced data stays readable.
+    pub fn kill_replica(&mut self, replica: ReplicaId) {
+        if self.hosts[replica.to_index()].process.take().is_some() {
+            self.trace(Node::from(replica), format_args!("is down"));
+            self.iter_clients().for_each(|client| self.reset_connection(client, replica));
+        }
+    }
+
+    /// Boots `replica`, after a crash if it is running. Panics on a [`BootFailure`].
+    #[track_caller]
+    pub fn restart_replica(&mut self, replica: ReplicaId) {
+        if self.is_running(replica) {
+            self.crash_replica(replica);
+        }
+        self.get_disk(replica).get_memory().restore_power();
+        self.boot_replica(replica, false).expect("the replica did not boot");
+    }
+
+    /// Like [`Cluster::restart_replica`], with `--trust-disk`.
+    #[track_caller]
+    pub fn restart_trusted(&mut self, replica: ReplicaId) {
+        self.crash_replica(replica);
+        self.boot_replica(replica, true).expect("the replica did not boot");
+    }
+
+    /// Boots `replica`, which is not running. Restores the power if it is off.
+    pub fn boot_replica(&mut self, id: ReplicaId, trust_disk: bool) -> Result<(), BootFailure> {
+        assert!(!self.is_running(id), "{} is already running", Node::from(id));
+        let storage = self.open_storage(id)?;
+        let stored = storage.stored_state.clone();
+        self.trace(Node::from(id), format_args!("boots with trust_disk {trust_disk}: {stored:?}"));
+        let host = &mut self.hosts[id.to_index()];
+        let is_rolled_back =
+            self.protocol.check_stored_state(id, &stored, host.has_undetectable_fault);
+        if is_rolled_back
+            && !self.options.allows_excess_rollbacks
+            && (trust_disk || !self.protocol.can_roll_back(id))
+        {
+            return Err(BootFailure::ExcessRollback);
+        }
+        host.has_undetectable_fault = false;
+        let boot_id = BootId(self.rng.u64(1..));
+        self.protocol.record_boot(id, &stored, is_rolled_back);
+        for (is_reached, mark) in [
+            (is_rolled_back, "boot: RolledBack"),
+            (stored.durable_state.is_empty, "boot: Empty"),
+            (stored.has_discarded_tail, "boot: DiscardedTail"),
+            (!stored.damaged_ranges.is_empty(), "boot: DamagedEntries"),
+            (trust_disk, "boot: Trusted"),
+        ] {
+            if is_reached {
+                self.coverage.record_mark(mark);
+            }
+        }
+
+        host.boot_count += 1;
+        host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
+        let (membership, config) = (self.membership.clone(), self.options.protocol.clone());
+        let executor = Executor::new(id, &config, HashChain::default());
+        let options = ReplicaOptions { id, membership, config, boot_id, trust_disk };
+        let replica = Replica::new(options, stored, host.read_clocks(self.now));
+        host.process = Some(Box::new(Process::new(replica, storage, executor)));
+        self.schedule_task(id, Duration::ZERO, Task::HandleInputs);
+        self.schedule_task(id, self.options.delays.idle, Task::BackgroundWork);
+        self.iter_clients().for_each(|client| self.reset_connection(client, id));
+        Ok(())
+    }
+
+    fn open_storage(&mut self, replica: ReplicaId) -> Result<Storage, BootFailure> {
+        let host = &mut self.hosts[replica.to_index()];
+        if !host.disk.get_memory().has_power() {
+            host.disk.get_memory().restore_power();
+        }
+        host.has_undetectable_fault |= host.disk.take_undetectable_fault();
+        let read_error_count = host.disk.get_read_error_count();
+        let options =
+            StorageOptions { salt: Some(self.rng.u64(..)), ..self.options.storage.clone() };
+        let result = Storage::open(Arc::clone(&host.disk) as _, &host.identity, &options);
+        // A record that cannot be read now is as lost as one that is damaged.
+        host.has_undetectable_fault |= host.disk.get_read_error_count() > read_error_count;
+        result.map_err(|error| {
+            check_storage_error(replica, &error);
+            self.trace(Node::from(replica), format_args!("fails to boot: {error}"));
+            self.coverage.record_mark("boot: DeviceError");
+            BootFailure::DeviceError
+        })
+    }
+
+    /// Stops every thread of `replica`. Messages wait for it.
+    pub fn pause_replica(&mut self, replica: ReplicaId) {
+        self.trace(Node::from(replica), format_args!("pauses"));
+        self.get_process(replica).is_paused = true;
+    }
+
+    /// Ends a pause of `replica`, if it is running.
+    pub fn resume_replica(&mut self, replica: ReplicaId) {
+        if self.is_running(replica) && std::mem::take(&mut self.get_process(replica).is_paused) {
+            self.trace(Node::from(replica), format_args!("resumes"));
+            self.retry_deferred_tasks(replica);
+        }
+    }
+
+    /// Stops one `stage` of `replica` until [`Cluster::resume_stage`], also across restarts.
+    pub fn stall_stage(&mut self, replica: ReplicaId, stage: Stage) {
+        self.trace(Node::from(replica), format_args!("stalls {stage:?}"));
+        self.hosts[replica.to_index()].is_stalled[stage as usize] = true;
+    }
+
+    /// Multiplies the delays of one `stage` of `replica` by `factor` until
+    /// [`Cluster::resume_stage`], also across restarts.
+    pub fn slow_stage(&mut self, replica: ReplicaId, stage: Stage, factor: u32) {
+        self.trace(Node::from(replica), format_args!("slows {stage:?} by a factor of {factor}"));
+        self.hosts[replica.to_index()].slowdown_factors[stage as usize] = factor;
+    }
+
+    /// Returns one `stage` of `replica` to its normal speed.
+    pub fn resume_stage(&mut self, replica: ReplicaId, stage: Stage) {
+        self.trace(Node::from(replica), format_args!("resumes {stage:?}"));
+        let host = &mut self.hosts[replica.to_index()];
+        (host.is_stalled[stage as usize], host.slowdown_factors[stage as usize]) = (false, 1);
+        if self.is_running(replica) {
+            self.retry_deferred_tasks(replica);
+        }
+    }
+
+    fn retry_deferred_tasks(&mut self, replica: ReplicaId) {
+        let mut tasks = std::mem::take(&mut self.get_process(replica).deferred_tasks);
+        self.rng.shuffle(&mut tasks);
+        tasks.into_iter().for_each(|task| self.schedule_task(replica, Duration::ZERO, task));
+    }
+
+    /// Sets the wall clock of `replica` to the true time plus `offset_ms`.
+    pub fn set_wall_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
+        self.trace(Node::from(replica), format_args!("has a wall clock offset of {offset_ms} ms"));
+        self.hosts[replica.to_index()].clock.wall_offset_ns = offset_ms * 1_000_000;
+        self.protocol.record_clock_offset(replica, offset_ms);
+    }
+
+    /// Makes the monotonic clock of `replica` run at `rate_percent` of the true speed.
+    pub fn set_clock_rate(&mut self, replica: ReplicaId, rate_percent: u64) {
+        self.trace(Node::from(replica), format_args!("has a clock rate of {rate_percent}%"));
+        self.hosts[replica.to_index()].clock.set_rate(self.now, rate_percent);
+    }
+
+    /// Moves the monotonic clock of `replica` forward by `duration`.
+    pub fn advance_monotonic_clock(&mut self, replica: ReplicaId, duration: Duration) {
+        self.trace(Node::from(replica), format_args!("sees its clock jump by {duration:?}"));
+        let clock = &mut self.hosts[replica.to_index()].clock;
+        clock.set_monotonic_time(self.now, clock.get_monotonic_time(self.now) + duration);
+    }
+
+    /// Returns the disk of `replica`, to copy, damage or inspect it.
+    pub fn get_disk(&self, replica: ReplicaId) -> &SimulatedDisk {
+        &self.hosts[replica.to_index()].disk
+    }
+
+    /// Crashes `replica` and removes all of its files.
+    pub fn erase_disk(&mut self, replica: ReplicaId) {
+        self.crash_replica(replica);
+        self.trace(Node::from(replica), format_args!("loses its disk"));
+        self.get_disk(replica).get_memory().erase_files();
+    }
+
+    /// Returns a copy of the disk of `replica`, which may be running.
+    pub fn copy_disk(&self, replica: ReplicaId) -> DiskImage {
+        self.get_disk(replica).copy_image()
+    }
+
+    /// Crashes `replica` and replaces the content of its disk with `image`.
+    pub fn restore_disk(&mut self, replica: ReplicaId, image: &DiskImage) {
+        self.crash_replica(replica);
+        self.trace(Node::from(replica), format_args!("gets an old copy of its disk"));
+        self.get_disk(replica).restore_image(image);
+    }
+
+    /// Inverts a bit in the last byte of the entry at `op` on the disk of `replica`. That damages
+    /// only this entry, unless it has no body. Until the idle log is sealed, damage to the last
+    /// write is a rollback.
+    #[track_caller]
+    pub fn corrupt_entry(&mut self, replica: ReplicaId, op: OpNumber) {
+        self.trace(Node::from(replica), format_args!("gets a damaged op {op}"));
+        let disk = self.get_disk(replica);
+        let location = disk.locate_entry(op).expect("the disk does not hold the op");
+        disk.flip_bit(&location.file_name, location.byte_range.end - 1);
+    }
+
+    /// Returns the synced ops that the storage of the running `replica` cannot read now.
+    pub fn list_damaged_ops(&mut self, replica: ReplicaId) -> Vec<OpNumber> {
+        let last_op = self.protocol.get_synced_head(replica).op;
+        let mut reader = self.get_process(replica).storage.reader.clone();
+        let (mut damaged_ops, mut first_op) = (Vec::new(), OpNumber(1));
+        while first_op <= last_op {
+            let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
+            if let Ok(ReadOutcome::Entries(entries)) = reader.read_entries(&command) {
+                first_op = entries.get_last_op() + 1;
+            } else {
+                damaged_ops.push(first_op);
+                first_op = first_op + 1;
+            }
+        }
+        damaged_ops
+    }
+}

@@ -1,0 +1,436 @@
+//! The machine of one replica. It does what the server's threads do, as tasks in simulated time.
+//!
+//! The protocol thread takes its inputs in batches. The writer, the readers and the executor each
+//! work off the commands that the replica yields, and report back through the same inputs.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog_core::entry::Entry;
+use vsrlog_core::message::{Message, Payload};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
+use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, ReplicaId};
+use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Now};
+use vsrlog_core::{Replica, ReplicaStatus, TraceEvent};
+use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
+
+use super::control::Stage;
+use super::{Cluster, Event, describe_status};
+use crate::clock::Clock;
+use crate::disk::SimulatedDisk;
+use crate::network::Node;
+use crate::random::RngExt;
+use crate::state_machine::{Execution, HashChain};
+
+/// The storage scrubber runs in one of this many rounds of background work.
+const SCRUB_PERIOD: u8 = 16;
+
+/// An event for the protocol thread.
+pub(super) enum Input {
+    ReplicaMessage(Message),
+    ClientMessage(ClientAddress, Message),
+    ClientConnected(ConnectionId),
+    WriteCompleted(u64),
+    ReadCompleted(u64, ReadOutcome),
+    LogSpace(bool),
+    Executor(ExecutorEvent),
+}
+
+pub(super) enum Task {
+    Tick,
+    HandleInputs,
+    Write,
+    BackgroundWork,
+    Read(ReadCommand),
+    CompleteRead(u64, Box<ReadOutcome>),
+    Apply,
+}
+
+impl Task {
+    fn get_stage(&self) -> Option<Stage> {
+        match self {
+            Self::Tick | Self::HandleInputs | Self::Read(_) => None,
+            Self::Write | Self::BackgroundWork => Some(Stage::Write),
+            Self::CompleteRead(..) => Some(Stage::Read),
+            Self::Apply => Some(Stage::Apply),
+        }
+    }
+}
+
+/// An action of a replica after which a fault is most likely to expose a bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Milestone {
+    Acknowledged,
+    Voted,
+    RequestedConfirmation,
+    ConfirmedVote,
+    AnsweredProbe,
+    Replied,
+    Traced(TraceEvent),
+}
+
+/// What survives a crash.
+pub(super) struct Host {
+    pub(super) identity: ReplicaIdentity,
+    pub(super) disk: Arc<SimulatedDisk>,
+    pub(super) clock: Clock,
+    pub(super) boot_count: u64,
+    /// Whether a fault since the last boot explains a silent loss of synced data.
+    pub(super) has_undetectable_fault: bool,
+    /// By [`Stage`].
+    pub(super) is_stalled: [bool; 3],
+    pub(super) slowdown_factors: [u32; 3],
+    pub(super) process: Option<Box<Process>>,
+}
+
+impl Host {
+    pub(super) fn new(
+        cluster: ClusterId,
+        replica: ReplicaId,
+        membership: &Membership,
+        seed: u64,
+    ) -> Self {
+        let identity = ReplicaIdentity { cluster, replica, membership: membership.clone() };
+        let disk = Arc::new(SimulatedDisk::new(seed));
+        format_directory(&*disk, &identity, DurableState::default()).expect("a new disk works");
+        Self {
+            identity,
+            disk,
+            clock: Clock::default(),
+            boot_count: 0,
+            has_undetectable_fault: false,
+            is_stalled: [false; 3],
+            slowdown_factors: [1; 3],
+            process: None,
+        }
+    }
+
+    pub(super) fn read_clocks(&self, now: Instant) -> Now {
+        Now { monotonic: self.clock.get_monotonic_time(now), wall: self.clock.get_wall_time(now) }
+    }
+}
+
+/// One boot.
+pub(super) struct Process {
+    replica: Replica,
+    pub(super) status: ReplicaStatus,
+    pub(super) storage: Storage,
+    executor: Executor<HashChain>,
+    executions: Rc<RefCell<Vec<Execution>>>,
+    inputs: Vec<Input>,
+    pub(super) writes: VecDeque<WriteCommand>,
+    commands: VecDeque<ExecutorCommand>,
+    /// The time of the earliest scheduled [`Task::Tick`].
+    tick_time: Option<Instant>,
+    has_space: bool,
+    has_written_recently: bool,
+    pub(super) is_paused: bool,
+    /// Tasks that became due during a pause or a stall.
+    pub(super) deferred_tasks: Vec<Task>,
+}
+
+impl Process {
+    pub(super) fn new(replica: Replica, storage: Storage, executor: Executor<HashChain>) -> Self {
+        Self {
+            status: replica.get_status(),
+            executions: Rc::clone(&executor.get_state_machine().executions),
+            replica,
+            storage,
+            executor,
+            inputs: Vec::new(),
+            writes: VecDeque::new(),
+            commands: VecDeque::new(),
+            tick_time: None,
+            has_space: true,
+            has_written_recently: false,
+            is_paused: false,
+            deferred_tasks: Vec::new(),
+        }
+    }
+}
+
+impl Cluster {
+    #[track_caller]
+    pub(super) fn get_process(&mut self, replica: ReplicaId) -> &mut Process {
+        self.hosts[replica.to_index()].process.as_mut().expect("the replica is not running")
+    }
+
+    pub(super) fn schedule_task(&mut self, replica: ReplicaId, delay: Duration, task: Task) {
+        let boot_count = self.hosts[replica.to_index()].boot_count;
+        self.schedule_event(self.now + delay, Event::Task(replica, boot_count, task));
+    }
+
+    fn schedule_work(&mut self, replica: ReplicaId, stage: Stage, task: Task) {
+        let delays = &self.options.delays;
+        let range = [&delays.write, &delays.read, &delays.apply][stage as usize].clone();
+        let factor = self.hosts[replica.to_index()].slowdown_factors[stage as usize];
+        let delay = self.draw_delay(range) * factor;
+        self.schedule_task(replica, delay, task);
+    }
+
+    fn draw_delay(&mut self, range: RangeInclusive<Duration>) -> Duration {
+        self.rng.draw_duration(*range.start(), *range.end())
+    }
+
+    /// Passes `input` to the protocol thread of `replica`, if it is running.
+    pub(super) fn push_input(&mut self, replica: ReplicaId, input: Input) {
+        let Some(process) = &mut self.hosts[replica.to_index()].process else { return };
+        process.inputs.push(input);
+        if process.inputs.len() == 1 {
+            let is_paused = process.is_paused;
+            match self.draw_delay(self.options.delays.batch.clone()) {
+                Duration::ZERO if !is_paused => self.run_protocol_thread(replica),
+                delay => self.schedule_task(replica, delay, Task::HandleInputs),
+            }
+        }
+    }
+
+    pub(super) fn run_task(&mut self, replica: ReplicaId, boot_count: u64, task: Task) {
+        let host = &mut self.hosts[replica.to_index()];
+        let Some(process) = host.process.as_mut().filter(|_| host.boot_count == boot_count) else {
+            return;
+        };
+        if process.is_paused
+            || task.get_stage().is_some_and(|stage| host.is_stalled[stage as usize])
+        {
+            return process.deferred_tasks.push(task);
+        }
+        let result = match task {
+            Task::Tick => {
+                if process.tick_time.take_if(|time| *time <= self.now).is_some() {
+                    self.run_protocol_thread(replica);
+                }
+                Ok(())
+            }
+            Task::HandleInputs => {
+                self.run_protocol_thread(replica);
+                Ok(())
+            }
+            Task::Write => self.run_writer(replica),
+            Task::BackgroundWork => self.run_background_work(replica),
+            Task::Read(command) => process.storage.reader.read_entries(&command).map(|outcome| {
+                let task = Task::CompleteRead(command.id, Box::new(outcome));
+                self.schedule_work(replica, Stage::Read, task);
+            }),
+            Task::CompleteRead(id, outcome) => {
+                self.trace(Node::from(replica), format_args!("read {id} returns {outcome:?}"));
+                self.protocol.record_read_completion(replica);
+                self.push_input(replica, Input::ReadCompleted(id, *outcome));
+                Ok(())
+            }
+            Task::Apply => {
+                self.run_executor(replica);
+                Ok(())
+            }
+        };
+        if let Err(error) = result {
+            check_storage_error(replica, &error);
+            self.trace(Node::from(replica), format_args!("stops: {error}"));
+            self.coverage.record_mark("host: StoppedByStorageError");
+            self.kill_replica(replica);
+        }
+    }
+
+    pub(super) fn run_protocol_thread(&mut self, id: ReplicaId) {
+        let now = self.hosts[id.to_index()].read_clocks(self.now);
+        let process = self.hosts[id.to_index()].process.as_mut().expect("the replica is running");
+        let replica = &mut process.replica;
+        replica.handle_time(now);
+        for input in process.inputs.drain(..) {
+            match input {
+                Input::ReplicaMessage(message) => replica.handle_replica_message(message),
+                Input::ClientMessage(client, message) => {
+                    replica.handle_client_message(client, message);
+                }
+                Input::ClientConnected(connection) => replica.handle_client_connected(connection),
+                Input::WriteCompleted(id) => replica.handle_write_completed(id),
+                Input::ReadCompleted(id, outcome) => replica.handle_read_completed(id, outcome),
+                Input::LogSpace(has_space) => replica.handle_log_space(has_space),
+                Input::Executor(event) => replica.handle_executor_event(event),
+            }
+        }
+        let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
+        let (status, deadline) = (replica.get_status(), replica.get_next_deadline());
+        if self.options.is_tracing && describe_status(&status) != describe_status(&process.status) {
+            self.trace(Node::from(id), format_args!("is {}", describe_status(&status)));
+        }
+        self.protocol.check_step(self.now, &status, &actions);
+        self.get_process(id).status = status;
+        actions.into_iter().for_each(|action| self.perform_action(id, action));
+
+        let tick_time = self.hosts[id.to_index()].clock.find_true_time(deadline).max(self.now);
+        let process = self.get_process(id);
+        if process.tick_time.is_none_or(|time| tick_time < time) {
+            process.tick_time = Some(tick_time);
+            self.schedule_task(id, tick_time - self.now, Task::Tick);
+        }
+    }
+
+    fn perform_action(&mut self, replica: ReplicaId, action: Action) {
+        match action {
+            Action::SendToReplica(next_hop, message) => {
+                let milestone = match message.payload {
+                    _ if message.sender != replica => None,
+                    Payload::PrepareOk(_) => Some(Milestone::Acknowledged),
+                    Payload::DoViewChange(..) => Some(Milestone::Voted),
+                    Payload::ConfirmVote(_) => Some(Milestone::RequestedConfirmation),
+                    Payload::ConfirmVoteOk(_) => Some(Milestone::ConfirmedVote),
+                    Payload::RecoveryResponse(_) => Some(Milestone::AnsweredProbe),
+                    _ => None,
+                };
+                self.milestones.extend(milestone.map(|milestone| (replica, milestone)));
+                self.send_message(replica, next_hop, message);
+            }
+            Action::SendToClient(connection, message) => {
+                self.send_to_client(replica, connection, message);
+            }
+            Action::SendToAllClients(message) => {
+                for client in self.iter_clients() {
+                    if self.find_client_address(client, replica).is_some() {
+                        self.send_message(replica, client, message.clone());
+                    }
+                }
+            }
+            Action::Write(command) => {
+                self.trace(Node::from(replica), format_args!("issues {command:?}"));
+                let writes = &mut self.get_process(replica).writes;
+                writes.push_back(command);
+                if writes.len() == 1 {
+                    self.schedule_work(replica, Stage::Write, Task::Write);
+                }
+            }
+            Action::Read(command) => {
+                self.trace(Node::from(replica), format_args!("issues {command:?}"));
+                self.schedule_work(replica, Stage::Read, Task::Read(command));
+            }
+            Action::Execute(command) => {
+                let commands = &mut self.get_process(replica).commands;
+                commands.push_back(command);
+                if commands.len() == 1 {
+                    self.schedule_work(replica, Stage::Apply, Task::Apply);
+                }
+            }
+            Action::Trace(event) => {
+                self.trace(Node::from(replica), format_args!("reaches {event:?}"));
+                self.coverage.record_event(event);
+                self.milestones.push((replica, Milestone::Traced(event)));
+            }
+        }
+    }
+
+    fn send_to_client(&mut self, replica: ReplicaId, connection: ConnectionId, message: Message) {
+        if let Some(client) = self.find_client(replica, connection) {
+            self.send_message(replica, client, message);
+        }
+    }
+
+    /// Performs one group commit, and returns the id of the last write that it completed.
+    pub(super) fn write_group(&mut self, replica: ReplicaId) -> Result<Option<u64>, StorageError> {
+        let host = &mut self.hosts[replica.to_index()];
+        let process = host.process.as_mut().expect("the replica is running");
+        let commands = process.writes.clone();
+        self.protocol.record_write_start(replica, &commands[0]);
+        let completed_id = process.storage.writer.write_batch(&mut process.writes)?;
+        let written_count = iter_appends(&commands).count() - iter_appends(&process.writes).count();
+        let iter_written = || iter_appends(&commands).take(written_count);
+        host.disk.check_written_entries(iter_written());
+        let completed = commands.iter().take_while(|command| Some(command.id) <= completed_id);
+        let (last_entry, unwritten) = (iter_written().last(), process.writes.iter());
+        self.protocol.record_write_end(&process.status, completed, last_entry, unwritten);
+        Ok(completed_id)
+    }
+
+    fn run_writer(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        self.get_process(replica).has_written_recently = true;
+        match self.write_group(replica) {
+            Ok(completed_id) => {
+                if !self.get_process(replica).writes.is_empty() {
+                    self.schedule_work(replica, Stage::Write, Task::Write);
+                }
+                if let Some(id) = completed_id {
+                    self.trace(Node::from(replica), format_args!("completes write {id}"));
+                    self.push_input(replica, Input::WriteCompleted(id));
+                }
+            }
+            Err(error) if error.is_retryable() => {
+                self.coverage.record_mark("host: RetriedWriteOnFullDisk");
+                self.schedule_task(replica, self.options.delays.idle, Task::Write);
+            }
+            Err(error) => return Err(error),
+        }
+        self.report_log_space(replica);
+        Ok(())
+    }
+
+    fn run_background_work(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        self.schedule_task(replica, self.options.delays.idle, Task::BackgroundWork);
+        let is_scrub_due = self.rng.u8(..SCRUB_PERIOD) == 0;
+        let process = self.get_process(replica);
+        let is_idle = !std::mem::take(&mut process.has_written_recently);
+        if is_idle
+            && process.writes.is_empty()
+            && let Err(error) = process.storage.writer.run_idle_step()
+            && !error.is_retryable()
+        {
+            return Err(error);
+        }
+        process.storage.preparer.run_step()?;
+        if is_scrub_due {
+            process.storage.scrubber.run_step()?;
+        }
+        self.report_log_space(replica);
+        Ok(())
+    }
+
+    fn report_log_space(&mut self, replica: ReplicaId) {
+        let process = self.get_process(replica);
+        let has_space = process.storage.writer.has_space();
+        if std::mem::replace(&mut process.has_space, has_space) != has_space {
+            self.push_input(replica, Input::LogSpace(has_space));
+        }
+    }
+
+    fn run_executor(&mut self, replica: ReplicaId) {
+        let process =
+            self.hosts[replica.to_index()].process.as_mut().expect("the replica is running");
+        let command = process.commands.pop_front().expect("each task has a command");
+        self.protocol.record_execution(replica, &command);
+        let mut outputs = Vec::new();
+        process.executor.handle_command(command, &mut |output| outputs.push(output));
+        for execution in process.executions.borrow_mut().drain(..) {
+            self.history.record_execution(execution);
+        }
+        if !process.commands.is_empty() {
+            self.schedule_work(replica, Stage::Apply, Task::Apply);
+        }
+        for output in outputs {
+            match output {
+                ExecutorOutput::SendToClient(connection, message) => {
+                    if matches!(message.payload, Payload::Reply(..)) {
+                        self.milestones.push((replica, Milestone::Replied));
+                    }
+                    self.send_to_client(replica, connection, message);
+                }
+                ExecutorOutput::Event(event) => self.push_input(replica, Input::Executor(event)),
+            }
+        }
+    }
+}
+
+fn iter_appends(commands: &VecDeque<WriteCommand>) -> impl Iterator<Item = &Entry> {
+    commands.iter().flat_map(|command| match &command.operation {
+        WriteOperation::Append { entries, .. } => &entries[..],
+        WriteOperation::SaveState(_) | WriteOperation::Repair(_) => &[],
+    })
+}
+
+/// Only a failure of the device may stop a replica. Any other error is a bug.
+pub(super) fn check_storage_error(replica: ReplicaId, error: &StorageError) {
+    let is_device_error = matches!(error, StorageError::Io { .. } | StorageError::NoSpace { .. });
+    assert!(is_device_error, "the storage of {} failed: {error}", Node::from(replica));
+}

@@ -1,0 +1,245 @@
+//! A [`MemoryDisk`] that observes what storage writes and what the simulator damages.
+//!
+//! The observations serve two checks. An entry counts as synced only if its bytes were in a write
+//! that the device completed. And a restart may silently lose synced data only after a fault that
+//! no storage could detect; see [`SimulatedDisk::take_undetectable_fault`].
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use fastrand::Rng;
+use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
+use vsrlog_core::types::OpNumber;
+use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
+use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator, SUPERBLOCK_FILE_NAMES};
+use zerocopy::IntoBytes;
+
+use crate::random::RngExt;
+
+/// The probabilities of random disk faults per operation. The default is no faults.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskFaults {
+    /// See [`WriteFault::Lost`].
+    pub lost_write: f64,
+    /// See [`WriteFault::Misdirected`].
+    pub misdirected_write: f64,
+    /// See [`WriteFault::NoSpace`].
+    pub no_space: f64,
+    /// See [`WriteFault::FailedSync`].
+    pub failed_sync: f64,
+    /// A read reports a medium error, which a repeated read need not.
+    pub read_error: f64,
+}
+
+/// A copy of a disk at one moment.
+#[derive(Clone)]
+pub struct DiskImage(MemoryDisk);
+
+struct Observations {
+    rng: Rng,
+    faults: DiskFaults,
+    /// Applied to the next write of a log record.
+    next_record_fault: Option<WriteFault>,
+    /// The log records that were completed since the last check.
+    written_bytes: Vec<u8>,
+    /// The file and the blocks of the last log record.
+    last_record: (String, Range<u64>),
+    /// Whether the last log record is damaged. The next record makes that detectable.
+    is_last_record_damaged: bool,
+    /// Whether any file may be an old version of itself.
+    may_be_stale: bool,
+    read_error_count: u64,
+}
+
+/// The disk of one replica.
+pub struct SimulatedDisk {
+    memory: MemoryDisk,
+    observations: Mutex<Observations>,
+}
+
+impl SimulatedDisk {
+    pub(crate) fn new(seed: u64) -> Self {
+        let observations = Observations {
+            rng: Rng::with_seed(!seed),
+            faults: DiskFaults::default(),
+            next_record_fault: None,
+            written_bytes: Vec::new(),
+            last_record: Default::default(),
+            is_last_record_damaged: false,
+            may_be_stale: false,
+            read_error_count: 0,
+        };
+        Self { memory: MemoryDisk::new(seed), observations: Mutex::new(observations) }
+    }
+
+    /// Returns the underlying disk, to remove or shorten files, limit the capacity or schedule a
+    /// power loss. Damage done through it must be detected: a silent loss of data is a violation.
+    pub fn get_memory(&self) -> &MemoryDisk {
+        &self.memory
+    }
+
+    /// Sets the probabilities of random faults.
+    pub fn set_faults(&self, faults: DiskFaults) {
+        let failed_sync = faults.failed_sync;
+        self.memory
+            .set_fault_probabilities(FaultProbabilities { failed_sync, ..Default::default() });
+        self.lock_observations().faults = faults;
+    }
+
+    /// Applies `fault` to the next write of a log record.
+    pub fn fail_next_record(&self, fault: WriteFault) {
+        self.lock_observations().next_record_fault = Some(fault);
+    }
+
+    /// Returns a copy of the disk's content.
+    pub fn copy_image(&self) -> DiskImage {
+        let copy = self.memory.clone();
+        copy.restore_power();
+        copy.set_fault_probabilities(FaultProbabilities::default());
+        DiskImage(copy)
+    }
+
+    /// Replaces the file `name` with its version in `image`, or removes it if `image` lacks it.
+    pub fn restore_file(&self, name: &str, image: &DiskImage) {
+        match image.0.get_block_count(name) {
+            Ok(_) => self.memory.restore_file(name, &image.0),
+            Err(_) => self.memory.remove_file(name),
+        }
+        self.lock_observations().may_be_stale = true;
+    }
+
+    pub(crate) fn restore_image(&self, image: &DiskImage) {
+        self.memory.erase_files();
+        for name in image.0.list_files().expect("an image has no faults") {
+            self.restore_file(&name, image);
+        }
+    }
+
+    /// Scans a copy of the disk as a restart would. Returns `None` if it has no files.
+    pub fn scan_log(&self) -> Option<LogIterator> {
+        LogIterator::open(Arc::new(self.copy_image().0)).ok()
+    }
+
+    /// Returns where the entry at `op` is stored, unless it is missing or its header is damaged.
+    pub fn locate_entry(&self, op: OpNumber) -> Option<EntryLocation> {
+        self.scan_log()?.create_reader().locate_entry(op).expect("an image has no faults")
+    }
+
+    /// Inverts one bit of the byte at `byte_offset` in the file `name`.
+    pub fn flip_bit(&self, name: &str, byte_offset: usize) {
+        self.memory.flip_bit(name, byte_offset);
+        self.record_damage(name, (byte_offset / BLOCK_SIZE) as u64);
+    }
+
+    /// Replaces one block of the file `name` with random bytes.
+    pub fn corrupt_block(&self, name: &str, block_index: u64) {
+        self.memory.corrupt_block(name, block_index);
+        self.record_damage(name, block_index);
+    }
+
+    /// Makes every read of one block of the file `name` fail until it is written again.
+    pub fn mark_unreadable(&self, name: &str, block_index: u64) {
+        self.memory.mark_unreadable(name, block_index);
+        self.record_damage(name, block_index);
+    }
+
+    fn record_damage(&self, name: &str, block_index: u64) {
+        let mut observations = self.lock_observations();
+        let (last_name, last_blocks) = &observations.last_record;
+        observations.is_last_record_damaged |=
+            name == last_name && last_blocks.contains(&block_index);
+    }
+
+    /// Returns whether a fault since the last call can look like a torn write or an intact disk:
+    /// damage to the last record, a lost superblock write, or a restored file.
+    pub(crate) fn take_undetectable_fault(&self) -> bool {
+        let observations = &mut *self.lock_observations();
+        std::mem::take(&mut observations.is_last_record_damaged)
+            | std::mem::take(&mut observations.may_be_stale)
+    }
+
+    pub(crate) fn get_read_error_count(&self) -> u64 {
+        self.lock_observations().read_error_count
+    }
+
+    /// Checks that `entries` occur, in order, in the records completed since the last call.
+    pub(crate) fn check_written_entries<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
+        let mut observations = self.lock_observations();
+        let mut bytes = &observations.written_bytes[..];
+        for entry in entries {
+            let header = entry.get_header().as_bytes();
+            let is_header = |window: &[u8]| window[0] == header[0] && window == header;
+            let offset = bytes.windows(ENTRY_HEADER_SIZE).position(is_header);
+            let remainder = offset.and_then(|offset| {
+                bytes[offset + ENTRY_HEADER_SIZE..].strip_prefix(&entry.get_body()[..])
+            });
+            bytes = remainder.unwrap_or_else(|| panic!("storage did not write {entry:?} to disk"));
+        }
+        observations.written_bytes.clear();
+    }
+
+    fn lock_observations(&self) -> MutexGuard<'_, Observations> {
+        self.observations.lock().expect("a violation ends the simulation")
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.memory.list_files()
+    }
+
+    fn get_block_count(&self, name: &str) -> io::Result<u64> {
+        self.memory.get_block_count(name)
+    }
+
+    fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.memory.allocate_file(name, block_count)
+    }
+
+    fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
+        let observations = &mut *self.lock_observations();
+        if observations.rng.draw_chance(observations.faults.read_error) {
+            observations.read_error_count += 1;
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated medium error"));
+        }
+        self.memory.read_blocks(name, first_block, blocks)
+    }
+
+    fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
+        let observations = &mut *self.lock_observations();
+        let Observations { rng, faults, next_record_fault, .. } = observations;
+        let is_superblock = SUPERBLOCK_FILE_NAMES.contains(&name);
+        let is_record = !is_superblock && blocks.first().is_some_and(|block| !block.is_zero());
+        let fault = (next_record_fault.take_if(|_| is_record))
+            .or_else(|| rng.draw_chance(faults.lost_write).then_some(WriteFault::Lost))
+            .or_else(|| {
+                rng.draw_chance(faults.misdirected_write).then_some(WriteFault::Misdirected)
+            })
+            .or_else(|| rng.draw_chance(faults.no_space).then_some(WriteFault::NoSpace));
+        if let Some(fault) = fault {
+            self.memory.schedule_write_fault(0, fault);
+        }
+        let result = self.memory.write_blocks(name, first_block, blocks);
+        let is_silent_fault = matches!(fault, Some(WriteFault::Lost | WriteFault::Misdirected));
+        if !is_record {
+            observations.may_be_stale |= is_silent_fault;
+        } else if result.is_ok() {
+            observations.written_bytes.extend_from_slice(blocks.as_bytes());
+            observations.last_record.0.replace_range(.., name);
+            observations.last_record.1 = first_block..first_block + blocks.len() as u64;
+            observations.is_last_record_damaged = is_silent_fault;
+        } else {
+            observations.is_last_record_damaged |= is_silent_fault;
+        }
+        result
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.memory.sync_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.memory.sync_directory()
+    }
+}

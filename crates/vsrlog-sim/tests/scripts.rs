@@ -1,0 +1,82 @@
+//! Scripts that exercise the simulator's interface, and show how to write one.
+
+use vsrlog_core::TraceEvent;
+use vsrlog_core::message::{Payload, Standing};
+use vsrlog_core::types::View;
+use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, Stage};
+
+#[test]
+fn every_cluster_size_survives_a_total_power_loss() {
+    for replica_count in 1..=9 {
+        let zones = (0..replica_count).map(|replica| replica % 3).collect();
+        let mut cluster = Cluster::start(ClusterOptions { zones, ..Default::default() });
+        let client = cluster.add_client();
+        cluster.commit_request(client);
+        let call = cluster.submit_request(client);
+        cluster.wait_until(|cluster| cluster.get_status(A).head.op > cluster.get_commit());
+
+        cluster.iter_replicas().for_each(|replica| cluster.crash_during_write(replica));
+        cluster.iter_replicas().for_each(|replica| cluster.restart_replica(replica));
+
+        assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+        cluster.wait_for_convergence();
+    }
+}
+
+#[test]
+fn lost_reply_is_repeated_by_the_next_primary() {
+    let mut cluster = Cluster::start(ClusterOptions::default());
+    let client = cluster.add_client();
+    cluster.commit_request(client);
+    let replies = cluster.drop_packets(|packet| {
+        packet.source == A && matches!(packet.message.payload, Payload::Reply(..))
+    });
+    let call = cluster.submit_request(client);
+    cluster.wait_until(|cluster| !cluster.get_matched_packets(replies).is_empty());
+    let op = cluster.find_executed_op(call);
+
+    cluster.crash_replica(A);
+
+    assert_eq!(cluster.wait_for_primary_after(View(1)), C);
+    assert_eq!(Some(cluster.wait_for_answer(call).op), op);
+}
+
+#[test]
+fn cluster_waits_for_a_holder_after_a_rollback() {
+    let mut cluster = Cluster::start(ClusterOptions::default());
+    let client = cluster.add_client();
+    let old_image = cluster.copy_disk(C);
+    [D, E, F].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
+    cluster.cut_links(&[A, B, C], &[D, E, F]);
+    let answer = cluster.commit_request(client);
+
+    cluster.restore_disk(C, &old_image);
+    cluster.heal_links();
+    cluster.isolate_replicas(&[A, B]);
+    cluster.restart_replica(C);
+    [D, E, F].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
+    cluster.run_for(20 * cluster.get_suspicion_timeout());
+    assert_eq!(cluster.count_started_views(), 1);
+    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+
+    cluster.heal_links();
+    let read = cluster.start_read(client, C);
+    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+}
+
+#[test]
+fn damaged_entry_is_repaired_from_a_peer() {
+    let mut cluster = Cluster::start(ClusterOptions::default());
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+
+    cluster.corrupt_entry(D, op);
+    assert_eq!(cluster.list_damaged_ops(D), [op]);
+    cluster.restart_replica(D);
+    cluster.wait_for_convergence();
+
+    assert_eq!(cluster.list_damaged_ops(D), []);
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::RepairedDamage), 1);
+}
