@@ -51,8 +51,11 @@ pub(crate) struct RecordHeader {
     pub(crate) view: View,
     /// The total size of the entries in bytes.
     pub(crate) payload_size: u32,
+    /// The replica's durable view. `commit` is valid only for logs of this view or a later one, so
+    /// the two must survive the loss of the superblock together.
+    pub(crate) replica_view: View,
     pub(crate) replica: ReplicaId,
-    pub(crate) reserved: [u8; 23],
+    pub(crate) reserved: [u8; 19],
 }
 
 /// The entries of a record that passed verification.

@@ -1,7 +1,7 @@
 //! Decides, without writing, what a data directory holds.
 //!
 //! With a current superblock, the log is what the scan finds, damaged ranges included. Without one,
-//! the view and the history are unknown: the replica is empty, and keeps only the intact prefix of
+//! the latest view and the history are unknown: the replica is empty, and keeps only the intact prefix of
 //! its log, whose history follows from the entries themselves.
 
 use std::ops::Range;
@@ -167,7 +167,7 @@ fn finish_recovery(
     let earlier_segments = segments.iter().filter(|file| file.segment < position.segment);
     let earlier_block_count: u64 = earlier_segments.map(|file| u64::from(file.block_count)).sum();
     RecoveredLog {
-        state: DurableState { view: state.view.max(head.view), ..state },
+        state: DurableState { view: state.view.max(head.view).max(log.replica_view), ..state },
         salt,
         anchor: Anchor { position, segment_block_count, generation, head, commit, history },
         index: SharedIndex::new(index),

@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use vsrlog_core::entry::LogHead;
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::types::{OpNumber, View};
 use zerocopy::IntoBytes;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, read_surviving_blocks, reserve_blocks};
@@ -38,6 +38,8 @@ pub(crate) struct ScannedLog {
     pub(crate) index: LogIndex,
     pub(crate) head: LogHead,
     pub(crate) commit: OpNumber,
+    /// The highest view that the replica had entered when it wrote a record.
+    pub(crate) replica_view: View,
     /// The position after the last record that was kept.
     pub(crate) end: Position,
     /// The highest generation of the anchor and of all records.
@@ -178,6 +180,7 @@ impl Replay<'_> {
     }
 
     fn replay_record(&mut self, header: RecordHeader, entries: VerifiedEntries) {
+        self.log.replica_view = self.log.replica_view.max(header.replica_view);
         self.log.is_anchor_stale |= self.anchor.is_some_and(|anchor| {
             header.generation > anchor.generation
                 || (header.generation == anchor.generation

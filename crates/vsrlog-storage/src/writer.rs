@@ -317,12 +317,13 @@ impl LogWriter {
         commit: OpNumber,
     ) -> Result<(), StorageError> {
         self.flush_superblock()?;
-        let Superblock { identity, salt, anchor, .. } = &mut self.superblock;
+        let Superblock { identity, state, salt, anchor } = &mut self.superblock;
         let mut header = RecordHeader {
             magic: RECORD_MAGIC,
             salt: *salt,
             cluster: identity.cluster,
             replica: identity.replica,
+            replica_view: state.view,
             position: anchor.position,
             generation: anchor.generation,
             history_checksum: anchor.compute_history_checksum(),

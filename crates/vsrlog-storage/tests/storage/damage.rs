@@ -275,3 +275,17 @@ fn s6_committed_entries_are_not_joined_to_a_segment_of_another_branch() {
     fixture.log.clear();
     assert!(fixture.restart_and_compare().durable_state.is_empty);
 }
+
+/// A peer applies a reported commit to its own log if the sender's view is not above its own.
+#[test]
+fn s6_lost_superblock_does_not_lower_the_view_below_that_of_the_commit() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.save_view(3);
+    fixture.replace_entries(0, 1, &[10, 10], 2).unwrap();
+    SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| fixture.disk.remove_file(name));
+    for _ in 0..2 {
+        let state = fixture.restart_and_compare();
+        assert_eq!(state.durable_state, DurableState { view: View(3), is_empty: true });
+        assert_eq!(state.commit, OpNumber(2));
+    }
+}

@@ -129,5 +129,5 @@ fn format_version_1_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "e8b711baa9d4c2828184319e1eae4371");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "be134ca06b264a25784a7c80b1f9e5e9");
 }
