@@ -15,6 +15,10 @@ use vsrlog_harness::records::{
 };
 use vsrlog_harness::verifier::{ReferenceLedger, encode_batch, verify_run};
 
+/// The allocator of the `fernhollow` binary. It asks the kernel for huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CLIENT_COUNT: u64 = 10_000;
 const ACCOUNT_BATCH_SIZE: u64 = 8000;
 const START_NS: u64 = 1_800_000_000_000_000_000;
@@ -97,7 +101,7 @@ fn main() -> Result<()> {
     let workload = Workload { account_count, batch_size, op_count };
     let start = Instant::now();
     let (clients, replica) = workload.generate_history();
-    println!("generated in {:.1?}, on one thread without prefetching", start.elapsed());
+    println!("generated in {:.1?}", start.elapsed());
     let start = Instant::now();
     let log = workload.generate_log().map(|(_, entry)| Ok::<_, Infallible>(entry));
     let report = verify_run(&clients, |&op| workload.generate_batch(op), log, &[replica])?;

@@ -34,9 +34,10 @@ use vsrlog_core::entry::Entry;
 
 use crate::records::{Batch, ClientHistory, ReplicaState, Summary};
 use matching::{ExecutedWrite, History, Matcher};
+use reference::PREFETCH_ITEM_COUNT;
 use replay::Replay;
 
-/// Writes pass between threads in chunks of about this many items, whose accounts fit the cache.
+/// Writes pass between threads in chunks of about this many items.
 const CHUNK_ITEM_COUNT: usize = 1024;
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 const MAX_CONTENT_THREAD_COUNT: usize = 6;
@@ -144,8 +145,10 @@ fn check_chunk_contents<D>(history: &History<D>, chunks: Receiver<Chunk>) -> Opt
 
 fn replay_chunks(replay: &mut Replay, chunks: Receiver<Chunk>) -> Option<Violation> {
     chunks.iter().find_map(|chunk| {
-        replay.prefetch_writes(&chunk);
-        chunk.iter().find_map(|write| Some((write.op, replay.replay_write(write).err()?)))
+        chunk.chunks(PREFETCH_ITEM_COUNT).find_map(|writes| {
+            replay.prefetch_writes(writes);
+            writes.iter().find_map(|write| Some((write.op, replay.replay_write(write).err()?)))
+        })
     })
 }
 

@@ -17,6 +17,9 @@ const PERIOD_MS: u64 = 4096;
 const WINDOW_PAST_MS: u64 = 86_400_000;
 const WINDOW_FUTURE_MS: u64 = 60_000;
 
+/// Enough items to overlap their cache misses, and few enough that their pages stay in the TLB.
+pub(super) const PREFETCH_ITEM_COUNT: usize = 64;
+
 impl Row for AccountState {
     fn get_id(&self) -> u128 {
         self.account.id
@@ -52,6 +55,8 @@ fn get_id_time_ms(transfer: &Transfer) -> u64 {
 pub struct ReferenceLedger {
     accounts: IdTable<AccountState>,
     ids_by_period: BTreeMap<u64, IdTable<RememberedId>>,
+    /// The last forgotten table. Reusing it is much cheaper than faulting in new memory.
+    spare_ids: IdTable<RememberedId>,
     id_budget: usize,
     remembered_id_count: usize,
     window_start_ms: u64,
@@ -69,10 +74,12 @@ impl Default for ReferenceLedger {
 }
 
 impl ReferenceLedger {
-    fn with_id_budget(id_budget: usize) -> Self {
+    /// Creates an empty ledger that remembers at most `id_budget` transfer ids.
+    pub fn with_id_budget(id_budget: usize) -> Self {
         Self {
             accounts: IdTable::default(),
             ids_by_period: BTreeMap::new(),
+            spare_ids: IdTable::default(),
             id_budget,
             remembered_id_count: 0,
             window_start_ms: 0,
@@ -89,16 +96,19 @@ impl ReferenceLedger {
     pub fn apply_batch(&mut self, batch: &Batch, timestamp_ns: u64, result_codes: &mut Vec<u8>) {
         match batch {
             Batch::Accounts(accounts) => {
-                accounts.iter().for_each(|account| self.accounts.prefetch_slot(account.id));
-                result_codes
-                    .extend(accounts.iter().map(|account| self.create_account(account) as u8));
+                for group in accounts.chunks(PREFETCH_ITEM_COUNT) {
+                    group.iter().for_each(|account| self.accounts.prefetch_slot(account.id));
+                    result_codes.extend(group.iter().map(|item| self.create_account(item) as u8));
+                }
             }
             Batch::Transfers(transfers) => {
                 self.move_window(timestamp_ns / 1_000_000, transfers.len());
                 self.batch_count += 1;
                 self.transfer_count += transfers.len() as u64;
-                result_codes
-                    .extend(transfers.iter().map(|transfer| self.create_transfer(transfer) as u8));
+                for group in transfers.chunks(PREFETCH_ITEM_COUNT) {
+                    self.prefetch_transfers(group.iter());
+                    result_codes.extend(group.iter().map(|item| self.create_transfer(item) as u8));
+                }
             }
         }
     }
@@ -172,7 +182,9 @@ impl ReferenceLedger {
                 }
                 self.window_start_ms = (period + 1) * PERIOD_MS;
             }
-            self.remembered_id_count -= lowest.remove().get_rows().len();
+            self.spare_ids = lowest.remove();
+            self.remembered_id_count -= self.spare_ids.get_rows().len();
+            self.spare_ids.clear_rows();
         }
     }
 
@@ -191,7 +203,8 @@ impl ReferenceLedger {
         }
         let result = self.move_money(transfer);
         let fingerprint = if result == TransferResult::Ok { fingerprint } else { FAILED };
-        let ids = self.ids_by_period.entry(period).or_default();
+        let ids =
+            self.ids_by_period.entry(period).or_insert_with(|| std::mem::take(&mut self.spare_ids));
         ids.insert_row(RememberedId { id: transfer.id, fingerprint });
         self.remembered_id_count += 1;
         result

@@ -34,11 +34,12 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Loads what `writes` will access into the cache.
+    /// Prefetches the first transfer of each of `writes`, because the ledger's own prefetching
+    /// overlaps nothing in a batch of one.
     pub(super) fn prefetch_writes(&self, writes: &[ExecutedWrite]) {
-        self.ledger.prefetch_transfers(writes.iter().flat_map(|write| match &write.batch {
-            Batch::Transfers(transfers) => transfers.as_slice(),
-            Batch::Accounts(_) => &[],
+        self.ledger.prefetch_transfers(writes.iter().filter_map(|write| match &write.batch {
+            Batch::Transfers(transfers) => transfers.first(),
+            Batch::Accounts(_) => None,
         }));
     }
 

@@ -2,7 +2,6 @@
 //! bound by cache misses: unlike `HashMap`, it can load the memory of many lookups at once.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::quality::FixedState;
 
@@ -35,7 +34,24 @@ fn hash_id(id: u128) -> u32 {
     FixedState::default().hash_one(id) as u32
 }
 
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "std has no safe prefetch")]
+fn prefetch_value<T>(value: &T) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch does not change the program's state.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_value<T>(_value: &T) {}
+
 impl<R: Row> IdTable<R> {
+    /// Removes all rows and keeps their memory.
+    pub(super) fn clear_rows(&mut self) {
+        self.slots.fill(Slot::default());
+        self.rows.clear();
+    }
+
     pub(super) fn get_rows(&self) -> &[R] {
         &self.rows
     }
@@ -67,19 +83,15 @@ impl<R: Row> IdTable<R> {
         self.insert_slot(Slot { hash, row_number });
     }
 
-    /// Starts to load the slot of `id` into the cache. No branch depends on the load, so the
-    /// processor overlaps consecutive calls.
+    /// Starts to load the slot of `id` into the cache.
     pub(super) fn prefetch_slot(&self, id: u128) {
-        black_box(self.slots[hash_id(id) as usize & (self.slots.len() - 1)].hash);
+        prefetch_value(&self.slots[hash_id(id) as usize & (self.slots.len() - 1)]);
     }
 
     /// Starts to load the row of `id`, whose slot should already be in the cache.
-    pub(super) fn prefetch_row(&self, id: u128)
-    where
-        R: Copy,
-    {
+    pub(super) fn prefetch_row(&self, id: u128) {
         if let Some(index) = self.iterate_candidates(hash_id(id)).next() {
-            black_box(self.rows[index]);
+            prefetch_value(&self.rows[index]);
         }
     }
 
