@@ -1,0 +1,283 @@
+//! `fernhollow bench` and `fernhollow demo` with real processes. The scenario files are scaled down
+//! and checked for answers only, and together they cover every kind of fault.
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SMALL_LOAD: &str = "[load]\naccounts = 1000\ntransfers_per_s = 3000\nclients = 6\n";
+
+/// The files of one run. Only one exists at a time, because a run takes two cores by itself.
+struct Fixture {
+    directory: TempDir,
+    _guard: MutexGuard<'static, ()>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        static LOCK: Mutex<()> = Mutex::new(());
+        let _guard = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        Self { directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), _guard }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn write_scenario(&self, text: &str) -> PathBuf {
+        std::fs::write(self.get_path("scenario.toml"), text).unwrap();
+        self.get_path("scenario.toml")
+    }
+
+    fn create_command(&self, name: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_fernhollow"));
+        command.args([name, "--directory"]).arg(self.get_path("clusters"));
+        // Every descendant inherits the variable, which is how `list_processes` finds them.
+        command.env("SCENARIO_TEST_DIRECTORY", self.directory.path());
+        command
+    }
+
+    fn create_bench_command(&self, scenario: &Path) -> Command {
+        let mut command = self.create_command("bench");
+        command.arg(scenario).arg("--json").arg(self.get_path("report.json"));
+        command
+    }
+
+    fn read_report(&self) -> Value {
+        serde_json::from_slice(&std::fs::read(self.get_path("report.json")).unwrap()).unwrap()
+    }
+
+    /// Returns the id and the command line of each running process of this fixture.
+    fn list_processes(&self) -> Vec<(Pid, String)> {
+        let marker = format!("SCENARIO_TEST_DIRECTORY={}", self.directory.path().display());
+        let read_process = |path: PathBuf| {
+            let pid = Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)?;
+            let read_text = |name| {
+                Some(String::from_utf8_lossy(&std::fs::read(path.join(name)).ok()?).into_owned())
+            };
+            read_text("environ")?.contains(&marker).then_some((pid, read_text("cmdline")?))
+        };
+        std::fs::read_dir("/proc")
+            .unwrap()
+            .filter_map(|entry| read_process(entry.ok()?.path()))
+            .collect()
+    }
+
+    fn is_cleaned_up(&self) -> bool {
+        let entry_count = std::fs::read_dir(self.get_path("clusters")).map_or(0, Iterator::count);
+        entry_count == 0 && self.list_processes().is_empty()
+    }
+
+    fn run_to_exit(&self, command: &mut Command, expected_code: i32) -> String {
+        let Output { status, stdout, stderr } = command.output().unwrap();
+        let text = String::from_utf8([stderr, stdout].concat()).unwrap();
+        assert_eq!(status.code(), Some(expected_code), "{text}");
+        assert!(self.is_cleaned_up(), "{:?}", self.list_processes());
+        text
+    }
+
+    /// Starts a long run, and returns once it has paused a backup.
+    fn start_long_run(&self) -> Child {
+        let faults = "faults = [{ at_s = 0, kind = 'pause', target = 'backup' }]";
+        let scenario =
+            self.write_scenario(&format!("warmup_s = 0\nduration_s = 300\n{faults}\n{SMALL_LOAD}"));
+        let mut command = self.create_bench_command(&scenario);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("pause of backup")));
+        child
+    }
+}
+
+/// Runs a file of `scenarios/`, checks that it passes with `fault_count` faults, and returns its report.
+fn run_scaled_scenario(name: &str, duration_s: u32, fault_count: usize) -> Value {
+    let fixture = Fixture::new();
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let mut command = fixture.create_bench_command(&path);
+    command.args(["--answers-only", "--max-accounts=5000", "--max-transfers-per-s=4000"]);
+    command.args(["--max-clients=12", "--max-backlog-ops=1000"]);
+    let text = fixture.run_to_exit(command.arg(format!("--max-duration-s={duration_s}")), 0);
+    assert!(text.trim_end().ends_with("scaled down; answers only"), "{text}");
+
+    let report = fixture.read_report();
+    assert_eq!(report["verified"], true);
+    assert_eq!(report["scaled"]["max_accounts"], 5000);
+    assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);
+    assert!(get_count(&report, "/coverage/accepted_transfers") > 0);
+    assert!(
+        get_count(&report, "/coverage/accepted_transfers")
+            < get_count(&report, "/coverage/transfers")
+    );
+    report
+}
+
+fn get_count(report: &Value, pointer: &str) -> u64 {
+    report
+        .pointer(pointer)
+        .and_then(Value::as_u64)
+        .unwrap_or_else(|| panic!("no count at {pointer}"))
+}
+
+#[test]
+fn answers_survive_repeated_primary_crashes() {
+    let report = run_scaled_scenario("primary_crash", 12, 10);
+    assert!(get_count(&report, "/view_changes") > 0);
+}
+
+#[test]
+fn answers_survive_a_view_change_with_a_backlog() {
+    let report = run_scaled_scenario("backlog_view_change", 5, 1);
+    assert!(report["uncommitted_ops_at_kill"].is_u64() && report["dropped_ops"].is_u64());
+}
+
+#[test]
+fn answers_survive_flapping_deaf_slow_and_paused_primaries() {
+    let report = run_scaled_scenario("gray_primary", 10, 4);
+    assert!(get_count(&report, "/emulator/packets/dropped_by_cut") > 0);
+}
+
+#[test]
+fn answers_survive_old_erased_and_corrupt_disks() {
+    assert!(run_scaled_scenario("disk_loss", 12, 3)["catch_up_s"].is_f64());
+}
+
+#[test]
+fn answers_survive_packet_corruption() {
+    assert!(get_count(&run_scaled_scenario("corruption", 3, 1), "/emulator/packets/corrupted") > 0);
+}
+
+#[test]
+fn answers_survive_a_failover_under_packet_loss() {
+    let report = run_scaled_scenario("loss_30_failover", 6, 2);
+    assert!(get_count(&report, "/emulator/packets/dropped_by_loss") > 0);
+}
+
+#[test]
+fn answers_survive_the_loss_of_a_zone() {
+    let report = run_scaled_scenario("zone_loss", 5, 1);
+    assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn answers_survive_a_restart_of_all_replicas() {
+    let report = run_scaled_scenario("full_restart", 5, 1);
+    assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 6);
+}
+
+#[test]
+fn answers_survive_a_burst_of_load() {
+    assert!(get_count(&run_scaled_scenario("overload", 5, 1), "/coverage/transfers") > 60_000);
+}
+
+#[test]
+fn id_history_is_loaded_and_verified() {
+    let report = run_scaled_scenario("soak", 2, 0);
+    let rows = report["timeline"].as_array().unwrap();
+    let scheduled_count: u64 = rows.iter().map(|row| get_count(row, "/scheduled_transfers")).sum();
+    assert!(get_count(&report, "/coverage/transfers") >= scheduled_count + 6250);
+}
+
+#[test]
+fn lagging_backup_catches_up_over_a_narrow_link() {
+    let fixture = Fixture::new();
+    let scenario = fixture.write_scenario(&format!(
+        "warmup_s = 0
+        duration_s = 5
+        cluster = {{ segment_size_mib = 1, log_cache_bytes = 0 }}
+        network = {{ backup_ingress_mib_s = 4 }}
+        faults = [{{ at_s = 0, kind = 'kill', target = 'backup', until_lag_ops = 500 }}]
+        expect = {{ lag_ops_at_restart = {{ min = 500 }} }}
+        {SMALL_LOAD}batch_sizes = [[1, 10, 1]]"
+    ));
+    fixture.run_to_exit(&mut fixture.create_bench_command(&scenario), 0);
+    assert!(fixture.read_report()["scaled"].is_null());
+}
+
+#[test]
+fn missed_expectation_fails_a_verified_run() {
+    let fixture = Fixture::new();
+    let expect = "[expect]\ntransfers_per_s = { min = 1e9 }";
+    let scenario =
+        fixture.write_scenario(&format!("warmup_s = 0\nduration_s = 1\n{SMALL_LOAD}{expect}"));
+    let text = fixture.run_to_exit(&mut fixture.create_bench_command(&scenario), 1);
+    let result_line = text.lines().last().unwrap();
+    assert!(
+        result_line.starts_with("FAIL") && result_line.ends_with("missed: transfers_per_s"),
+        "{text}"
+    );
+    assert_eq!(fixture.read_report()["verified"], true);
+}
+
+#[test]
+fn unusable_scenarios_are_refused_with_the_cause() {
+    let fixture = Fixture::new();
+    for (text, expected) in [
+        ("[load]\nacounts = 5".to_owned(), "acounts"),
+        (format!("cluster.colour = 1\n{SMALL_LOAD}"), "`cluster.colour`"),
+        (format!("cluster.heartbeat_interval_ms = 0\n{SMALL_LOAD}"), "heartbeat_interval_ms is 0"),
+        ("duration_s = 86_400\nload.transfers_per_s = 1e9".to_owned(), "of disk space"),
+    ] {
+        let output = fixture
+            .run_to_exit(&mut fixture.create_bench_command(&fixture.write_scenario(&text)), 1);
+        assert!(output.contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn replica_that_exits_by_itself_fails_the_run() {
+    let fixture = Fixture::new();
+    let mut child = fixture.start_long_run();
+    let is_last_replica =
+        |(_, command_line): &(Pid, String)| command_line.contains("replica-5.toml");
+    kill_process(
+        fixture.list_processes().into_iter().find(is_last_replica).unwrap().0,
+        Signal::KILL,
+    )
+    .unwrap();
+    let mut text = String::new();
+    child.stdout.take().unwrap().read_to_string(&mut text).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(1));
+    assert!(text.contains("replica 5 exited by itself"), "{text}");
+    assert_eq!(fixture.read_report()["verified"], false);
+    assert!(fixture.is_cleaned_up());
+}
+
+#[test]
+fn interrupted_run_leaves_nothing_behind() {
+    let fixture = Fixture::new();
+    let mut child = fixture.start_long_run();
+    assert!(fixture.list_processes().len() >= 8);
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(130));
+    assert!(fixture.is_cleaned_up(), "{:?}", fixture.list_processes());
+}
+
+#[test]
+fn killed_run_leaves_nothing_behind() {
+    let fixture = Fixture::new();
+    let mut child = fixture.start_long_run();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !fixture.is_cleaned_up() {
+        assert!(Instant::now() < deadline, "{:?}", fixture.list_processes());
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn demo_reports_failover_agreement_and_conservation() {
+    let fixture = Fixture::new();
+    let text = fixture.run_to_exit(&mut fixture.create_command("demo"), 0);
+    for expected in
+        ["Throughput", "Latency", "Failover", "all six replicas", "conserved", "PASS demo"]
+    {
+        assert!(text.contains(expected), "{text}");
+    }
+}
