@@ -113,6 +113,13 @@ pub enum ReplicaEvent {
     ClientConnected(ClientAddress, Identity),
     /// The connection ended. This follows its messages.
     ClientDisconnected(ConnectionId),
+    /// A network thread ended, and its connections will not recover. The replica should stop.
+    ThreadPanicked {
+        /// The name of the thread.
+        thread: String,
+        /// The message of the panic.
+        message: String,
+    },
 }
 
 type Sink = Arc<dyn Fn(ReplicaEvent) + Send + Sync>;
@@ -151,8 +158,8 @@ impl ReplicaTransport {
         };
         let bulk_mailbox = transport.bulk_dialer.mailbox.clone();
         let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
-        transport.start_acceptors(&config, sockets, create_owner)?;
-        transport.start_dialers(&config, create_owner)?;
+        transport.start_acceptors(&config, sockets, &sink, create_owner)?;
+        transport.start_dialers(&config, &sink, create_owner)?;
         Ok(transport)
     }
 
@@ -208,6 +215,7 @@ impl ReplicaTransport {
         &mut self,
         config: &ReplicaTransportConfig,
         sockets: Vec<PacketSocket>,
+        sink: &Sink,
         create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
     ) -> Result<(), TransportError> {
         let (routing_table, own_index) = (self.routing_table, config.replica_id.to_index());
@@ -232,7 +240,11 @@ impl ReplicaTransport {
                 counters: self.counters.clone(),
                 acceptor: Some(Acceptor { owner, admit_peer, routing_table, mailboxes, index }),
             };
-            worker.spawn_thread(format!("net-{name}"), Driver::new(socket, driver_config))?;
+            worker.spawn_thread(
+                format!("net-{name}"),
+                Driver::new(socket, driver_config),
+                create_panic_reporter(sink),
+            )?;
         }
         Ok(())
     }
@@ -240,6 +252,7 @@ impl ReplicaTransport {
     fn start_dialers(
         &mut self,
         config: &ReplicaTransportConfig,
+        sink: &Sink,
         create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
     ) -> Result<(), TransportError> {
         let start_dialer = |worker: &mut Worker, name, profile, route, peers: Range<usize>| {
@@ -257,7 +270,11 @@ impl ReplicaTransport {
             let (options, acceptor) = (config.network, None);
             let driver_config =
                 DriverConfig { profile, options, route, mailbox, counters, acceptor };
-            worker.spawn_thread(name, Driver::new(socket, driver_config))
+            worker.spawn_thread(
+                name,
+                Driver::new(socket, driver_config),
+                create_panic_reporter(sink),
+            )
         };
         let peers = config.replica_id.to_index() + 1..config.replica_addresses.len();
         for (index, worker) in peers.clone().zip(&mut self.dialers) {
@@ -317,6 +334,11 @@ fn create_owner(
     };
     let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
     Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) })
+}
+
+fn create_panic_reporter(sink: &Sink) -> impl FnOnce(String, String) + use<> {
+    let sink = sink.clone();
+    move |thread, message| sink(ReplicaEvent::ThreadPanicked { thread, message })
 }
 
 fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> ReplicaEvent {

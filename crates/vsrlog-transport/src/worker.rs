@@ -5,6 +5,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -36,10 +37,12 @@ impl Worker {
         Ok(Self { mailbox: Arc::new(mailbox), wake_event, thread: None })
     }
 
+    /// If the thread panics, it calls `report_panic` with its name and the panic's message.
     pub(crate) fn spawn_thread(
         &mut self,
         name: String,
         mut driver: Driver,
+        report_panic: impl FnOnce(String, String) + Send + 'static,
     ) -> Result<(), TransportError> {
         let wake_event = self.wake_event.clone();
         let run_driver = move || {
@@ -55,7 +58,13 @@ impl Worker {
                 }
             }
         };
-        let thread = thread::Builder::new().name(name).spawn(run_driver);
+        let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+            if let Err(payload) = panic::catch_unwind(AssertUnwindSafe(run_driver)) {
+                let message = payload.downcast_ref::<String>().map(String::as_str);
+                let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
+                report_panic(name, message.unwrap_or("no message").into());
+            }
+        });
         self.thread = Some(thread.map_err(TransportError::Thread)?);
         Ok(())
     }
@@ -66,7 +75,7 @@ impl Drop for Worker {
         self.mailbox.push_command(Command::Stop);
         // A sink may own the last reference to the transport.
         if let Some(thread) = self.thread.take_if(|it| it.thread().id() != thread::current().id()) {
-            // A panic has already been reported by the panic hook.
+            // A panic has already been reported.
             let _ = thread.join();
         }
     }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{Identity, ReplicaEvent};
+use vsrlog_transport::{Identity, ReplicaEvent, ReplicaTransport};
 
 use crate::support::*;
 
@@ -92,4 +92,19 @@ fn thousand_clients_share_two_sockets_and_receive_a_broadcast() {
     for client in &clients {
         assert_eq!(client.receive_messages(1), [create_reply(5, 20)]);
     }
+}
+
+#[test]
+fn panic_of_a_network_thread_is_reported() {
+    let cluster = Cluster::new();
+    let (sender, panics) = crossbeam_channel::unbounded();
+    let sink = move |event| match event {
+        ReplicaEvent::ThreadPanicked { thread, message } => sender.send((thread, message)).unwrap(),
+        _ => panic!("the sink failed"),
+    };
+    let replica = ReplicaTransport::start(cluster.configure_replica(0, &[]), sink).unwrap();
+    let _client = cluster.start_client(cluster.configure_client(&[replica.get_local_address()]));
+    let (thread, message) = panics.recv_timeout(TIMEOUT).unwrap();
+    assert!(thread.starts_with("net-client-"), "the thread is {thread}");
+    assert_eq!(message, "the sink failed");
 }
