@@ -127,6 +127,10 @@ impl StreamDecoder {
         self.lane
     }
 
+    pub(super) fn has_partial_message(&self) -> bool {
+        self.partial_message.is_some()
+    }
+
     /// Consumes `bytes`, and appends the messages that they complete to `messages`. Returns the
     /// encoded size of those through `message_bytes`, also on an error.
     pub(super) fn decode_bytes(

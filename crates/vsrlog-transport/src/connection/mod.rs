@@ -41,6 +41,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
 const SEND_QUANTUM_BATCH_COUNT: usize = 2;
 
+/// ACKs wait for up to this long while a burst arrives. Each costs both ends a system call and
+/// the sender a wake-up, which together add a tenth to the latency of a large message.
+const MAX_BURST_ACK_DELAY: Duration = Duration::from_micros(500);
+
 /// What the connections of a driver share.
 pub(crate) struct Context {
     pub(crate) profile: Profile,
@@ -80,6 +84,9 @@ pub(crate) struct Connection {
     prober: Prober,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
     is_next_packet_urgent: bool,
+    /// Whether the last quantum of sending did not suffice.
+    is_sending: bool,
+    deferred_ack_at: Option<Instant>,
 }
 
 impl Connection {
@@ -101,6 +108,8 @@ impl Connection {
             writers: Vec::new(),
             receiver: Receiver::default(),
             is_next_packet_urgent: false,
+            is_sending: false,
+            deferred_ack_at: None,
         }
     }
 
@@ -187,6 +196,25 @@ impl Connection {
         socket: &mut PacketSocket,
         buffer: &mut Vec<u8>,
     ) -> bool {
+        let has_output =
+            self.is_sending || self.is_next_packet_urgent || self.get_queued_bytes() > 0;
+        if self.receiver.is_inside_burst
+            && !has_output
+            && now < *self.deferred_ack_at.get_or_insert(now + MAX_BURST_ACK_DELAY)
+        {
+            return false;
+        }
+        self.deferred_ack_at = None;
+        self.is_sending = self.send_quantum(now, socket, buffer);
+        self.is_sending
+    }
+
+    fn send_quantum(
+        &mut self,
+        now: Instant,
+        socket: &mut PacketSocket,
+        buffer: &mut Vec<u8>,
+    ) -> bool {
         for writer in &mut self.writers {
             writer.write_queue(&mut self.quic);
         }
@@ -218,7 +246,7 @@ impl Connection {
             Phase::Established { .. } => self.prober.get_deadline(self.quic.rtt()),
             Phase::Closed => None,
         };
-        own_deadline.into_iter().chain(self.quic.poll_timeout()).min()
+        [own_deadline, self.deferred_ack_at, self.quic.poll_timeout()].into_iter().flatten().min()
     }
 
     fn handle_events(&mut self) -> Result<(), ConnectionError> {

@@ -14,6 +14,9 @@ use crate::profile::get_lane_limits;
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
 const READ_QUANTUM_BYTES: usize = 256 << 10;
 
+/// Reading this much in order in one turn shows that the path is fast and loses nothing.
+const MIN_BURST_BYTES: usize = 32 << 10;
+
 /// Whether received bytes remain unread.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
@@ -28,6 +31,8 @@ pub(super) struct Receiver {
     streams: Vec<(StreamId, StreamDecoder)>,
     budgets: Vec<(Lane, Arc<Budget>)>,
     rejected_count: u64,
+    /// Whether the last turn read a burst of a message whose remainder is about to arrive.
+    pub(super) is_inside_burst: bool,
 }
 
 enum StreamState {
@@ -60,6 +65,7 @@ impl Receiver {
             self.streams.push((stream, StreamDecoder::new()));
         }
         let mut backlog = Backlog::default();
+        self.is_inside_burst = false;
         for index in (0..self.streams.len()).rev() {
             let lane = self.streams[index].1.get_lane();
             if lane.is_some_and(|lane| !self.get_budget(lane, context).has_room()) {
@@ -112,6 +118,7 @@ impl Receiver {
             }
         };
         let _ = chunks.finalize();
+        self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.has_partial_message();
         if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
             deliver(MessageBatch::new(messages, message_bytes, self.get_budget(lane, context)));
         }
