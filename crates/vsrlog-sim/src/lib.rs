@@ -14,25 +14,29 @@
 //! assert_eq!(second.state.version, first.state.version + 1);
 //! ```
 //!
+//! [`run_seed`] draws a cluster, a workload and faults at random instead.
+//!
 //! Set `VSRLOG_SIM_TRACE=1` to print every event of a test. `docs/testing.md` has the fault model.
-
-#![expect(dead_code, reason = "the random driver uses the remaining items")]
 
 mod checker;
 mod clock;
 mod cluster;
 mod coverage;
 mod disk;
+mod driver;
 mod event_queue;
 mod network;
 mod random;
+mod runner;
 mod state_machine;
 
 pub use clock::get_true_wall_time;
 pub use cluster::{Answer, BootFailure, CallOptions, Cluster, ClusterOptions, HostDelays, Stage};
 pub use coverage::Coverage;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use driver::{Report, Verbosity, run_seed};
 pub use network::{ClientId, LinkState, MAX_CLIENT_COUNT, NetworkOptions, Node, Packet, RuleId};
+pub use runner::{Failure, Summary, check_seed, check_seeds};
 pub use state_machine::{CallId, MIN_PAYLOAD_SIZE, State};
 use vsrlog_core::types::ReplicaId;
 

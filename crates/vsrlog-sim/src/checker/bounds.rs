@@ -19,6 +19,7 @@ pub(crate) struct QueueSizes {
     read_count: usize,
     apply_bytes: usize,
     query_bytes: usize,
+    session_command_count: usize,
 }
 
 impl QueueSizes {
@@ -54,6 +55,17 @@ impl QueueSizes {
                 let limit = config.max_queue_bytes + HEADER_SIZE + max_body_bytes;
                 check_bound("the query queue", self.query_bytes, limit);
             }
+            Action::Execute(
+                ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. },
+            ) => {
+                // One submission yields at most one of each.
+                self.session_command_count += 1;
+                check_bound(
+                    "the session command queue",
+                    self.session_command_count,
+                    config.max_pipeline_ops + 1,
+                );
+            }
             _ => {}
         }
     }
@@ -71,6 +83,9 @@ impl QueueSizes {
         match command {
             ExecutorCommand::Apply(entries) => self.apply_bytes -= entries.compute_encoded_size(),
             ExecutorCommand::Read { query, .. } => self.query_bytes -= HEADER_SIZE + query.len(),
+            ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. } => {
+                self.session_command_count -= 1;
+            }
             _ => {}
         }
     }

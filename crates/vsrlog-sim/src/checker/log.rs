@@ -152,8 +152,11 @@ impl LogChecker {
 
     /// Records that the disk of `replica` holds the log that ends at `head`.
     pub(crate) fn record_synced(&mut self, replica: ReplicaId, head: &LogHead) {
-        let known_head = self.find_header(head.view, head.op).map(EntryHeader::to_head);
-        assert!(known_head.unwrap_or_default() == *head, "no primary created the head {head:?}");
+        let known =
+            self.find_header(head.view, head.op).map(EntryHeader::to_head).unwrap_or_default();
+        // Storage knows only an upper bound of the timestamp of a damaged head.
+        let timestamp = known.timestamp.max(head.timestamp);
+        assert!(LogHead { timestamp, ..known } == *head, "no primary created the head {head:?}");
         let (mut view, mut op) = (head.view, head.op);
         while let Some(branch) = self.branches.get_mut(&view) {
             let start_op = branch.get_start_op();

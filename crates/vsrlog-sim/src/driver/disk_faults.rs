@@ -1,0 +1,188 @@
+//! The faults of disks.
+//!
+//! Damage is not restricted, because the cluster must stay safe under any amount of it: at worst it
+//! waits. Only silent rollbacks are limited, and the cluster enforces that limit at each boot, when
+//! it knows whether a disk has really lost something.
+
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_storage::{BLOCK_SIZE, Disk, SUPERBLOCK_FILE_NAMES};
+
+use super::Driver;
+use super::faults::FaultEnd;
+use crate::disk::{DiskFaults, DiskImage};
+use crate::network::{Node, RuleId};
+use crate::random::RngExt;
+
+pub(super) struct Snapshot {
+    replica: ReplicaId,
+    image: DiskImage,
+    /// Records what the replica receives from the snapshot until its first restoration.
+    rule: RuleId,
+    /// Whether the replica receives those packets again at its next boot.
+    is_replay_due: bool,
+}
+
+impl Driver {
+    /// Records that `replica` may boot empty, unless too many replicas are empty already.
+    fn reserve_empty_boot(&mut self, replica: ReplicaId) -> bool {
+        let checker = self.cluster.get_protocol_checker();
+        let is_empty =
+            |&id: &ReplicaId| self.may_boot_empty[id.to_index()] || checker.is_marked_empty(id);
+        let empty_count = self.list_other_replicas(&[replica]).into_iter().filter(is_empty).count();
+        let is_allowed = empty_count < self.parameters.max_empty_count;
+        self.may_boot_empty[replica.to_index()] |= is_allowed;
+        is_allowed
+    }
+
+    /// Returns whether to damage entries. With one copy, the cluster could then only wait.
+    fn draw_damage_permission(&mut self) -> bool {
+        self.get_replica_count() > 1 || self.rng.draw_chance(0.1)
+    }
+
+    pub(super) fn erase_disk(&mut self, replica: ReplicaId) {
+        if self.reserve_empty_boot(replica) {
+            self.cluster.erase_disk(replica);
+            self.schedule_boot(replica);
+        }
+    }
+
+    /// Copies the disk now, and restores the copy after the replica has made more promises.
+    pub(super) fn prepare_rollback(&mut self, replica: ReplicaId) {
+        let image = self.cluster.copy_disk(replica);
+        let rule = self.cluster.copy_packets(move |packet| packet.destination == replica);
+        self.snapshots.push(Snapshot { replica, image, rule, is_replay_due: false });
+        self.schedule_end(FaultEnd::RollBack(self.snapshots.len() - 1));
+    }
+
+    pub(super) fn restore_latest_snapshot(&mut self, replica: ReplicaId) {
+        if let Some(index) = self.snapshots.iter().rposition(|snapshot| snapshot.replica == replica)
+        {
+            self.restore_snapshot(index);
+        }
+    }
+
+    pub(super) fn restore_snapshot(&mut self, index: usize) {
+        let snapshot = &mut self.snapshots[index];
+        let replica = snapshot.replica;
+        self.cluster.remove_rule(snapshot.rule);
+        if self.cluster.get_protocol_checker().can_roll_back(replica) {
+            snapshot.is_replay_due = self.rng.bool();
+            self.cluster.restore_disk(replica, &snapshot.image);
+            self.schedule_boot(replica);
+            // Without its usual peers, the replica has only its old disk and old packets to go by.
+            if self.rng.bool() {
+                self.partition_replicas(replica);
+            }
+        }
+    }
+
+    /// Lets a rolled-back replica receive again what it received after the snapshot.
+    pub(super) fn replay_since_snapshot(&mut self, replica: ReplicaId) {
+        for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.replica == replica) {
+            if std::mem::take(&mut snapshot.is_replay_due) {
+                let packets = self.cluster.get_matched_packets(snapshot.rule);
+                self.cluster.inject_packets(packets[..self.rng.usize(..=packets.len())].to_vec());
+            }
+        }
+    }
+
+    /// Damages one op, mostly a recent one, on one or several replicas.
+    pub(super) fn damage_entry(&mut self, replica: ReplicaId) {
+        let head_op = self.cluster.get_protocol_checker().get_synced_head(replica).op;
+        if head_op == OpNumber(0) || !self.draw_damage_permission() {
+            return;
+        }
+        let op = head_op - self.rng.draw_scaled(0, head_op.0 - 1);
+        let max_count =
+            if self.rng.draw_chance(0.2) { self.get_replica_count().div_ceil(2) } else { 1 };
+        let count = self.rng.usize(1..=max_count);
+        for replica in self.draw_group(replica, count) {
+            let disk = self.cluster.get_disk(replica);
+            let Some(location) = disk.locate_entry(op) else { continue };
+            disk.flip_bit(&location.file_name, self.rng.usize(location.byte_range));
+            self.cluster.trace(Node::from(replica), format_args!("gets a damaged op {op}"));
+            if self.rng.bool() {
+                self.crash_replica(replica);
+            }
+        }
+    }
+
+    /// Damages random used blocks, of the superblock or of the log.
+    pub(super) fn damage_block(&mut self, replica: ReplicaId) {
+        let is_superblock = self.rng.draw_chance(0.3);
+        let is_allowed = match is_superblock {
+            true => self.reserve_empty_boot(replica),
+            false => self.draw_damage_permission(),
+        };
+        let disk = self.cluster.get_disk(replica);
+        let mut blocks = disk.get_memory().list_used_blocks();
+        blocks.retain(|(name, _)| SUPERBLOCK_FILE_NAMES.contains(&name.as_str()) == is_superblock);
+        let count = if is_allowed { self.rng.draw_scaled(1, 4) as usize } else { 0 };
+        for _ in 0..count.min(blocks.len()) {
+            let distance = self.rng.draw_scaled(1, blocks.len() as u64) as usize;
+            let (name, index) = blocks.remove(blocks.len() - distance);
+            self.cluster.trace(Node::from(replica), format_args!("gets a damaged {name}[{index}]"));
+            match self.rng.u8(..4) {
+                0 => disk.corrupt_block(&name, index),
+                1 => disk.mark_unreadable(&name, index),
+                _ => {
+                    let offset = self.rng.draw_scaled(0, BLOCK_SIZE as u64 - 1) as usize;
+                    disk.flip_bit(&name, index as usize * BLOCK_SIZE + offset);
+                }
+            }
+        }
+        if self.rng.bool() {
+            self.crash_replica(replica);
+        }
+    }
+
+    pub(super) fn damage_file(&mut self, replica: ReplicaId) {
+        if !self.reserve_empty_boot(replica) {
+            return;
+        }
+        self.crash_replica(replica);
+        let disk = self.cluster.get_disk(replica);
+        let memory = disk.get_memory();
+        memory.restore_power();
+        let snapshot = self.snapshots.iter().rfind(|snapshot| snapshot.replica == replica);
+        let mut names = memory.list_files().expect("the disk has power");
+        self.rng.shuffle(&mut names);
+        for name in names.into_iter().take(self.rng.draw_scaled(1, 4) as usize) {
+            self.cluster.trace(Node::from(replica), format_args!("gets a damaged {name}"));
+            match (self.rng.u8(..3), snapshot) {
+                (0, _) => memory.remove_file(&name),
+                (1, _) | (_, None) => memory.truncate_file(&name, self.rng.draw_scaled(0, 16)),
+                (_, Some(snapshot)) => disk.restore_file(&name, &snapshot.image),
+            }
+        }
+    }
+
+    pub(super) fn start_device_errors(&mut self, replica: ReplicaId) {
+        let (mut faults, probability) =
+            (DiskFaults::default(), self.rng.draw_element(&[0.03, 0.1, 0.5]));
+        // Each of the last three can hit every copy of the superblock.
+        let kind_count =
+            if self.rng.draw_chance(0.8) && self.reserve_empty_boot(replica) { 5 } else { 2 };
+        match self.rng.u8(..kind_count) {
+            0 => faults.failed_sync = probability,
+            1 => faults.no_space = probability,
+            2 => faults.lost_write = probability,
+            3 => faults.misdirected_write = probability,
+            _ => faults.read_error = probability,
+        }
+        self.cluster.trace(Node::from(replica), format_args!("has {faults:?}"));
+        self.cluster.get_disk(replica).set_faults(faults);
+        self.schedule_end(FaultEnd::RepairDevice(replica));
+    }
+
+    pub(super) fn fill_disk(&mut self, replica: ReplicaId) {
+        let count = self.rng.draw_scaled(1, self.get_replica_count() as u64) as usize;
+        let duration = self.draw_fault_duration() * 2;
+        for replica in self.draw_group(replica, count) {
+            self.cluster.trace(Node::from(replica), format_args!("has a full disk"));
+            let memory = self.cluster.get_disk(replica).get_memory();
+            memory.set_capacity(memory.count_used_bytes());
+            self.schedule_end_after(duration, FaultEnd::RepairDevice(replica));
+        }
+    }
+}

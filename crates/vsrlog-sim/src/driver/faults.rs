@@ -1,0 +1,264 @@
+//! The kinds of faults, and those of processes and clocks. Each fault schedules its own end.
+
+use std::time::Duration;
+
+use vsrlog_core::types::ReplicaId;
+
+use super::{Driver, Step};
+use crate::cluster::{BootFailure, Stage};
+use crate::disk::DiskFaults;
+use crate::network::{LinkState, Node, RuleId};
+use crate::random::RngExt;
+
+const YEAR_MS: u64 = 365 * 86_400_000;
+
+macro_rules! define_faults {
+    ($($(#[$attribute:meta])* $name:ident = $weight:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub(super) enum Fault { $($(#[$attribute])* $name,)* }
+
+        impl Fault {
+            /// Every fault with its relative frequency.
+            pub(super) const WEIGHTS: &[(Self, usize)] = &[$((Self::$name, $weight),)*];
+
+            fn get_mark(self) -> &'static str {
+                match self { $(Self::$name => concat!("fault: ", stringify!($name)),)* }
+            }
+        }
+    };
+}
+
+define_faults! {
+    Crash = 4,
+    /// A zone, a random group or all replicas crash at the same instant.
+    PowerLoss = 1,
+    Pause = 2,
+    Stall = 2,
+    Slowdown = 1,
+    WallClockJump = 1,
+    MonotonicClockError = 1,
+    /// One replica loses its inbound links, its outbound links or both.
+    Isolation = 3,
+    Partition = 4,
+    /// One client loses its links to some replicas.
+    ClientPartition = 1,
+    /// Packets of some commands are lost on some links.
+    SelectiveLoss = 3,
+    /// Such packets arrive, or arrive again, much later.
+    LongDelay = 3,
+    /// A replica's last packets arrive after it has restarted, perhaps with an empty or old disk.
+    DelayAcrossRestart = 2,
+    ErasedDisk = 2,
+    RolledBackDisk = 3,
+    DamagedEntry = 2,
+    DamagedBlock = 1,
+    /// A file is missing, short or an old version.
+    DamagedFile = 1,
+    /// Writes are lost or misdirected, or reads, writes and syncs fail.
+    DeviceErrors = 2,
+    FullDisk = 1,
+    ClientRestart = 1,
+    Cancellation = 1,
+    ConnectionReset = 1,
+    /// Not faults, but as useful right after a milestone.
+    Calls = 1,
+    Reads = 2,
+}
+
+pub(super) enum FaultEnd {
+    Boot(ReplicaId),
+    Resume(ReplicaId),
+    ResumeStage(ReplicaId, Stage),
+    ResetClockRate(ReplicaId),
+    RestoreLinks(Vec<(Node, Node)>),
+    RemoveRule(RuleId),
+    /// Ends the rule, and replays its packets after the duration.
+    ScheduleReplay(RuleId, Duration),
+    ReplayPackets(RuleId),
+    /// Restores the snapshot with this index.
+    RollBack(usize),
+    RepairDevice(ReplicaId),
+}
+
+impl FaultEnd {
+    /// Returns whether the cluster is impaired until this end.
+    fn is_active(&self) -> bool {
+        !matches!(self, Self::ReplayPackets(_) | Self::RollBack(_))
+    }
+}
+
+impl Driver {
+    pub(super) fn draw_fault(&mut self) -> Fault {
+        self.rng.draw_element(&self.parameters.faults)
+    }
+
+    pub(super) fn draw_fault_duration(&mut self) -> Duration {
+        let max_count = self.parameters.max_fault_timeouts;
+        // Most faults are long enough to be noticed.
+        let min_count = self.rng.draw_element(&[0.02, 0.5, 1.0]);
+        self.draw_timeouts(min_count, max_count)
+    }
+
+    pub(super) fn schedule_end(&mut self, end: FaultEnd) {
+        let delay = self.draw_fault_duration();
+        self.schedule_end_after(delay, end);
+    }
+
+    pub(super) fn schedule_end_after(&mut self, delay: Duration, end: FaultEnd) {
+        self.active_fault_count += usize::from(end.is_active());
+        self.schedule_step(delay, Step::EndFault(end));
+    }
+
+    pub(super) fn start_fault(&mut self, fault: Fault, replica: ReplicaId) {
+        if self.active_fault_count >= self.parameters.max_active_faults {
+            return;
+        }
+        self.record_mark(fault.get_mark());
+        match fault {
+            Fault::Crash => self.crash_replica(replica),
+            Fault::PowerLoss => self.cut_power(replica),
+            Fault::Pause if self.cluster.is_running(replica) => {
+                self.cluster.pause_replica(replica);
+                self.schedule_end(FaultEnd::Resume(replica));
+            }
+            Fault::Pause => {}
+            Fault::Stall | Fault::Slowdown => {
+                let stage =
+                    self.rng.draw_element(&[Stage::Write, Stage::Write, Stage::Read, Stage::Apply]);
+                if fault == Fault::Stall {
+                    self.cluster.stall_stage(replica, stage);
+                } else {
+                    self.cluster.slow_stage(replica, stage, self.rng.draw_scaled(4, 256) as u32);
+                }
+                self.schedule_end(FaultEnd::ResumeStage(replica, stage));
+            }
+            Fault::WallClockJump => {
+                let sign = self.rng.draw_element(&[-1, 0, 1, 1]);
+                let offset_ms = sign * self.rng.draw_scaled(100, YEAR_MS) as i64;
+                let replica = self.parameters.wrong_clock.unwrap_or(replica);
+                self.cluster.set_wall_clock_offset(replica, offset_ms);
+            }
+            Fault::MonotonicClockError if self.rng.bool() => {
+                let duration = self.draw_timeouts(0.1, 1000.0);
+                self.cluster.advance_monotonic_clock(replica, duration);
+            }
+            Fault::MonotonicClockError => {
+                self.cluster.set_clock_rate(replica, self.rng.draw_scaled(10, 400));
+                self.schedule_end(FaultEnd::ResetClockRate(replica));
+            }
+            Fault::Isolation => self.isolate_replica(replica),
+            Fault::Partition => self.partition_replicas(replica),
+            Fault::ClientPartition => self.partition_client(replica),
+            Fault::SelectiveLoss => self.drop_selected_packets(replica),
+            Fault::LongDelay => self.delay_selected_packets(replica),
+            Fault::DelayAcrossRestart => self.delay_packets_across_restart(replica),
+            Fault::ErasedDisk => self.erase_disk(replica),
+            Fault::RolledBackDisk => self.prepare_rollback(replica),
+            Fault::DamagedEntry => self.damage_entry(replica),
+            Fault::DamagedBlock => self.damage_block(replica),
+            Fault::DamagedFile => self.damage_file(replica),
+            Fault::DeviceErrors => self.start_device_errors(replica),
+            Fault::FullDisk => self.fill_disk(replica),
+            Fault::ClientRestart => self.restart_client(),
+            Fault::Cancellation => self.cancel_calls(),
+            Fault::ConnectionReset => {
+                let client = self.draw_client();
+                self.cluster.reset_connection(client, replica);
+            }
+            Fault::Calls => self.start_calls(),
+            Fault::Reads => self.read_from_all_replicas(),
+        }
+    }
+
+    pub(super) fn end_fault(&mut self, end: FaultEnd) {
+        self.active_fault_count -= usize::from(end.is_active());
+        match end {
+            FaultEnd::Boot(replica) => self.boot_replica(replica),
+            FaultEnd::Resume(replica) => self.cluster.resume_replica(replica),
+            FaultEnd::ResumeStage(replica, stage) => self.cluster.resume_stage(replica, stage),
+            FaultEnd::ResetClockRate(replica) => self.cluster.set_clock_rate(replica, 100),
+            FaultEnd::RestoreLinks(links) => {
+                for (source, destination) in links {
+                    self.cluster.set_link(source, destination, LinkState::Up);
+                }
+            }
+            FaultEnd::RemoveRule(rule) => self.cluster.remove_rule(rule),
+            FaultEnd::ScheduleReplay(rule, delay) => {
+                self.cluster.remove_rule(rule);
+                self.schedule_end_after(delay, FaultEnd::ReplayPackets(rule));
+            }
+            FaultEnd::ReplayPackets(rule) => self.cluster.replay_packets(rule),
+            FaultEnd::RollBack(index) => self.restore_snapshot(index),
+            FaultEnd::RepairDevice(replica) => {
+                let disk = self.cluster.get_disk(replica);
+                disk.set_faults(DiskFaults::default());
+                disk.get_memory().set_capacity(u64::MAX);
+            }
+        }
+    }
+
+    /// Gives each replica a small, harmless error of its wall clock.
+    pub(super) fn skew_wall_clocks(&mut self) {
+        let max_skew_ms = self.cluster.get_options().protocol.max_clock_offset_ms as i64 / 4;
+        for replica in self.cluster.iter_replicas() {
+            self.cluster.set_wall_clock_offset(replica, self.rng.i64(-max_skew_ms..=max_skew_ms));
+        }
+    }
+
+    pub(super) fn crash_replica(&mut self, replica: ReplicaId) {
+        match self.rng.u8(..4) {
+            0 => self.cluster.kill_replica(replica),
+            1 => self.cluster.crash_replica(replica),
+            _ => self.cluster.crash_during_write(replica),
+        }
+        self.schedule_boot(replica);
+    }
+
+    fn cut_power(&mut self, replica: ReplicaId) {
+        let (zones, replica_count) =
+            (self.cluster.get_options().zones.clone(), self.get_replica_count());
+        let group = match self.rng.u8(..4) {
+            0 => {
+                let is_in_zone =
+                    |other: &ReplicaId| zones[other.to_index()] == zones[replica.to_index()];
+                self.cluster.iter_replicas().filter(is_in_zone).collect()
+            }
+            1 => {
+                let count = self.rng.usize(1..=replica_count);
+                self.draw_group(replica, count)
+            }
+            _ => self.draw_group(replica, replica_count),
+        };
+        for replica in group {
+            self.cluster.crash_during_write(replica);
+            self.schedule_boot(replica);
+        }
+    }
+
+    pub(super) fn schedule_boot(&mut self, replica: ReplicaId) {
+        if !std::mem::replace(&mut self.is_boot_scheduled[replica.to_index()], true) {
+            let downtime = self.draw_timeouts(0.01, self.parameters.max_downtime_timeouts);
+            self.schedule_end_after(downtime, FaultEnd::Boot(replica));
+        }
+    }
+
+    /// A replica that fails to boot stays down until [`Step::RestartStoppedReplicas`] finds it. So
+    /// a second rolled-back disk waits until the first one is verified.
+    fn boot_replica(&mut self, replica: ReplicaId) {
+        self.is_boot_scheduled[replica.to_index()] = false;
+        let memory = self.cluster.get_disk(replica).get_memory();
+        memory.restore_power();
+        if self.rng.draw_chance(0.1) {
+            memory.schedule_power_loss(self.rng.draw_scaled(0, 64));
+        }
+        let trust_disk = self.rng.draw_chance(self.parameters.trust_disk_probability);
+        match self.cluster.boot_replica(replica, trust_disk) {
+            Ok(()) => {
+                self.may_boot_empty[replica.to_index()] = false;
+                self.replay_since_snapshot(replica);
+            }
+            Err(BootFailure::DeviceError) => self.schedule_boot(replica),
+            Err(BootFailure::ExcessRollback) => self.record_mark("boot: PostponedRollback"),
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! Progress after the faults have stopped.
+//!
+//! Whether the cluster must make progress is decided from the real state of the healed replicas:
+//! their standings, and which of their entries can still be read. Otherwise it must wait, which the
+//! safety checkers verify.
+
+use std::time::Duration;
+
+use vsrlog_core::message::Standing;
+use vsrlog_core::types::{Instant, ReplicaId};
+
+use super::faults::FaultEnd;
+use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
+use super::{Driver, Step};
+use crate::clock::get_true_wall_time;
+use crate::cluster::{BootFailure, Cluster};
+use crate::network::{ClientId, LinkState, NetworkOptions};
+use crate::random::RngExt;
+use crate::state_machine::CallId;
+
+/// The limit for progress, in configured suspicion timeouts. After faults, the effective timeout may
+/// be 16 times as long, and a view change may back off by a factor of 32 more.
+const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
+/// How long a cluster that must wait is observed, in suspicion timeouts.
+const WAIT_TIMEOUT_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Expectation {
+    Progress,
+    /// Too few replicas may vote, or too few are healed to commit.
+    WaitForReplicas,
+    /// No healed replica can read an entry that may have committed.
+    WaitForIntactCopy,
+}
+
+/// A healed replica stopped because of latent damage, so the expectation may have changed.
+struct ReplicaStopped;
+
+impl Driver {
+    pub(super) fn check_liveness(&mut self) {
+        self.stop_faults();
+        let client = self.cluster.add_client();
+        if self.rng.bool() {
+            let group = self.heal_quorum();
+            let mark = match self.await_progress(&group, &[client]) {
+                Expectation::Progress => "liveness: QuorumProgressed",
+                _ => "liveness: QuorumHadToWait",
+            };
+            self.record_mark(mark);
+        }
+
+        self.record_mark("liveness: HealedAll");
+        self.cluster.heal_links();
+        let all = self.list_other_replicas(&[]);
+        all.iter().for_each(|&replica| self.cluster.resume_replica(replica));
+        let clients: Vec<_> = self.cluster.iter_clients().collect();
+        let mut expectation = self.await_progress(&all, &clients);
+        if expectation == Expectation::WaitForReplicas {
+            self.trust_current_disks();
+            expectation = self.await_progress(&all, &clients);
+        }
+        if expectation == Expectation::Progress && self.rng.draw_chance(0.2) {
+            self.record_mark("liveness: FinalPowerLoss");
+            all.iter().for_each(|&replica| self.cluster.crash_during_write(replica));
+            expectation = self.await_progress(&all, &[client]);
+        }
+        self.record_mark(match expectation {
+            Expectation::Progress => "liveness: AllProgressed",
+            Expectation::WaitForReplicas => "liveness: WaitedForReplicas",
+            Expectation::WaitForIntactCopy => "liveness: WaitedForIntactCopy",
+        });
+    }
+
+    /// Ends every fault. Replicas that are down stay down, and wrong wall clocks stay wrong.
+    fn stop_faults(&mut self) {
+        self.record_mark("liveness: StoppedFaults");
+        while let Some((_, step)) = self.steps.pop_event(Instant(u64::MAX)) {
+            match step {
+                Step::EndFault(FaultEnd::Boot(_) | FaultEnd::RollBack(_)) => {}
+                Step::EndFault(end) => self.end_fault(end),
+                _ => {}
+            }
+        }
+        for replica in self.cluster.iter_replicas() {
+            // This also cancels a scheduled power loss.
+            self.cluster.get_disk(replica).get_memory().restore_power();
+        }
+        // A little loss remains in some seeds, to expose any message that is never repeated.
+        let loss_probability = self.rng.draw_element(&[0.0, 0.0, 0.02]);
+        let options = self.cluster.get_network_options_mut();
+        let NetworkOptions { min_delay, max_delay, encode_probability, .. } = *options;
+        *options = NetworkOptions {
+            min_delay,
+            max_delay,
+            loss_probability,
+            encode_probability,
+            ..NetworkOptions::default()
+        };
+    }
+
+    /// Draws a group that is about as large as a quorum. The other replicas stay down, stay paused
+    /// or keep arbitrary one-way cuts.
+    fn heal_quorum(&mut self) -> Vec<ReplicaId> {
+        let membership = self.cluster.get_membership();
+        let quorum = membership.get_view_change_quorum().max(membership.get_replication_quorum());
+        let count = self.get_replica_count().min(quorum + self.rng.draw_element(&[0, 0, 1]));
+        let first = ReplicaId(self.rng.u8(..self.get_replica_count() as u8));
+        let group = self.draw_group(first, count);
+        self.cluster.trace("driver", format_args!("heals {group:?}"));
+        for replica in self.list_other_replicas(&group) {
+            match self.rng.u8(..4) {
+                0 => self.cluster.crash_during_write(replica),
+                1 if self.cluster.is_running(replica) => self.cluster.pause_replica(replica),
+                _ => {
+                    let mut draw_probability = || self.rng.draw_element(&[0.0, 0.3, 0.7, 1.0]);
+                    let (outbound, inbound) = (draw_probability(), draw_probability());
+                    for other in self.list_other_replicas(&[replica]) {
+                        if self.rng.draw_chance(outbound) {
+                            self.cluster.set_link(replica, other, LinkState::Cut);
+                        }
+                        if self.rng.draw_chance(inbound) {
+                            self.cluster.set_link(other, replica, LinkState::Cut);
+                        }
+                    }
+                }
+            }
+        }
+        group
+    }
+
+    /// Restarts the unverified replicas with `--trust-disk`, as an operator who knows the truth.
+    fn trust_current_disks(&mut self) {
+        for replica in self.cluster.iter_replicas() {
+            let is_unverified = self.cluster.find_status(replica).map(|status| status.standing)
+                == Some(Standing::Unverified);
+            if is_unverified && !self.cluster.get_protocol_checker().is_rolled_back(replica) {
+                self.cluster.kill_replica(replica);
+                if self.cluster.boot_replica(replica, true).is_ok() {
+                    self.record_mark("liveness: OperatorTrustedDisk");
+                }
+            }
+        }
+    }
+
+    /// Boots `group`, and checks that it serves `clients` and converges if it has to.
+    fn await_progress(&mut self, group: &[ReplicaId], clients: &[ClientId]) -> Expectation {
+        loop {
+            group.iter().for_each(|&replica| self.ensure_running(replica));
+            let expectation = self.compute_expectation(group);
+            self.cluster.trace("driver", format_args!("expects {expectation:?}"));
+            if expectation != Expectation::Progress {
+                self.cluster.submit_request(clients[0]);
+                self.cluster.run_for(self.cluster.get_suspicion_timeout() * WAIT_TIMEOUT_COUNT);
+                return expectation;
+            }
+            if self.require_progress(group, clients).is_ok() {
+                return expectation;
+            }
+        }
+    }
+
+    fn ensure_running(&mut self, replica: ReplicaId) {
+        if !self.cluster.is_running(replica)
+            && self.cluster.boot_replica(replica, false) == Err(BootFailure::ExcessRollback)
+        {
+            self.cluster.erase_disk(replica);
+            self.cluster.restart_replica(replica);
+        }
+    }
+
+    fn compute_expectation(&mut self, group: &[ReplicaId]) -> Expectation {
+        let mut holders = Vec::new();
+        for &replica in group {
+            let head = self.cluster.get_protocol_checker().get_synced_head(replica);
+            let damaged_ops = self.cluster.list_damaged_ops(replica);
+            holders.push((self.cluster.get_status(replica).standing, head, damaged_ops));
+        }
+        let log = &self.cluster.get_protocol_checker().log;
+        let has_intact_copy = |view, op| {
+            let mut copies =
+                holders.iter().filter(|(_, head, _)| log.contains_entry(head, view, op));
+            copies.any(|(_, _, damaged_ops)| damaged_ops.binary_search(&op).is_err())
+        };
+        let committed_log = self.cluster.get_committed_log();
+        let (mut standings, mut usable_standings) = (Vec::new(), Vec::new());
+        for (standing, head, damaged_ops) in &holders {
+            standings.push(*standing);
+            if damaged_ops.iter().all(|&op| has_intact_copy(head.view, op)) {
+                usable_standings.push(*standing);
+            }
+        }
+        if !self.is_vote_quorum(&standings) {
+            Expectation::WaitForReplicas
+        } else if !self.is_vote_quorum(&usable_standings)
+            || !committed_log.iter().all(|header| has_intact_copy(header.view, header.op))
+        {
+            Expectation::WaitForIntactCopy
+        } else {
+            Expectation::Progress
+        }
+    }
+
+    fn is_vote_quorum(&self, standings: &[Standing]) -> bool {
+        let count_replicas =
+            |standing| standings.iter().filter(|&&other| other == standing).count();
+        let tolerance = self.cluster.get_options().protocol.rollback_tolerance;
+        let quorum =
+            self.get_replica_count() / 2 + 1 + count_replicas(Standing::Unverified).min(tolerance);
+        standings.len() - count_replicas(Standing::Empty) >= quorum.min(self.get_replica_count())
+    }
+
+    fn require_progress(
+        &mut self,
+        group: &[ReplicaId],
+        clients: &[ClientId],
+    ) -> Result<(), ReplicaStopped> {
+        let deadline =
+            self.cluster.get_time() + self.cluster.get_suspicion_timeout() * PROGRESS_TIMEOUT_COUNT;
+        let is_everything_healed = group.len() == self.get_replica_count();
+        for &client in clients {
+            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
+            // A closed session leaves its slot to the next client. The last one stays.
+            if is_everything_healed && Some(&client) != clients.last() {
+                let is_idle = |cluster: &Cluster| cluster.iter_pending_calls(client).len() == 0;
+                self.require_condition(group, deadline, "the end of all calls", is_idle)?;
+                self.cluster.close_client(client);
+                self.cluster.restart_client(client);
+            }
+        }
+        let client = clients[clients.len() - 1];
+        for &replica in group {
+            self.require_answer(group, deadline, |cluster| cluster.start_read(client, replica))?;
+        }
+        self.require_condition(group, deadline, "convergence", |cluster| {
+            cluster.has_converged(group)
+        })?;
+        if is_everything_healed {
+            self.require_scrubbed_disks(group, deadline)?;
+            self.require_current_timestamp(group, deadline, client)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats a call until it is answered. It may fail, for example if its session expires.
+    fn require_answer(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        start_call: impl Fn(&mut Cluster) -> CallId,
+    ) -> Result<CallId, ReplicaStopped> {
+        loop {
+            let call = start_call(&mut self.cluster);
+            let is_complete = |cluster: &Cluster| cluster.get_result(call).is_some();
+            self.require_condition(
+                group,
+                deadline,
+                &format!("an answer to {call:?}"),
+                is_complete,
+            )?;
+            if self.cluster.get_result(call).is_some_and(|result| result.is_ok()) {
+                return Ok(call);
+            }
+            self.run_one_timeout(group, deadline, "a successful call")?;
+        }
+    }
+
+    fn require_scrubbed_disks(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), ReplicaStopped> {
+        if self.cluster.get_options().protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS {
+            return Ok(());
+        }
+        for &replica in group {
+            while !self.cluster.list_damaged_ops(replica).is_empty() {
+                self.record_mark("liveness: WaitedForScrubber");
+                self.run_one_timeout(group, deadline, "the repair of latent damage")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the log's time does not stay behind the correct clocks.
+    fn require_current_timestamp(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        client: ClientId,
+    ) -> Result<(), ReplicaStopped> {
+        let Some(max_error) = self.cluster.get_protocol_checker().find_max_timestamp_error() else {
+            return Ok(());
+        };
+        let start_time = get_true_wall_time(self.cluster.get_time());
+        let call =
+            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
+        let op = self.cluster.find_executed_op(call).expect("the request was answered");
+        let timestamp = self.cluster.get_committed_log()[op.0 as usize - 1].timestamp;
+        let lag = Duration::from_nanos(start_time.0.saturating_sub(timestamp.0));
+        assert!(lag <= max_error, "the timestamp of op {op} is {lag:?} behind the correct clocks");
+        Ok(())
+    }
+
+    fn run_one_timeout(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        goal: &str,
+    ) -> Result<(), ReplicaStopped> {
+        let end = self.cluster.get_time() + self.cluster.get_suspicion_timeout();
+        self.require_condition(group, deadline, goal, |cluster| cluster.get_time() >= end)
+    }
+
+    fn require_condition(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        goal: &str,
+        condition: impl Fn(&Cluster) -> bool,
+    ) -> Result<(), ReplicaStopped> {
+        let has_stopped = |cluster: &Cluster| !group.iter().all(|&id| cluster.is_running(id));
+        let timeout = deadline - self.cluster.get_time();
+        let is_done =
+            self.cluster.run_until(timeout, |cluster| has_stopped(cluster) || condition(cluster));
+        assert!(
+            is_done,
+            "no progress: the healed replicas {group:?} never reached {goal}\n{}",
+            self.cluster
+        );
+        if has_stopped(&self.cluster) { Err(ReplicaStopped) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,221 @@
+//! The random driver: one seed is one cluster, one workload and one schedule of faults.
+//!
+//! A seed enables only a random subset of the faults, with random intensities (swarm testing),
+//! because a bug often needs many faults of a few kinds and none of the others. Faults start at
+//! random times, and right after a replica's [`Milestone`]s. Then they stop, and the cluster must
+//! make progress: first with only a quorum healed, and then with everything.
+
+mod disk_faults;
+mod faults;
+mod liveness;
+mod network_faults;
+mod parameters;
+mod workload;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use vsrlog_core::types::ReplicaId;
+
+use self::disk_faults::Snapshot;
+use self::faults::{Fault, FaultEnd};
+use self::parameters::Parameters;
+use crate::cluster::Cluster;
+use crate::coverage::Coverage;
+use crate::event_queue::EventQueue;
+use crate::random::RngExt;
+
+/// What the driver prints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verbosity {
+    /// Nothing.
+    Silent,
+    /// The parameters and every event except heartbeats.
+    Events,
+    /// Heartbeats too.
+    Heartbeats,
+}
+
+/// The outcome of a seed that passed. Two runs of a seed give equal reports.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// See [`Cluster::compute_digest`].
+    pub digest: u64,
+    /// The number of events.
+    pub step_count: u64,
+    /// The number of committed ops.
+    pub op_count: u64,
+    /// The number of started views.
+    pub view_count: u64,
+    /// The rare branches that were reached.
+    pub coverage: Coverage,
+}
+
+enum Step {
+    StartCalls,
+    StartRandomFault,
+    StartFault(Fault, ReplicaId),
+    EndFault(FaultEnd),
+    /// Schedules a boot of the replicas that stopped by themselves.
+    RestartStoppedReplicas,
+}
+
+struct Driver {
+    cluster: Cluster,
+    parameters: Parameters,
+    rng: Rng,
+    steps: EventQueue<Step>,
+    /// The number of scheduled [`Step::EndFault`]s that count towards `max_active_faults`.
+    active_fault_count: usize,
+    /// Whether a [`FaultEnd::Boot`] is scheduled, by replica.
+    is_boot_scheduled: Vec<bool>,
+    /// Whether the disk has had a fault that may make the next boot empty, by replica.
+    may_boot_empty: Vec<bool>,
+    snapshots: Vec<Snapshot>,
+}
+
+/// Runs `seed`. Panics on a violation.
+pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
+    // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
+    let mut rng = Rng::with_seed(seed).fork();
+    let mut options = parameters::draw_cluster_options(&mut rng);
+    options.is_tracing = verbosity != Verbosity::Silent;
+    options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
+    let parameters = Parameters::draw(&mut rng, &options);
+    if options.is_tracing {
+        println!("{options:?}\n{parameters:?}");
+    }
+    let replica_count = options.zones.len();
+    let mut driver = Driver {
+        cluster: Cluster::new(options),
+        parameters,
+        rng,
+        steps: EventQueue::new(),
+        active_fault_count: 0,
+        is_boot_scheduled: vec![false; replica_count],
+        may_boot_empty: vec![false; replica_count],
+        snapshots: Vec::new(),
+    };
+    driver.run_faults();
+    driver.check_liveness();
+    let cluster = driver.cluster;
+    Report {
+        digest: cluster.compute_digest() ^ driver.rng.get_seed(),
+        step_count: cluster.get_step_count(),
+        op_count: cluster.get_commit().0,
+        view_count: cluster.count_started_views() as u64,
+        coverage: cluster.get_coverage().clone(),
+    }
+}
+
+impl Driver {
+    fn run_faults(&mut self) {
+        for _ in 0..self.parameters.workload.client_count {
+            self.cluster.add_client();
+        }
+        self.skew_wall_clocks();
+        let first_fault_delay = self.draw_timeouts(0.1, 4.0);
+        self.schedule_step(first_fault_delay, Step::StartRandomFault);
+        self.schedule_step(Duration::ZERO, Step::StartCalls);
+        self.schedule_step(Duration::ZERO, Step::RestartStoppedReplicas);
+        let end = self.cluster.get_time() + self.parameters.duration;
+        while self.cluster.get_time() < end {
+            let limit = self.steps.get_next_time().map_or(end, |time| time.min(end));
+            if self.cluster.run_step(limit) {
+                self.react_to_milestones();
+            } else if let Some((_, step)) = self.steps.pop_event(limit) {
+                self.perform_step(step);
+            }
+        }
+    }
+
+    fn perform_step(&mut self, step: Step) {
+        match step {
+            Step::StartCalls => {
+                self.start_calls();
+                let interval = self.parameters.workload.interval;
+                let delay = self.rng.draw_duration(interval / 8, interval * 4);
+                self.schedule_step(delay, Step::StartCalls);
+            }
+            Step::StartRandomFault => {
+                let (fault, replica) = (self.draw_fault(), self.draw_replica());
+                self.start_fault(fault, replica);
+                let interval = self.parameters.fault_interval;
+                let delay = self.rng.draw_duration(interval / 8, interval * 4);
+                self.schedule_step(delay, Step::StartRandomFault);
+            }
+            Step::StartFault(fault, replica) => self.start_fault(fault, replica),
+            Step::EndFault(end) => self.end_fault(end),
+            Step::RestartStoppedReplicas => {
+                for replica in self.cluster.iter_replicas() {
+                    if !self.cluster.is_running(replica) {
+                        self.schedule_boot(replica);
+                    }
+                }
+                let delay = self.cluster.get_suspicion_timeout();
+                self.schedule_step(delay, Step::RestartStoppedReplicas);
+            }
+        }
+    }
+
+    fn react_to_milestones(&mut self) {
+        for index in 0..self.cluster.get_milestones().len() {
+            let Some(&(replica, milestone)) = self.cluster.get_milestones().get(index) else {
+                break;
+            };
+            let mut triggers = self.parameters.triggers.iter();
+            let Some(trigger) = triggers.find(|trigger| trigger.milestone == milestone) else {
+                continue;
+            };
+            if !self.rng.draw_chance(trigger.probability) {
+                continue;
+            }
+            let fault = trigger.fault.unwrap_or_else(|| self.draw_fault());
+            let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
+            // Without a delay, the messages that the replica has just sent are still in flight.
+            let max_delay = self.cluster.get_options().network.max_delay;
+            let delay = max_delay * self.rng.draw_element(&[0, 0, 0, 1, 2, 4]);
+            let delay = self.rng.draw_duration(delay / 4, delay);
+            self.schedule_step(delay, Step::StartFault(fault, replica));
+        }
+    }
+
+    fn schedule_step(&mut self, delay: Duration, step: Step) {
+        self.steps.push_event(self.cluster.get_time() + delay, step);
+    }
+
+    /// Draws a duration from `min_count` to `max_count` suspicion timeouts.
+    fn draw_timeouts(&mut self, min_count: f64, max_count: f64) -> Duration {
+        let timeout = self.cluster.get_suspicion_timeout();
+        self.rng.draw_duration(timeout.mul_f64(min_count), timeout.mul_f64(max_count))
+    }
+
+    /// Draws a replica, with a bias towards the primary.
+    fn draw_replica(&mut self) -> ReplicaId {
+        let replica = ReplicaId(self.rng.u8(..self.get_replica_count() as u8));
+        let prefers_primary = self.rng.draw_chance(self.parameters.primary_bias);
+        self.cluster.find_primary().filter(|_| prefers_primary).unwrap_or(replica)
+    }
+
+    /// Draws `count` replicas, among them `first`.
+    fn draw_group(&mut self, first: ReplicaId, count: usize) -> Vec<ReplicaId> {
+        let mut group = self.list_other_replicas(&[first]);
+        self.rng.shuffle(&mut group);
+        group.truncate(count - 1);
+        group.push(first);
+        group
+    }
+
+    fn list_other_replicas(&self, group: &[ReplicaId]) -> Vec<ReplicaId> {
+        self.cluster.iter_replicas().filter(|replica| !group.contains(replica)).collect()
+    }
+
+    fn get_replica_count(&self) -> usize {
+        self.cluster.get_membership().get_replica_count()
+    }
+
+    fn record_mark(&mut self, name: &'static str) {
+        self.cluster.trace("driver", format_args!("{name}"));
+        self.cluster.get_coverage_mut().record_mark(name);
+    }
+}

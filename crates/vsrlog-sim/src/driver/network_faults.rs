@@ -1,0 +1,139 @@
+//! Partitions, and the selective loss and delay of packets.
+
+use vsrlog_core::message::Payload;
+use vsrlog_core::types::{ReplicaId, ReplicaSet};
+
+use super::Driver;
+use super::faults::{Fault, FaultEnd};
+use crate::network::{LinkState, Node, Packet};
+use crate::random::RngExt;
+
+const COMMAND_CLASS_COUNT: u32 = 11;
+
+/// Groups the commands that a fault affects together.
+fn get_command_class(payload: &Payload) -> u32 {
+    match payload {
+        Payload::Heartbeat(_) => 0,
+        Payload::Prepare(..) => 1,
+        Payload::PrepareOk(_) => 2,
+        Payload::DoViewChange(..) => 3,
+        Payload::ConfirmVote(_) => 4,
+        Payload::ConfirmVoteOk(_) => 5,
+        Payload::StartView(..) => 6,
+        Payload::Recovery(_) | Payload::RecoveryResponse(_) => 7,
+        Payload::RequestRange(_) | Payload::RangeUnavailable(_) => 8,
+        Payload::ConfirmView(_)
+        | Payload::ConfirmViewOk(_)
+        | Payload::RequestReadIndex(_)
+        | Payload::ReadIndex(_) => 9,
+        _ => 10,
+    }
+}
+
+fn list_links(sources: &[ReplicaId], destinations: &[ReplicaId]) -> Vec<(Node, Node)> {
+    let pairs = sources.iter().flat_map(|&a| destinations.iter().map(move |&b| (a, b)));
+    pairs.filter(|(a, b)| a != b).map(|(a, b)| (a.into(), b.into())).collect()
+}
+
+impl Driver {
+    pub(super) fn isolate_replica(&mut self, replica: ReplicaId) {
+        let links = list_links(&[replica], &self.list_other_replicas(&[replica]));
+        self.interrupt_links(links);
+    }
+
+    pub(super) fn partition_replicas(&mut self, replica: ReplicaId) {
+        let all: Vec<_> = self.cluster.iter_replicas().collect();
+        let count = self.rng.usize(1..=all.len().div_ceil(2));
+        let group = self.draw_group(replica, count);
+        let mut others = self.list_other_replicas(&group);
+        let links = match self.rng.u8(..8) {
+            // The others reach each other only through the group.
+            0 => list_links(&others, &others),
+            // One replica stays linked to both sides.
+            1 => {
+                self.rng.shuffle(&mut others);
+                others.pop();
+                list_links(&group, &others)
+            }
+            2 | 3 => {
+                let (mut links, probability) = (list_links(&all, &all), self.rng.f64() / 2.0);
+                links.retain(|_| self.rng.draw_chance(probability));
+                links
+            }
+            _ => list_links(&group, &others),
+        };
+        self.interrupt_links(links);
+    }
+
+    pub(super) fn partition_client(&mut self, replica: ReplicaId) {
+        let (client, count) = (self.draw_client(), self.rng.usize(1..=self.get_replica_count()));
+        let group = self.draw_group(replica, count);
+        self.interrupt_links(group.into_iter().map(|id| (client.into(), id.into())).collect());
+    }
+
+    /// Cuts or holds `links`, their reverse directions, or both.
+    fn interrupt_links(&mut self, links: Vec<(Node, Node)>) {
+        let reversed = links.iter().map(|&(source, destination)| (destination, source));
+        let links: Vec<_> = match self.rng.u8(..5) {
+            0 => reversed.collect(),
+            1 => links,
+            _ => reversed.chain(links.iter().copied()).collect(),
+        };
+        let state = self.rng.draw_element(&[LinkState::Cut, LinkState::Cut, LinkState::Held]);
+        for &(source, destination) in &links {
+            self.cluster.set_link(source, destination, state);
+        }
+        self.schedule_end(FaultEnd::RestoreLinks(links));
+    }
+
+    /// Draws a predicate for some commands from or to a group around `replica`.
+    fn draw_packet_filter(&mut self, replica: ReplicaId) -> impl Fn(&Packet) -> bool + use<> {
+        let classes = match self.rng.u8(..4) {
+            // Entries, so that logs diverge and views fail to commit.
+            0 => 1 << 1,
+            1 => 1 << self.rng.u32(..COMMAND_CLASS_COUNT),
+            2 => self.rng.u32(..) & self.rng.u32(..),
+            _ => self.rng.u32(..),
+        };
+        let count = self.rng.draw_scaled(1, self.get_replica_count() as u64) as usize;
+        let group: ReplicaSet = self.draw_group(replica, count).into_iter().collect();
+        let is_outbound = self.rng.bool();
+        let description =
+            format_args!("classes {classes:#b}, group {:#b}, outbound {is_outbound}", group.0);
+        self.cluster.trace("driver", description);
+        move |packet| {
+            let node = if is_outbound { packet.source } else { packet.destination };
+            classes >> get_command_class(&packet.message.payload) & 1 == 1
+                && matches!(node, Node::Replica(replica) if group.contains(replica))
+        }
+    }
+
+    pub(super) fn drop_selected_packets(&mut self, replica: ReplicaId) {
+        let filter = self.draw_packet_filter(replica);
+        let rule = self.cluster.drop_packets(filter);
+        self.schedule_end(FaultEnd::RemoveRule(rule));
+    }
+
+    pub(super) fn delay_selected_packets(&mut self, replica: ReplicaId) {
+        let filter = self.draw_packet_filter(replica);
+        let rule = match self.rng.draw_chance(0.7) {
+            true => self.cluster.drop_packets(filter),
+            false => self.cluster.copy_packets(filter),
+        };
+        let delay = self.draw_timeouts(0.1, 32.0);
+        self.schedule_end(FaultEnd::ScheduleReplay(rule, delay));
+    }
+
+    pub(super) fn delay_packets_across_restart(&mut self, replica: ReplicaId) {
+        let rule = self.cluster.drop_packets(move |packet| packet.source == replica);
+        let (window, delay) =
+            (self.cluster.get_options().network.max_delay, self.draw_timeouts(0.2, 16.0));
+        self.crash_replica(replica);
+        self.schedule_end_after(window, FaultEnd::ScheduleReplay(rule, delay));
+        match self.rng.draw_element(&[Fault::Crash, Fault::ErasedDisk, Fault::RolledBackDisk]) {
+            Fault::ErasedDisk => self.erase_disk(replica),
+            Fault::RolledBackDisk => self.restore_latest_snapshot(replica),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! What a seed draws before it starts. Times are multiples of the heartbeat interval, and limits
+//! are small enough for a few hundred ops to reach them.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use vsrlog_core::client::ClientConfig;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_storage::{BLOCK_SIZE, StorageOptions};
+
+use super::faults::Fault;
+use super::workload::Workload;
+use crate::cluster::{ClusterOptions, HostDelays, Milestone};
+use crate::network::NetworkOptions;
+use crate::random::RngExt;
+
+/// A scrub interval that no run reaches.
+pub(super) const DISABLED_SCRUB_INTERVAL_MS: u64 = 86_400_000;
+
+/// The milestones that may start a fault, each with the highest probability per occurrence.
+const TRIGGER_MILESTONES: &[(Milestone, f64)] = &[
+    (Milestone::Acknowledged, 0.05),
+    (Milestone::Replied, 0.1),
+    (Milestone::Voted, 0.3),
+    (Milestone::RequestedConfirmation, 0.3),
+    (Milestone::ConfirmedVote, 0.3),
+    (Milestone::AnsweredProbe, 0.3),
+    (Milestone::Traced(TraceEvent::ProposedView), 0.7),
+    (Milestone::Traced(TraceEvent::SelectedOtherLog), 0.9),
+    (Milestone::Traced(TraceEvent::StartedView), 0.9),
+    (Milestone::Traced(TraceEvent::TruncatedLog), 0.9),
+    (Milestone::Traced(TraceEvent::VerifiedByRecovery), 0.9),
+    (Milestone::Traced(TraceEvent::VerifiedByViewChange), 0.3),
+    (Milestone::Traced(TraceEvent::RepairedDamage), 0.5),
+];
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trigger {
+    pub(super) milestone: Milestone,
+    pub(super) probability: f64,
+    /// `None` draws a fault each time.
+    pub(super) fault: Option<Fault>,
+}
+
+#[derive(Debug)]
+pub(super) struct Parameters {
+    /// The length of the phase with faults.
+    pub(super) duration: Duration,
+    pub(super) workload: Workload,
+    /// The enabled faults, each repeated according to its weight.
+    pub(super) faults: Vec<Fault>,
+    pub(super) triggers: Vec<Trigger>,
+    pub(super) fault_interval: Duration,
+    /// The longest fault and the longest downtime, in suspicion timeouts.
+    pub(super) max_fault_timeouts: f64,
+    pub(super) max_downtime_timeouts: f64,
+    pub(super) max_active_faults: usize,
+    /// The probability that a fault is aimed at the primary.
+    pub(super) primary_bias: f64,
+    /// The number of replicas that may be empty at the same time.
+    pub(super) max_empty_count: usize,
+    /// The only replica whose wall clock may be wrong, or `None` for all.
+    pub(super) wrong_clock: Option<ReplicaId>,
+    pub(super) trust_disk_probability: f64,
+}
+
+impl Parameters {
+    pub(super) fn draw(rng: &mut Rng, options: &ClusterOptions) -> Self {
+        let timeout = Duration::from_millis(options.protocol.suspicion_timeout_ms);
+        let duration = timeout * rng.u32(10..=50);
+        let replica_count = options.zones.len();
+
+        let enable_probability = rng.draw_element(&[0.15, 0.3, 0.3, 0.5, 0.9]);
+        let mut faults =
+            vec![rng.draw_element(&[Fault::Crash, Fault::Partition, Fault::Isolation])];
+        for &(fault, weight) in Fault::WEIGHTS {
+            if rng.draw_chance(enable_probability) {
+                faults.extend(std::iter::repeat_n(fault, weight * rng.usize(1..=3)));
+            }
+        }
+        let trigger_probability = rng.draw_element(&[0.0, 0.15, 0.3, 0.6]);
+        let mut triggers = Vec::new();
+        for &(milestone, max_probability) in TRIGGER_MILESTONES {
+            if rng.draw_chance(trigger_probability) {
+                let probability = max_probability * rng.draw_element(&[0.1, 0.3, 1.0]);
+                let fault = rng.bool().then(|| rng.draw_element(&faults));
+                triggers.push(Trigger { milestone, probability, fault });
+            }
+        }
+        Self {
+            duration,
+            workload: Workload::draw(rng, duration, &options.protocol),
+            faults,
+            triggers,
+            fault_interval: rng.draw_duration(timeout / 4, timeout * 4),
+            max_fault_timeouts: rng.draw_element(&[2.0, 4.0, 8.0, 16.0]),
+            max_downtime_timeouts: rng.draw_element(&[0.1, 1.0, 4.0, 8.0]),
+            max_active_faults: rng.draw_element(&[1, 2, 3, 3, 4, 6, 12]),
+            primary_bias: rng.draw_element(&[0.0, 0.3, 0.6]),
+            // Beyond a minority the cluster has to wait for ever, which a few seeds check.
+            max_empty_count: if rng.draw_chance(0.05) {
+                replica_count
+            } else {
+                (replica_count - 1) / 2
+            },
+            wrong_clock: rng.draw_chance(0.8).then(|| ReplicaId(rng.u8(..replica_count as u8))),
+            trust_disk_probability: rng.draw_element(&[0.0, 0.0, 0.0, 0.3]),
+        }
+    }
+}
+
+pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
+    let protocol = draw_protocol_config(rng);
+    let heartbeat = Duration::from_millis(protocol.heartbeat_interval_ms);
+    let timeout = Duration::from_millis(protocol.suspicion_timeout_ms);
+    let mut draw_delays = |min_divisor, max_divisor| {
+        let max = rng.draw_duration(heartbeat / min_divisor, heartbeat / max_divisor);
+        max / rng.u32(1..=16)..=max
+    };
+    let delays = HostDelays {
+        batch: draw_delays(1000, 10),
+        write: draw_delays(100, 2),
+        read: draw_delays(500, 8),
+        apply: draw_delays(1000, 20),
+        idle: heartbeat * rng.u32(1..=8),
+    };
+    let no_delay = Duration::ZERO..=Duration::ZERO;
+    ClusterOptions {
+        seed: rng.u64(..),
+        zones: draw_zones(rng),
+        storage: StorageOptions {
+            segment_size: BLOCK_SIZE as u64 * rng.draw_scaled(2, 32),
+            spare_segment_count: rng.usize(1..=2),
+            max_history_run_count: rng.draw_scaled(1, 16) as usize,
+            ..StorageOptions::default()
+        },
+        client: ClientConfig {
+            max_pending_bytes: draw_limit(rng, 16 << 10, 64 << 10),
+            max_in_flight_bytes: draw_limit(rng, 1, 16 << 10),
+            max_reads_in_flight: draw_limit(rng, 1, 8),
+            retry_timeout: rng.draw_duration(heartbeat, timeout * 2),
+            max_retry_bytes: draw_limit(rng, 1, 4 << 10),
+            rejection_backoff: rng.draw_duration(heartbeat / 4, heartbeat * 2),
+            max_backoff: timeout * rng.u32(2..=4),
+            ..ClientConfig::default()
+        },
+        network: draw_network_options(rng, heartbeat, timeout),
+        delays: if rng.bool() { delays } else { HostDelays { batch: no_delay, ..delays } },
+        protocol,
+        ..ClusterOptions::default()
+    }
+}
+
+fn draw_zones(rng: &mut Rng) -> Vec<u8> {
+    if rng.draw_chance(0.25) {
+        return vec![0, 0, 1, 1, 2, 2];
+    }
+    let replica_count =
+        rng.draw_element(&[1, 2, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7, 8, 9]);
+    let (zone_count, is_balanced) = (rng.u8(1..=replica_count), rng.draw_chance(0.7));
+    let draw_zone = |replica| if is_balanced { replica % zone_count } else { rng.u8(..zone_count) };
+    (0..replica_count).map(draw_zone).collect()
+}
+
+/// Draws a limit from `min` to `max`, or in a third of the draws one that no run reaches.
+fn draw_limit(rng: &mut Rng, min: u64, max: u64) -> usize {
+    if rng.u8(..3) == 0 { 1 << 22 } else { rng.draw_scaled(min, max) as usize }
+}
+
+fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
+    let heartbeat_interval_ms = rng.draw_element(&[5, 20, 50, 100]);
+    let timeout_ms = heartbeat_interval_ms * rng.draw_element(&[3, 3, 4, 4, 5, 6, 12]);
+    ProtocolConfig {
+        heartbeat_interval_ms,
+        suspicion_timeout_ms: timeout_ms,
+        lag_timeout_ms: timeout_ms * rng.draw_scaled(1, 8),
+        handover_interval_ms: timeout_ms * rng.draw_scaled(1, 16),
+        session_timeout_ms: timeout_ms * rng.draw_scaled(3, 60),
+        max_clock_offset_ms: timeout_ms * rng.draw_scaled(1, 8),
+        rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),
+        max_request_bytes: rng.draw_scaled(64, 10_000) as usize,
+        max_sessions: draw_limit(rng, 2, 16),
+        max_requests_in_flight: rng.draw_scaled(1, 64) as u16,
+        max_retained_reply_bytes: draw_limit(rng, 1, 16 << 10),
+        max_pipeline_ops: draw_limit(rng, 1, 32),
+        max_pipeline_bytes: draw_limit(rng, 64, 32 << 10),
+        max_queue_bytes: draw_limit(rng, 64, 32 << 10),
+        log_cache_bytes: draw_limit(rng, 0, 16 << 10),
+        max_range_bytes: draw_limit(rng, 64, 16 << 10),
+        repair_window_bytes: draw_limit(rng, 64, 32 << 10),
+        max_history_views: rng.draw_scaled(1, 8) as usize,
+        scrub_bytes_per_s: rng.draw_scaled(4 << 20, 64 << 20) as usize,
+        scrub_interval_ms: match rng.bool() {
+            true => timeout_ms * rng.draw_scaled(4, 16),
+            false => DISABLED_SCRUB_INTERVAL_MS,
+        },
+    }
+}
+
+fn draw_network_options(rng: &mut Rng, heartbeat: Duration, timeout: Duration) -> NetworkOptions {
+    let max_delay = rng.draw_duration(heartbeat / 64, heartbeat / 2);
+    let reorder_probability = rng.draw_intensity(0.3);
+    NetworkOptions {
+        min_delay: max_delay / rng.u32(1..=16),
+        max_delay,
+        loss_probability: rng.draw_intensity(0.3),
+        duplicate_probability: rng.draw_intensity(0.3),
+        reorder_probability,
+        control_reorder_probability: reorder_probability.max(rng.draw_intensity(0.6)),
+        max_reorder_delay: rng.draw_duration(heartbeat, timeout * 32),
+        damage_probability: rng.draw_intensity(0.05),
+        encode_probability: rng.draw_intensity(0.2),
+    }
+}

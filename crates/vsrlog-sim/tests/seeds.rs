@@ -1,0 +1,26 @@
+//! A fixed range of the random driver's seeds.
+
+use vsrlog_core::TraceEvent;
+use vsrlog_sim::{Verbosity, check_seeds, run_seed};
+
+const SEED_COUNT: u64 = 2000;
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_rare_branch() {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    let summary = check_seeds(0..SEED_COUNT, thread_count, 1, |_| {});
+
+    if let Some(failure) = summary.failures.first() {
+        panic!("{failure}");
+    }
+    let is_unreached = |&&event: &&TraceEvent| summary.coverage.count_event(event) == 0;
+    let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
+    assert!(unreached_events.is_empty(), "no seed reached {unreached_events:?}");
+    // A fault model that leaves most clusters waiting would make the check of progress vacuous.
+    assert!(summary.coverage.count_mark("liveness: AllProgressed") > SEED_COUNT * 8 / 10);
+}
+
+#[test]
+fn tracing_does_not_change_a_run() {
+    assert_eq!(run_seed(1, Verbosity::Silent), run_seed(1, Verbosity::Heartbeats));
+}
