@@ -30,6 +30,8 @@ enum PendingWrite {
 pub(super) enum Reader {
     Executor,
     Scrubber,
+    Retry,
+    Successor,
     Peer { replica: ReplicaId, slot: usize },
 }
 
@@ -296,11 +298,22 @@ impl Log {
         if first_op > last_op {
             return false;
         }
+        self.issue_read(reader, first_op, last_op, actions);
+        true
+    }
+
+    /// Starts a disk read of synced ops, damaged or not.
+    pub(super) fn issue_read(
+        &mut self,
+        reader: Reader,
+        first_op: OpNumber,
+        last_op: OpNumber,
+        actions: &mut Actions,
+    ) {
         self.read_count += 1;
         let (id, max_bytes) = (self.read_count, self.max_range_bytes);
         self.pending_reads.insert(id, PendingRead { reader, generation: self.generation });
         actions.push_back(Action::Read(ReadCommand { id, first_op, last_op, max_bytes }));
-        true
     }
 
     /// Ends a read. Entries that are returned are entries of the log as it is now. Otherwise the

@@ -12,6 +12,7 @@
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
+//! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
 
 mod action;
@@ -29,6 +30,7 @@ mod range_server;
 mod reads;
 mod recovery;
 mod repair;
+mod salvage;
 mod scrubber;
 mod status;
 mod target;
@@ -53,6 +55,7 @@ use self::range_server::RangeServer;
 use self::reads::Reads;
 use self::recovery::RecoveryProgress;
 use self::repair::Repair;
+use self::salvage::Salvage;
 use self::scrubber::Scrubber;
 use self::view_change::Voter;
 use crate::config::ProtocolConfig;
@@ -111,6 +114,7 @@ pub struct Replica {
     election: Election,
     recovery: RecoveryProgress,
     repair: Repair,
+    salvage: Salvage,
     range_server: RangeServer,
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
@@ -145,6 +149,7 @@ impl Replica {
             election: Election::default(),
             recovery: RecoveryProgress::default(),
             repair: Repair::new(boot_id),
+            salvage: Salvage::default(),
             range_server: RangeServer::default(),
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
@@ -261,6 +266,8 @@ impl Replica {
         match self.log.complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.apply_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
+            Some((Reader::Retry, entries)) => self.handle_retried_read(&entries),
+            Some((Reader::Successor, entries)) => self.handle_successor_read(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
                 self.send_range(replica, slot, &entries)
             }
@@ -299,6 +306,7 @@ impl Replica {
             self.advance_admission();
             self.advance_reads();
             self.advance_repair();
+            self.advance_salvage();
             self.advance_range_server();
             self.advance_scrubber();
             self.advance_heartbeat();

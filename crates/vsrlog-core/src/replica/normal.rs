@@ -93,8 +93,8 @@ impl Replica {
         }
         if self.log.find_missing_ops().is_some()
             && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)
-            && let Some(copies) =
-                find_authentic_prefix(&entries, self.log.get_history(), prepare.commit)
+            && let Some(copies) = (self.salvage.is_expected(&entries).then(|| entries.clone()))
+                .or_else(|| find_authentic_prefix(&entries, self.log.get_history(), prepare.commit))
             && self.log.repair_entries(&copies, &mut self.actions)
         {
             self.record_view_change_progress();

@@ -15,9 +15,10 @@ use crate::message::{Payload, RangeUnavailable, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The number of concurrent transfers to one replica. A transfer's slot is its id modulo this.
-pub(super) const TRANSFER_SLOT_COUNT: usize = 2;
+pub(super) const TRANSFER_SLOT_COUNT: usize = 3;
 const EXTENSION_SLOT: usize = 0;
 const DAMAGE_SLOT: usize = 1;
+const SALVAGE_SLOT: usize = 2;
 /// A transfer's timeout doubles at most this many times while no source delivers anything.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
@@ -62,6 +63,15 @@ impl Repair {
     pub(super) fn abandon_extension(&mut self) {
         self.fetches[EXTENSION_SLOT] = Fetch::default();
     }
+
+    pub(super) fn draw_op(&mut self, first_op: OpNumber, last_op: OpNumber) -> OpNumber {
+        OpNumber(self.random.u64(first_op.0..=last_op.0))
+    }
+}
+
+fn draw_transfer_id(random: &mut fastrand::Rng, slot: usize) -> u64 {
+    let slot_count = TRANSFER_SLOT_COUNT as u64;
+    random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64
 }
 
 /// Ops to fetch, and the op up to which each linked replica seems to hold them.
@@ -188,12 +198,19 @@ impl Replica {
             }
             return;
         };
-        let slot_count = TRANSFER_SLOT_COUNT as u64;
-        let transfer_id =
-            self.repair.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64;
+        let transfer_id = draw_transfer_id(&mut self.repair.random, slot);
         let request = RequestRange { transfer_id, first_op, last_op: last_op.min(available_op) };
         let transfer = *fetch.transfer.insert(Transfer { source, request, deadline });
         self.send_range_request(transfer);
+    }
+
+    /// Asks every linked replica for the entry at `op`, once.
+    pub(super) fn request_from_all(&mut self, op: OpNumber) {
+        let transfer_id = draw_transfer_id(&mut self.repair.random, SALVAGE_SLOT);
+        for source in self.peers.get_linked().iter() {
+            let request = RequestRange { transfer_id, first_op: op, last_op: op };
+            self.send_range_request(Transfer { source, request, deadline: self.get_now() });
+        }
     }
 
     /// The jitter keeps retries from resonating with periodic loss.

@@ -9,8 +9,8 @@ use vsrlog_core::session::Registration;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
 
-/// One read each for the executor and the scrubber, and two for each peer.
-const MAX_READ_COUNT: usize = 2 * MAX_REPLICA_COUNT;
+/// Four reads for the replica itself, and three for each peer.
+const MAX_READ_COUNT: usize = 4 + 3 * (MAX_REPLICA_COUNT - 1);
 
 /// What one boot has issued and its environment has not finished.
 #[derive(Clone, Default)]
