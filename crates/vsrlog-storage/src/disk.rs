@@ -57,6 +57,10 @@ pub trait Disk: Send + Sync {
     /// been written.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()>;
 
+    /// Gives the file `name` the unused name `new_name`. After a power loss before
+    /// [`Disk::sync_directory`], it has either name.
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
+
     /// Makes the readable content of the file `name` durable, whichever process wrote it.
     fn sync_file(&self, name: &str) -> io::Result<()>;
 

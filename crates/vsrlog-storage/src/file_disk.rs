@@ -152,6 +152,13 @@ impl Disk for FileDisk {
         file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))
     }
 
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        rustix::fs::renameat(&self.directory, name, &self.directory, new_name)?;
+        let mut files = self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
+        files.retain(|(open_name, _)| open_name != name && open_name != new_name);
+        Ok(())
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.open_file(name, OFlags::empty())?.sync_all()
     }

@@ -36,6 +36,7 @@
 
 #![forbid(unsafe_code)]
 
+mod chunks;
 mod disk;
 mod error;
 mod file_disk;
@@ -54,6 +55,7 @@ mod segment;
 mod superblock;
 mod writer;
 
+pub use chunks::{CHUNK_FILE_NAME, DiskChunkStore};
 pub use disk::{BLOCK_SIZE, Block, Disk};
 pub use error::StorageError;
 pub use file_disk::FileDisk;

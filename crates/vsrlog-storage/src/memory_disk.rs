@@ -1,7 +1,7 @@
 //! A deterministic in-memory [`Disk`] with injectable faults, for tests and the simulator.
 //!
-//! Files hold what a read returns. Beside them is a record of what is not durable yet: new file
-//! names, and the previous content of blocks whose write did not complete. A power loss resolves
+//! Files hold what a read returns. Beside them is a record of what is not durable yet: new and
+//! changed file names, and the previous content of blocks whose write did not complete. A power loss resolves
 //! each of those at random, sector by sector, which covers torn, lost and reordered writes.
 //!
 //! Share one disk through an [`Arc`]. [`Clone`] makes an independent copy, which shares the memory
@@ -53,7 +53,8 @@ struct MemoryFile {
     /// The durable content of each block whose readable content is not durable.
     unsynced_blocks: BTreeMap<usize, StoredBlock>,
     unreadable_blocks: BTreeSet<usize>,
-    is_name_durable: bool,
+    /// The name as of the last sync of the directory.
+    durable_name: Option<String>,
 }
 
 impl MemoryFile {
@@ -141,10 +142,14 @@ impl DiskState {
     fn cut_power(&mut self) {
         self.has_power = false;
         self.power_loss_operation = None;
-        self.files.retain(|_, file| file.is_name_durable || self.rng.bool());
-        for file in self.files.values_mut() {
-            file.is_name_durable = true;
-            file.tear_unsynced_blocks(&mut self.rng);
+        for (name, mut file) in std::mem::take(&mut self.files) {
+            if file.durable_name.as_ref() != Some(&name) && self.rng.bool() {
+                file.durable_name = Some(name);
+            }
+            if let Some(name) = file.durable_name.clone() {
+                file.tear_unsynced_blocks(&mut self.rng);
+                self.files.insert(name, file);
+            }
         }
     }
 
@@ -414,6 +419,14 @@ impl Disk for MemoryDisk {
         })
     }
 
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.run_operation(|state, _| {
+            let file = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+            state.files.insert(new_name.to_owned(), file);
+            Ok(())
+        })
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.run_operation(|state, is_interrupted| {
             state.begin_sync(is_interrupted)?;
@@ -425,7 +438,9 @@ impl Disk for MemoryDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.run_operation(|state, is_interrupted| {
             state.begin_sync(is_interrupted)?;
-            state.files.values_mut().for_each(|file| file.is_name_durable = true);
+            for (name, file) in &mut state.files {
+                file.durable_name = Some(name.clone());
+            }
             Ok(())
         })
     }

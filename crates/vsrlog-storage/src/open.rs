@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use vsrlog_core::storage::{DurableState, StoredState};
 
+use crate::chunks::DiskChunkStore;
 use crate::disk::{Disk, list_files, sync_directory};
 use crate::error::StorageError;
 use crate::options::{ReplicaIdentity, StorageOptions};
@@ -56,6 +57,8 @@ pub struct Storage {
     pub preparer: SegmentPreparer,
     /// Finds latent damage.
     pub scrubber: Scrubber,
+    /// Holds the chunks of checkpoints.
+    pub chunks: Arc<DiskChunkStore>,
 }
 
 impl Storage {
@@ -110,6 +113,13 @@ impl Storage {
             superblock_files,
             log.earlier_segments_size,
         );
-        Ok(Self { stored_state, writer, reader, preparer: SegmentPreparer::new(pool), scrubber })
+        Ok(Self {
+            stored_state,
+            writer,
+            reader,
+            preparer: SegmentPreparer::new(pool),
+            scrubber,
+            chunks: Arc::default(),
+        })
     }
 }

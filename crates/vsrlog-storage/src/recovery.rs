@@ -46,6 +46,7 @@ impl RecoveredLog {
             history: self.anchor.history.clone(),
             damaged_ranges: self.index.lock_shared().list_damaged_ranges(),
             has_discarded_tail: !self.discarded_blocks.is_empty(),
+            ..StoredState::default()
         }
     }
 }

@@ -121,6 +121,11 @@ impl LogWriter {
         !self.is_disk_full && !self.pool.is_disk_full() && self.get_log_size() < self.max_log_size
     }
 
+    /// Returns the op after which the log starts. Any call that writes may advance it.
+    pub fn get_trimmed_op(&self) -> OpNumber {
+        OpNumber(0)
+    }
+
     /// Returns the size of the WAL in bytes, without spare segments.
     pub fn get_log_size(&self) -> u64 {
         let block_count = u64::from(self.superblock.anchor.position.block);
@@ -174,7 +179,7 @@ impl LogWriter {
             WriteOperation::Repair(entries) if self.contains_entry(&entries[0]) => {
                 self.write_repairs(entries, queue)?
             }
-            WriteOperation::Repair(_) => return Ok(queue.pop_front().map(|command| command.id)),
+            _ => return Ok(queue.pop_front().map(|command| command.id)),
         };
         Ok(remove_written_entries(queue, entry_count))
     }
