@@ -38,10 +38,11 @@ pub struct ProtocolConfig {
     pub max_retained_reply_bytes: usize,
     /// The largest number of ops that the primary has prepared and not yet synced and applied.
     pub max_pipeline_ops: usize,
-    /// The same limit in bytes. It also bounds what a backup has not yet synced.
+    /// The same limit in bytes. It also bounds what a backup has not yet synced, and what it has
+    /// received ahead of a gap.
     pub max_pipeline_bytes: usize,
     /// The size of each queue: requests that wait for the pipeline, reads that wait for their
-    /// round, entries that arrived out of order, and entries that wait for the state machine.
+    /// round, and entries that wait for the state machine.
     pub max_queue_bytes: usize,
     /// The size of the synced entries that are kept in memory.
     pub log_cache_bytes: usize,
@@ -49,9 +50,15 @@ pub struct ProtocolConfig {
     pub max_range_bytes: usize,
     /// The size of the requested entries that may be in flight to one replica.
     pub repair_window_bytes: usize,
+    /// The size of the chunks that a replica has requested and not yet stored.
+    pub transfer_window_bytes: usize,
+    /// The size of the entries between two checkpoints.
+    pub checkpoint_interval_bytes: usize,
+    /// How long a replica keeps a checkpoint for a peer that it no longer hears.
+    pub checkpoint_lease_ms: u64,
     /// The number of committed views whose first op is remembered.
     pub max_history_views: usize,
-    /// The rate at which the log is read to find latent damage.
+    /// The rate at which the log and the checkpoint are read to find latent damage.
     pub scrub_bytes_per_s: usize,
     /// The pause between two passes of the scrubber.
     pub scrub_interval_ms: u64,
@@ -77,6 +84,9 @@ impl Default for ProtocolConfig {
             log_cache_bytes: 64 * MIB,
             max_range_bytes: 512 * KIB,
             repair_window_bytes: 2 * MIB,
+            transfer_window_bytes: 4 * MIB,
+            checkpoint_interval_bytes: 256 * MIB,
+            checkpoint_lease_ms: 60_000,
             max_history_views: 16,
             scrub_bytes_per_s: 4 * MIB,
             scrub_interval_ms: 60_000,
@@ -124,6 +134,9 @@ impl ProtocolConfig {
             log_cache_bytes: 0, MAX_BYTES;
             max_range_bytes: 1, MAX_PAYLOAD_SIZE;
             repair_window_bytes: 1, MAX_BYTES;
+            transfer_window_bytes: 1, MAX_BYTES;
+            checkpoint_interval_bytes: 1, MAX_BYTES;
+            checkpoint_lease_ms: 1, ONE_DAY_MS;
             max_history_views: 1, 1024;
             scrub_bytes_per_s: 1, MAX_BYTES;
             scrub_interval_ms: 1, 365 * ONE_DAY_MS;

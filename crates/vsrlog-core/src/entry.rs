@@ -60,7 +60,7 @@ impl fmt::Debug for Body {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(u8)]
 pub enum EntryKind {
-    /// The first entry of every view. It has no body.
+    /// The first entry of every view. The body is the [`ViewParameters`](crate::session::ViewParameters).
     ViewStart = 1,
     /// Creates a session. The body is a [`Registration`](crate::session::Registration).
     Register = 2,
@@ -68,6 +68,8 @@ pub enum EntryKind {
     Request = 3,
     /// Ends the session in the header. It has no body.
     Expire = 4,
+    /// Makes every replica take a checkpoint. It has no body.
+    Checkpoint = 5,
 }
 
 /// The header of a log entry.

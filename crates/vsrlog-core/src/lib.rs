@@ -24,4 +24,7 @@ pub mod types;
 
 pub use config::ProtocolConfig;
 pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
-pub use replica::{Action, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, WaitReason};
+pub use replica::{
+    Action, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
+    TransferProgress, WaitReason,
+};

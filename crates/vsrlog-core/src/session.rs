@@ -3,7 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::EntryHeader;
@@ -12,8 +15,29 @@ use crate::types::{ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, S
 /// The bytes charged for a retained reply in addition to its body.
 const REPLY_OVERHEAD_BYTES: usize = 64;
 
+/// The body of a `ViewStart` entry: the primary's settings that affect replicated state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct ViewParameters {
+    /// See [`ProtocolConfig::max_retained_reply_bytes`](crate::ProtocolConfig).
+    pub max_retained_reply_bytes: u64,
+}
+
 /// The body of a `Register` entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
+#[derive(
+    Serialize,
+    Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+)]
 #[repr(C)]
 pub struct Registration {
     /// The client's nonce.
@@ -40,7 +64,7 @@ pub(crate) enum RequestState<'a> {
     ReplyDropped,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Session {
     registration: Registration,
     last_request: RequestNumber,
@@ -60,33 +84,38 @@ fn compute_charge(reply: &Bytes) -> usize {
     reply.len() + REPLY_OVERHEAD_BYTES
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SessionTable {
-    sessions: BTreeMap<SessionId, Session>,
+    /// Copied on write, so that a snapshot costs one pointer per session.
+    sessions: BTreeMap<SessionId, Arc<Session>>,
     reply_bytes: usize,
     max_reply_bytes: usize,
 }
 
 impl SessionTable {
-    pub(crate) fn new(max_reply_bytes: usize) -> Self {
-        Self { sessions: BTreeMap::new(), reply_bytes: 0, max_reply_bytes }
+    pub(crate) fn set_parameters(&mut self, parameters: ViewParameters) {
+        self.max_reply_bytes = parameters.max_retained_reply_bytes as usize;
     }
 
     pub(crate) fn register_session(&mut self, id: SessionId, registration: Registration) {
         let last_request = RequestNumber(0);
-        self.sessions.insert(id, Session { registration, last_request, replies: VecDeque::new() });
+        self.sessions
+            .insert(id, Arc::new(Session { registration, last_request, replies: VecDeque::new() }));
     }
 
     pub(crate) fn expire_session(&mut self, id: SessionId) {
         let mut session =
             self.sessions.remove(&id).expect("the primary expires only live sessions");
-        self.reply_bytes -= session.drop_replies(0);
+        self.reply_bytes -= Arc::make_mut(&mut session).drop_replies(0);
     }
 
     /// Records the execution of a request. `reply` is `None` if it is too large to be sent.
     pub(crate) fn record_reply(&mut self, header: &EntryHeader, reply: Option<Bytes>) {
-        let session =
-            self.sessions.get_mut(&header.session).expect("the primary admits only live sessions");
+        let session = self
+            .sessions
+            .get_mut(&header.session)
+            .map(Arc::make_mut)
+            .expect("the primary admits only live sessions");
         assert_eq!(
             header.request_number,
             session.last_request + 1,
@@ -117,7 +146,8 @@ impl SessionTable {
             if self.reply_bytes <= self.max_reply_bytes / 4 * 3 {
                 break;
             }
-            let session = self.sessions.get_mut(&id).expect("the id comes from the table");
+            let session =
+                self.sessions.get_mut(&id).map(Arc::make_mut).expect("the id comes from the table");
             self.reply_bytes -= session.drop_replies(session.replies.len() - 1);
         }
     }
@@ -139,10 +169,10 @@ impl SessionTable {
 
     pub(crate) fn summarize_sessions(&self) -> Vec<SessionSummary> {
         (self.sessions.iter())
-            .map(|(&id, &Session { registration, last_request, .. })| SessionSummary {
+            .map(|(&id, session)| SessionSummary {
                 id,
-                registration,
-                last_request,
+                registration: session.registration,
+                last_request: session.last_request,
             })
             .collect()
     }

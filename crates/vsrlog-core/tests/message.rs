@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::history::ViewHistory;
 use vsrlog_core::message::*;
@@ -44,7 +45,7 @@ fn create_samples() -> Vec<Message> {
     let confirmation =
         VoteConfirmation { primary_boot_id: boot_id, voter_boot_id: BootId(1), nonce: 2 };
     let read_index_request = RequestReadIndex { boot_id, round: 3 };
-    let standing = Standing::Unverified;
+    let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
     let heartbeat = Heartbeat {
         boot_id,
         sent_at: Instant(1),
@@ -55,6 +56,14 @@ fn create_samples() -> Vec<Message> {
         commit: OpNumber(5),
         acknowledged_op: OpNumber(6),
         processed_op: OpNumber(7),
+        trimmed_op: OpNumber(1),
+        checkpoint: CheckpointDescriptor {
+            head: entries.get_head(),
+            view_start_op: op,
+            manifest: id,
+        },
+        pinned_manifest: id,
+        reply_marks: [ReplyMark { op, checksum: 9 }; 2],
         head_view: View(2),
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
@@ -94,6 +103,9 @@ fn create_samples() -> Vec<Message> {
         Payload::ConfirmViewOk(ViewConfirmation { round: 1 }),
         Payload::RequestReadIndex(read_index_request),
         Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
+        Payload::RequestChunk(ChunkRequest { id }),
+        Payload::Chunk(ChunkRequest { id }, body.clone()),
+        Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::Register(Register { nonce }),
         Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),
         Payload::CloseSession(CloseSession { session }),

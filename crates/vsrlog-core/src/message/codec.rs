@@ -119,7 +119,8 @@ impl Message {
         HEADER_SIZE
             + match &self.payload {
                 Payload::Prepare(_, entries) => entries.compute_encoded_size(),
-                Payload::Request(_, body)
+                Payload::Chunk(_, body)
+                | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::Reply(_, body)
                 | Payload::ReadReply(_, body)
@@ -204,6 +205,8 @@ define_commands! {
         ConfirmViewOk = 13,
         RequestReadIndex = 14,
         ReadIndex = 15,
+        RequestChunk = 16,
+        ChunkUnavailable = 18,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
@@ -212,6 +215,7 @@ define_commands! {
         ViewNotice = 132,
     }
     with_body {
+        Chunk = 17,
         Request = 65,
         Read = 67,
         Reply = 129,

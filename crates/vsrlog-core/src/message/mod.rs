@@ -56,6 +56,9 @@ pub enum Payload {
     ConfirmViewOk(ViewConfirmation),
     RequestReadIndex(RequestReadIndex),
     ReadIndex(ReadIndex),
+    RequestChunk(ChunkRequest),
+    Chunk(ChunkRequest, Body),
+    ChunkUnavailable(ChunkRequest),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -81,7 +84,7 @@ pub enum Lane {
     Control,
     /// New entries from the primary.
     Replication,
-    /// Ranges of entries for a replica that is catching up.
+    /// Ranges of entries and chunks for a replica that is catching up.
     Bulk,
     /// Messages from a client to a replica.
     FromClient,
@@ -95,7 +98,7 @@ impl Payload {
         match self {
             Self::Heartbeat(_) => Lane::Heartbeat,
             Self::Prepare(Prepare { transfer_id: 0, .. }, _) => Lane::Replication,
-            Self::Prepare(..) => Lane::Bulk,
+            Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)
             | Self::ConfirmVote(_)
@@ -105,6 +108,8 @@ impl Payload {
             | Self::RecoveryResponse(_)
             | Self::RequestRange(_)
             | Self::RangeUnavailable(_)
+            | Self::RequestChunk(_)
+            | Self::ChunkUnavailable(_)
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::define_wire_struct;
+use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
@@ -43,6 +44,17 @@ pub enum Role {
 }
 
 define_wire_struct! {
+    /// A running checksum of the state machine's replies.
+    #[derive(Default, Serialize, Deserialize)]
+    ReplyMark {
+        /// The last op that it covers, or zero.
+        op: OpNumber,
+        /// The checksum.
+        checksum: u64,
+    }
+}
+
+define_wire_struct! {
     /// Sent periodically by every replica to every other.
     Heartbeat {
         /// The sender's boot.
@@ -63,6 +75,14 @@ define_wire_struct! {
         acknowledged_op: OpNumber,
         /// The highest op that the sender has both synced and applied.
         processed_op: OpNumber,
+        /// The sender's log holds the ops after this one.
+        trimmed_op: OpNumber,
+        /// The sender's latest checkpoint.
+        checkpoint: CheckpointDescriptor,
+        /// The manifest of the checkpoint that the sender is fetching, or zero.
+        pinned_manifest: ChunkId,
+        /// The sender's latest mark, and its latest periodic one.
+        reply_marks: [ReplyMark; 2],
         /// The view of the entry at `head_op`.
         head_view: View,
         /// The replicas that the sender has recently heard.
@@ -211,5 +231,13 @@ define_wire_struct! {
         request: RequestReadIndex,
         /// The op to apply.
         op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Asks for (`RequestChunk`), carries (`Chunk`) or refuses (`ChunkUnavailable`) a chunk.
+    ChunkRequest {
+        /// The chunk.
+        id: ChunkId,
     }
 }

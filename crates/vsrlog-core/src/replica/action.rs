@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use super::determinism::Divergence;
+use crate::checkpoint::ChunkCommand;
 use crate::executor::ExecutorCommand;
 use crate::message::Message;
 use crate::storage::{ReadCommand, WriteCommand};
@@ -23,8 +25,26 @@ pub enum Action {
     Read(ReadCommand),
     /// Pass this command to the executor after all earlier ones.
     Execute(ExecutorCommand),
+    /// Pass this command to the chunk worker after all earlier ones.
+    Chunk(ChunkCommand),
+    /// Call [`Checkpointer::resume_job`](crate::checkpoint::Checkpointer::resume_job).
+    ResumeCheckpointer,
+    /// Stop the replica, and perform no later action.
+    Stop(FatalError),
     /// An infrequent branch was taken. For logs and coverage reports; it needs no handling.
     Trace(TraceEvent),
+}
+
+/// Why a replica cannot continue.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum FatalError {
+    /// The state machine is not deterministic, and a majority has other results than this replica.
+    #[error("this replica disagrees with a majority, and must be erased before it restarts: {0}")]
+    Diverged(Divergence),
+    /// A checkpoint cannot be written or read, and no peer can help.
+    #[error("checkpoint failed: {0}")]
+    Checkpoint(String),
 }
 
 pub(super) type Actions = VecDeque<Action>;
@@ -99,4 +119,26 @@ define_trace_events! {
     ExpiredSession,
     /// The primary's clock was too far from the median clock to be used.
     CorrectedClock,
+    /// A prefix of the log was trimmed.
+    TrimmedLog,
+    /// A checkpoint was written after a state transfer had superseded it.
+    AbandonedCheckpoint,
+    /// A checkpoint was attempted again after a repair or a full disk.
+    ResumedCheckpoint,
+    /// The executor had to wait for a chunk.
+    ExecutorBlocked,
+    /// A read found a damaged chunk.
+    FoundDamagedChunk,
+    /// An intact copy of a damaged chunk was stored.
+    RepairedChunk,
+    /// The replica pinned a peer's checkpoint.
+    BeganStateTransfer,
+    /// The replica discarded its log and continued it after the pinned checkpoint.
+    ResetLog,
+    /// The pinned checkpoint could not be fetched.
+    AbandonedStateTransfer,
+    /// All chunks of the pinned checkpoint were stored.
+    InstalledCheckpoint,
+    /// A majority had other replies or another checkpoint than this replica.
+    Diverged,
 }

@@ -87,6 +87,14 @@ pub(super) struct Admission {
     queued_bytes: usize,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
+    last_checkpoint_op: OpNumber,
+}
+
+impl Admission {
+    /// A restore cancels the executor's queued commands, so the sessions are requested again.
+    pub(super) fn forget_session_request(&mut self) {
+        self.has_requested_sessions = self.sessions.is_some();
+    }
 }
 
 /// The entries of the next `Prepare`.
@@ -113,7 +121,9 @@ impl Replica {
 
     pub(super) fn handle_sessions_loaded(&mut self, view: View, summaries: Vec<SessionSummary>) {
         let now = self.get_now();
-        if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase) {
+        if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
+            && primary.admission.sessions.is_none()
+        {
             let sessions = primary.admission.sessions.insert(Sessions::default());
             summaries.into_iter().for_each(|summary| sessions.insert_session(summary, now));
         }
@@ -141,19 +151,37 @@ impl Replica {
     }
 
     fn admit_submissions(&mut self, admission: &mut Admission) {
-        let Admission { sessions: Some(sessions), queue, queued_bytes, pipeline, .. } = admission
+        let Admission {
+            sessions: Some(sessions),
+            queue,
+            queued_bytes,
+            pipeline,
+            last_checkpoint_op,
+            ..
+        } = admission
         else {
             return;
         };
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
-        if queue.is_empty() && idle_sessions.len() == 0 {
+        let is_checkpoint_due =
+            self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
+        if queue.is_empty() && idle_sessions.len() == 0 && !is_checkpoint_due {
             return;
         }
         let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());
         let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
+        // It is exempt from the limits, because it is what frees a full log.
+        if is_checkpoint_due {
+            self.push_entry(
+                &mut batch,
+                EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())),
+                pipeline,
+            );
+            *last_checkpoint_op = batch.head.op;
+        }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while batch.head.op < last_allowed_op
-            && self.apply_feed.session_command_count < self.config.max_pipeline_ops
+            && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
         {
             let content = if let Some((client, submission)) = queue.pop_front() {
@@ -168,23 +196,28 @@ impl Replica {
             } else {
                 break;
             };
-            let Some(content) = content else { continue };
-            let size = ENTRY_HEADER_SIZE + content.body.get_bytes().len();
-            if batch.bytes + size > self.config.max_range_bytes {
-                self.flush_batch(&mut batch, pipeline);
+            if let Some(content) = content {
+                self.push_entry(&mut batch, content, pipeline);
             }
-            let entry = Entry::new(
-                &batch.head,
-                self.membership.get_epoch(),
-                self.view,
-                batch.timestamp,
-                content,
-            );
-            batch.head = entry.get_header().to_head();
-            batch.bytes += size;
-            batch.entries.push(entry);
         }
         self.flush_batch(&mut batch, pipeline);
+    }
+
+    fn push_entry(&mut self, batch: &mut Batch, content: EntryContent, pipeline: &mut ByteWindow) {
+        let size = ENTRY_HEADER_SIZE + content.body.get_bytes().len();
+        if batch.bytes + size > self.config.max_range_bytes {
+            self.flush_batch(batch, pipeline);
+        }
+        let entry = Entry::new(
+            &batch.head,
+            self.membership.get_epoch(),
+            self.view,
+            batch.timestamp,
+            content,
+        );
+        batch.head = entry.get_header().to_head();
+        batch.bytes += size;
+        batch.entries.push(entry);
     }
 
     fn flush_batch(&mut self, batch: &mut Batch, pipeline: &mut ByteWindow) {
@@ -316,7 +349,11 @@ impl Replica {
         session.active_at = self.get_now();
         let connection = client.connection;
         if session.connection.replace(connection) != Some(connection) {
-            self.send_session_command(ExecutorCommand::RouteReplies { session: id, connection });
+            self.send_session_command(ExecutorCommand::RouteReplies {
+                view: self.view,
+                session: id,
+                connection,
+            });
         }
     }
 

@@ -1,11 +1,12 @@
-//! Feeds committed entries to the executor, in order and within a window.
+//! Feeds committed entries to the executor, in order and within a window, and takes its reports.
 
-use super::Replica;
 use super::action::Action;
 use super::log::{Load, Reader};
 use super::window::ByteWindow;
-use crate::entry::EntryRange;
-use crate::executor::ExecutorCommand;
+use super::{Phase, Replica};
+use crate::checkpoint::CheckpointDescriptor;
+use crate::entry::{EntryKind, EntryRange};
+use crate::executor::{ExecutorCommand, ExecutorEvent};
 use crate::types::OpNumber;
 
 #[derive(Clone, Debug, Default)]
@@ -13,8 +14,15 @@ pub(super) struct ApplyFeed {
     sent_op: OpNumber,
     applied_op: OpNumber,
     window: ByteWindow,
+    /// Loaded entries after `sent_op`.
+    held_entries: Option<EntryRange>,
+    /// The size of the entries sent since the last `Checkpoint` entry.
+    bytes_since_checkpoint: usize,
+    /// The restores that the executor has not seen yet. Until it has, its reports are of a state
+    /// that is being replaced.
+    unseen_restore_count: usize,
     /// The session commands that the executor has not performed yet.
-    pub(super) session_command_count: usize,
+    session_command_count: usize,
 }
 
 impl ApplyFeed {
@@ -27,13 +35,44 @@ impl ApplyFeed {
         self.applied_op
     }
 
-    pub(super) fn record_applied(&mut self, op: OpNumber) {
-        self.applied_op = op;
-        self.window.release_through(op);
+    pub(super) fn get_bytes_since_checkpoint(&self) -> usize {
+        self.bytes_since_checkpoint
+    }
+
+    pub(super) fn get_session_command_count(&self) -> usize {
+        self.session_command_count
+    }
+
+    /// Returns whether the next entry is a `Checkpoint` that waits for the previous one.
+    pub(super) fn is_waiting_for_checkpoint(&self) -> bool {
+        self.held_entries
+            .as_ref()
+            .is_some_and(|entries| entries[0].get_header().kind == EntryKind::Checkpoint)
     }
 }
 
 impl Replica {
+    /// Handles a report of the executor.
+    pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
+        self.has_new_events = true;
+        match event {
+            ExecutorEvent::SessionsLoaded { view, sessions } => {
+                self.handle_sessions_loaded(view, sessions)
+            }
+            ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
+            ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
+            ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
+            _ if self.apply_feed.unseen_restore_count > 0 => {}
+            ExecutorEvent::Applied { latest, periodic } => {
+                self.apply_feed.applied_op = latest.op;
+                self.apply_feed.window.release_through(latest.op);
+                self.determinism.set_own_marks(latest, periodic);
+            }
+            ExecutorEvent::CheckpointAdopted => self.handle_checkpoint_adopted(),
+            ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
+        }
+    }
+
     /// Returns the highest op that is both synced and applied here.
     pub(super) fn get_processed_op(&self) -> OpNumber {
         self.apply_feed.applied_op.min(self.log.get_synced_op())
@@ -44,27 +83,74 @@ impl Replica {
         self.actions.push_back(Action::Execute(command));
     }
 
+    /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
+    pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
+        self.apply_feed = ApplyFeed {
+            sent_op: checkpoint.head.op,
+            unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
+            session_command_count: self.apply_feed.session_command_count,
+            ..ApplyFeed::default()
+        };
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission.forget_session_request();
+        }
+        self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
+    }
+
     pub(super) fn advance_apply_feed(&mut self) {
         let commit = self.log.get_commit();
         while self.apply_feed.sent_op < commit
             && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
-            && let Load::Ready(entries) = self.log.load_entries(
-                Reader::Executor,
-                self.apply_feed.sent_op + 1,
-                commit,
-                &mut self.actions,
-            )
+            && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
         {
-            self.apply_entries(entries);
+            let next_op = self.apply_feed.sent_op + 1;
+            let entries = match self.apply_feed.held_entries.take() {
+                Some(entries) => entries,
+                None => match self.log.load_entries(
+                    Reader::Executor,
+                    next_op,
+                    commit,
+                    &mut self.actions,
+                ) {
+                    Load::Ready(entries) => entries,
+                    Load::Pending | Load::Unavailable => break,
+                },
+            };
+            // A `Checkpoint` entry is sent alone, so that the capture directly follows it.
+            let checkpoint_entry = entries
+                .iter()
+                .map(|entry| entry.get_header())
+                .find(|header| header.kind == EntryKind::Checkpoint);
+            let last_op = match checkpoint_entry.map(|header| header.op) {
+                Some(op) if op == next_op && self.can_capture() => op,
+                Some(op) => op - 1,
+                None => entries.get_last_op(),
+            };
+            self.apply_feed.held_entries = entries.slice_ops(last_op + 1, commit);
+            if let Some(entries) = entries.slice_ops(next_op, last_op) {
+                self.send_entries(entries);
+            }
         }
     }
 
-    pub(super) fn apply_entries(&mut self, entries: EntryRange) {
-        let feed = &mut self.apply_feed;
-        assert_eq!(entries.get_first_op(), feed.sent_op + 1);
+    /// Takes entries that were read from disk, unless a restore has moved the feed meanwhile.
+    pub(super) fn hold_entries(&mut self, entries: EntryRange) {
+        if entries.get_first_op() == self.apply_feed.sent_op + 1 {
+            self.apply_feed.held_entries = Some(entries);
+        }
+    }
+
+    fn send_entries(&mut self, entries: EntryRange) {
         assert!(entries.get_last_op() <= self.log.get_commit());
+        let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());
+        let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
         feed.sent_op = entries.get_last_op();
-        feed.window.push_range(feed.sent_op, entries.compute_encoded_size());
+        feed.window.push_range(feed.sent_op, bytes);
+        feed.bytes_since_checkpoint =
+            if is_checkpoint { 0 } else { feed.bytes_since_checkpoint + bytes };
         self.actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
+        if is_checkpoint {
+            self.begin_capture();
+        }
     }
 }

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use zerocopy::IntoBytes;
+
 use super::action::{Action, TraceEvent};
 use super::normal::Primary;
 use super::target::TargetLog;
@@ -16,6 +18,7 @@ use crate::history::ViewHistory;
 use crate::message::{
     CLIENT, DoViewChange, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
 };
+use crate::session::ViewParameters;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,7 +130,7 @@ impl Replica {
         self.exclude_unavailable_holders(&mut candidate);
         self.confirm_votes(&mut candidate);
         if let Stage::Fetching { votes, head, target } = &mut candidate.stage {
-            target.extend_log(&mut self.log, self.known_commit, &self.config, &mut self.actions);
+            self.log.advance_commit(self.known_commit.min(target.get_matched_op()));
             if self.find_unavailable_op(target, head).is_none() {
                 return self.start_view(votes, head);
             }
@@ -248,7 +251,11 @@ impl Replica {
     /// Appends the `ViewStart` entry after `head`. It takes the place of the paper's "last normal
     /// view", which therefore cannot run ahead of the log, and it is exempt from every limit.
     fn start_view(&mut self, votes: &Votes, head: &LogHead) {
-        let content = EntryContent::new(EntryKind::ViewStart, Body::new(Vec::new()));
+        let parameters = ViewParameters {
+            max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
+        };
+        let content =
+            EntryContent::new(EntryKind::ViewStart, Body::new(parameters.as_bytes().to_vec()));
         let timestamp = self.compute_timestamp();
         let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
         let mut start =

@@ -196,7 +196,10 @@ impl Replica {
     }
 
     pub(super) fn is_lagging(&self) -> bool {
-        self.election.is_behind_peers || self.log.find_missing_ops().is_some()
+        self.election.is_behind_peers
+            || !self.log.is_complete()
+            || self.checkpoints.is_executor_blocked()
+            || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
     }
 
     /// A replica is behind while it takes longer than `lag_timeout_ms` to process what a replication

@@ -21,6 +21,10 @@ impl Replica {
             commit: self.log.get_commit(),
             acknowledged_op: self.get_acknowledged_op(),
             processed_op: self.get_processed_op(),
+            trimmed_op: self.log.get_trimmed_op(),
+            checkpoint: *self.log.get_checkpoint(),
+            pinned_manifest: self.state_transfer.get_pinned_manifest(),
+            reply_marks: self.determinism.get_own_marks(),
             head_view: head.view,
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
@@ -44,6 +48,7 @@ impl Replica {
         let machine_time = self.clock.get_machine_time().monotonic;
         self.last_heartbeat_at = machine_time.max(Instant(self.last_heartbeat_at.0 + 1));
         let description = self.describe_self();
+        self.compare_results(self.id, &description);
         for replica in self.iter_other_replicas() {
             let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
             let heartbeat = Heartbeat { echo, echo_boot_id, ..description };
@@ -62,6 +67,7 @@ impl Replica {
             return;
         }
         self.learn_commit(heartbeat.commit);
+        self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.view {
             self.handle_prepare_ok(sender, heartbeat.acknowledged_op);

@@ -10,6 +10,7 @@ use rangemap::RangeInclusiveSet;
 
 use super::action::{Action, Actions, TraceEvent};
 use super::cache::EntryCache;
+use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
@@ -23,6 +24,7 @@ enum PendingWrite {
     State { view: View },
     Append { last_op: OpNumber, bytes: usize },
     Repair { first_op: OpNumber, last_op: OpNumber },
+    Checkpoint(CheckpointDescriptor),
 }
 
 /// The user of a read. Each has at most one read in flight.
@@ -44,7 +46,7 @@ pub(super) enum Load {
     Ready(EntryRange),
     /// A read for this reader is in flight.
     Pending,
-    /// The first op is damaged or beyond the head.
+    /// The first op is trimmed, damaged or beyond the head.
     Unavailable,
 }
 
@@ -53,6 +55,13 @@ pub(super) struct Log {
     head: LogHead,
     history: ViewHistory,
     commit: OpNumber,
+    /// The log holds the ops after this one.
+    trimmed_op: OpNumber,
+    /// The checkpoint that the superblock names.
+    checkpoint: CheckpointDescriptor,
+    /// The op of the last checkpoint that was or is being saved.
+    last_checkpoint_op: OpNumber,
+    pending_checkpoint_count: usize,
     synced_op: OpNumber,
     synced_view: View,
     unsynced_bytes: usize,
@@ -75,6 +84,7 @@ pub(super) struct Log {
 impl Log {
     pub(super) fn new(stored: StoredState, config: &ProtocolConfig) -> Self {
         assert!(stored.commit <= stored.head.op && stored.head.view <= stored.durable_state.view);
+        assert!(stored.trimmed_op.max(stored.checkpoint.head.op) <= stored.commit);
         let damaged_ops: RangeInclusiveSet<u64> =
             stored.damaged_ranges.iter().map(|ops| ops.start().0..=ops.end().0).collect();
         let mut history = stored.history;
@@ -83,6 +93,10 @@ impl Log {
             head: stored.head,
             history,
             commit: stored.commit,
+            trimmed_op: stored.trimmed_op,
+            checkpoint: stored.checkpoint,
+            last_checkpoint_op: stored.checkpoint.head.op,
+            pending_checkpoint_count: 0,
             synced_op: stored.head.op,
             synced_view: stored.durable_state.view,
             unsynced_bytes: 0,
@@ -113,6 +127,34 @@ impl Log {
         self.commit
     }
 
+    pub(super) fn get_trimmed_op(&self) -> OpNumber {
+        self.trimmed_op
+    }
+
+    pub(super) fn get_checkpoint(&self) -> &CheckpointDescriptor {
+        &self.checkpoint
+    }
+
+    /// Returns the lowest op of a checkpoint that may be saved.
+    pub(super) fn get_lowest_checkpoint_op(&self) -> OpNumber {
+        self.last_checkpoint_op.max(self.trimmed_op)
+    }
+
+    pub(super) fn is_saving_checkpoint(&self) -> bool {
+        self.pending_checkpoint_count > 0
+    }
+
+    /// Returns whether the log continues the saved checkpoint, so that together they hold every op.
+    pub(super) fn is_complete(&self) -> bool {
+        self.trimmed_op <= self.checkpoint.head.op
+    }
+
+    /// Returns whether the committed `entry` is part of this log.
+    pub(super) fn contains_entry(&self, entry: &LogHead) -> bool {
+        entry.op <= self.commit
+            || entry.op <= self.head.op && self.history.find_view(entry.op) == Some(entry.view)
+    }
+
     pub(super) fn get_synced_op(&self) -> OpNumber {
         self.synced_op
     }
@@ -140,14 +182,18 @@ impl Log {
         self.damaged_ops.get(&op.0).map_or(op, |ops| OpNumber(ops.end() + 1))
     }
 
-    /// Returns the first range of damaged ops that has to be fetched.
-    pub(super) fn find_missing_ops(&self) -> Option<RangeInclusive<OpNumber>> {
-        self.missing_ops.first().map(|ops| OpNumber(*ops.start())..=OpNumber(*ops.end()))
+    /// Returns the first range of damaged ops after `op` that has to be fetched.
+    pub(super) fn find_missing_after(&self, op: OpNumber) -> Option<RangeInclusive<OpNumber>> {
+        let ops = self.missing_ops.iter().find(|ops| *ops.end() > op.0)?;
+        Some(OpNumber(*ops.start()).max(op + 1)..=OpNumber(*ops.end()))
     }
 
     /// Returns the highest op that this replica may count as a synced copy. A damaged entry that
     /// has not committed is no copy, and acknowledgements are cumulative.
     pub(super) fn get_durable_op(&self) -> OpNumber {
+        if !self.is_complete() {
+            return OpNumber(0);
+        }
         self.find_damage_after(self.commit).map_or(self.synced_op, |op| self.synced_op.min(op - 1))
     }
 
@@ -160,6 +206,46 @@ impl Log {
     pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) {
         let pending = PendingWrite::State { view: state.view };
         self.issue_write(WriteOperation::SaveState(state), pending, actions);
+    }
+
+    pub(super) fn save_checkpoint(
+        &mut self,
+        checkpoint: CheckpointDescriptor,
+        actions: &mut Actions,
+    ) {
+        assert!((self.get_lowest_checkpoint_op()..=self.commit).contains(&checkpoint.head.op));
+        self.last_checkpoint_op = checkpoint.head.op;
+        self.pending_checkpoint_count += 1;
+        self.issue_write(
+            WriteOperation::SaveCheckpoint(checkpoint),
+            PendingWrite::Checkpoint(checkpoint),
+            actions,
+        );
+    }
+
+    /// Discards the log, and continues it after the head of `checkpoint`.
+    pub(super) fn reset_to(&mut self, checkpoint: CheckpointDescriptor, actions: &mut Actions) {
+        let op = checkpoint.head.op;
+        assert!(!self.contains_entry(&checkpoint.head));
+        self.truncate_after(self.commit);
+        self.cache = EntryCache::default();
+        (self.head, self.commit, self.history) =
+            (checkpoint.head, op, checkpoint.get_view_run().into());
+        self.record_trimmed(op);
+        self.issue_write(
+            WriteOperation::ResetLog(checkpoint),
+            PendingWrite::Append { last_op: op, bytes: 0 },
+            actions,
+        );
+    }
+
+    /// Records that storage no longer holds the ops up to `op`, and returns whether that is new.
+    pub(super) fn record_trimmed(&mut self, op: OpNumber) -> bool {
+        self.damaged_ops.remove(0..=op.0);
+        self.missing_ops.remove(0..=op.0);
+        let is_new = op > self.trimmed_op;
+        self.trimmed_op = self.trimmed_op.max(op);
+        is_new
     }
 
     /// Appends `entries`, which replace any entries from their first op on. `commit` is the highest
@@ -197,8 +283,8 @@ impl Log {
         self.generation += 1;
         self.synced_op = self.synced_op.min(op);
         self.cache.truncate_after(op);
-        self.damaged_ops.remove(op.0 + 1..=self.head.op.0);
-        self.missing_ops.remove(op.0 + 1..=self.head.op.0);
+        self.damaged_ops.remove(op.0 + 1..=u64::MAX - 1);
+        self.missing_ops.remove(op.0 + 1..=u64::MAX - 1);
         for (_, write) in &mut self.pending_writes {
             if let PendingWrite::Append { last_op, .. } | PendingWrite::Repair { last_op, .. } =
                 write
@@ -251,6 +337,10 @@ impl Log {
                     self.missing_ops.remove(first_op.0..=last_op.0);
                 }
                 PendingWrite::Repair { .. } => {}
+                PendingWrite::Checkpoint(checkpoint) => {
+                    self.checkpoint = checkpoint;
+                    self.pending_checkpoint_count -= 1;
+                }
             }
         }
         self.cache.evict_ranges(self.cache_bytes, self.synced_op);
@@ -283,7 +373,7 @@ impl Log {
         self.pending_reads.values().any(|read| read.reader == reader)
     }
 
-    /// Starts a disk read. Returns false if `first_op` is damaged or not synced.
+    /// Starts a disk read. Returns false if `first_op` is trimmed, damaged or not synced.
     pub(super) fn start_read(
         &mut self,
         reader: Reader,
@@ -293,7 +383,7 @@ impl Log {
     ) -> bool {
         let last_intact_op = self.find_damage_after(first_op - 1).map_or(last_op, |op| op - 1);
         let last_op = last_op.min(last_intact_op).min(self.synced_op);
-        if first_op > last_op {
+        if first_op > last_op || first_op <= self.trimmed_op {
             return false;
         }
         self.read_count += 1;
@@ -326,7 +416,11 @@ impl Log {
 
     fn record_damage(&mut self, ops: RangeInclusive<OpNumber>, actions: &mut Actions) {
         // Storage may still hold, above `synced_op`, a suffix whose truncation is in flight.
-        let (first_op, last_op) = (*ops.start(), self.synced_op.min(*ops.end()));
+        let (first_op, last_op) =
+            (*ops.start().max(&(self.trimmed_op + 1)), self.synced_op.min(*ops.end()));
+        if first_op > last_op {
+            return;
+        }
         self.damaged_ops.insert(first_op.0..=last_op.0);
         self.missing_ops.insert(first_op.0..=last_op.0);
         actions.push_back(Action::Trace(TraceEvent::FoundDamage));

@@ -13,13 +13,18 @@
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
+//! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
+//! | `determinism` | Comparing the state machine's results between replicas |
 
 mod action;
 mod admission;
 mod apply;
 mod cache;
 mod candidate;
+mod checkpoints;
+mod chunks;
 mod clock;
+mod determinism;
 mod election;
 mod heartbeat;
 mod log;
@@ -30,6 +35,7 @@ mod reads;
 mod recovery;
 mod repair;
 mod scrubber;
+mod state_transfer;
 mod status;
 mod target;
 mod view_change;
@@ -37,14 +43,19 @@ mod window;
 
 use std::time::Duration;
 
-pub use action::{Action, TraceEvent};
+pub use action::{Action, FatalError, TraceEvent};
 pub use clock::Now;
+pub use determinism::Divergence;
+pub use state_transfer::TransferProgress;
 pub use status::{ReplicaStatus, WaitReason};
 
 use self::action::Actions;
 use self::admission::Submission;
 use self::apply::ApplyFeed;
+use self::checkpoints::Checkpoints;
+use self::chunks::ChunkFetcher;
 use self::clock::Clock;
+use self::determinism::Determinism;
 use self::election::Election;
 use self::log::{Log, Reader};
 use self::normal::{Backup, Primary};
@@ -54,11 +65,12 @@ use self::reads::Reads;
 use self::recovery::RecoveryProgress;
 use self::repair::Repair;
 use self::scrubber::Scrubber;
+use self::state_transfer::StateTransfer;
 use self::view_change::Voter;
 use crate::config::ProtocolConfig;
-use crate::executor::ExecutorEvent;
+
 use crate::message::{CLIENT, Lane, Message, Payload, Rejection, RejectionReason, Role, Standing};
-use crate::quorum::Membership;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
     BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
@@ -115,6 +127,13 @@ pub struct Replica {
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
     reads: Reads,
+    checkpoints: Checkpoints,
+    state_transfer: StateTransfer,
+    /// The damaged chunks of the checkpoint in use.
+    chunk_repair: ChunkFetcher,
+    /// The chunks that are being read for each peer.
+    served_chunk_counts: [usize; MAX_REPLICA_COUNT],
+    determinism: Determinism,
     /// In machine time.
     next_tick_at: Instant,
     last_heartbeat_at: Instant,
@@ -129,7 +148,7 @@ impl Replica {
         let ReplicaOptions { id, membership, config, boot_id, trust_disk } = options;
         assert!(membership.contains(id) && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
-        Self {
+        let mut replica = Self {
             id,
             boot_id,
             view: stored.durable_state.view,
@@ -149,6 +168,11 @@ impl Replica {
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
             reads: Reads::default(),
+            checkpoints: Checkpoints::default(),
+            state_transfer: StateTransfer::default(),
+            chunk_repair: ChunkFetcher::default(),
+            served_chunk_counts: Default::default(),
+            determinism: Determinism::default(),
             next_tick_at: now.monotonic,
             last_heartbeat_at: Instant(0),
             is_heartbeat_due: false,
@@ -156,7 +180,9 @@ impl Replica {
             actions: Actions::new(),
             membership,
             config,
-        }
+        };
+        replica.restore_stored_checkpoint();
+        replica
     }
 
     /// Advances the clocks. Call it before each batch of events, and at the next deadline.
@@ -207,6 +233,9 @@ impl Replica {
             Payload::Recovery(recovery) => self.handle_recovery(sender, recovery),
             Payload::RequestRange(request) => self.handle_request_range(sender, request),
             Payload::RangeUnavailable(failure) => self.handle_range_unavailable(failure),
+            Payload::RequestChunk(request) => self.handle_request_chunk(sender, request.id),
+            Payload::Chunk(request, body) => self.handle_chunk(sender, request.id, &body),
+            Payload::ChunkUnavailable(request) => self.handle_chunk_unavailable(sender, request.id),
             _ if view < self.view => {}
             Payload::PrepareOk(prepare_ok) => self.handle_prepare_ok(sender, prepare_ok.op),
             Payload::DoViewChange(vote, history) => {
@@ -259,7 +288,7 @@ impl Replica {
     pub fn handle_read_completed(&mut self, id: u64, outcome: ReadOutcome) {
         self.has_new_events = true;
         match self.log.complete_read(id, outcome, &mut self.actions) {
-            Some((Reader::Executor, entries)) => self.apply_entries(entries),
+            Some((Reader::Executor, entries)) => self.hold_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
                 self.send_range(replica, slot, &entries)
@@ -274,16 +303,12 @@ impl Replica {
         self.has_space = has_space;
     }
 
-    /// Handles a report of the executor.
-    pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
-        self.has_new_events = true;
-        match event {
-            ExecutorEvent::Applied(op) => self.apply_feed.record_applied(op),
-            ExecutorEvent::SessionsLoaded { view, sessions } => {
-                self.handle_sessions_loaded(view, sessions)
-            }
-            ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
-            ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
+    /// Records that storage no longer holds the ops up to `op`. Call it after
+    /// [`Replica::handle_write_completed`] for the write that allowed the trimming.
+    pub fn handle_log_trimmed(&mut self, op: OpNumber) {
+        if self.log.record_trimmed(op) {
+            self.has_new_events = true;
+            self.trace_event(TraceEvent::TrimmedLog);
         }
     }
 
@@ -291,14 +316,17 @@ impl Replica {
     pub fn poll_action(&mut self) -> Option<Action> {
         if std::mem::take(&mut self.has_new_events) {
             self.advance_election();
-            self.advance_view_change();
+            self.advance_checkpoints();
             self.advance_log();
+            self.advance_view_change();
             self.advance_recovery();
             self.advance_normal_operation();
             self.advance_apply_feed();
             self.advance_admission();
             self.advance_reads();
             self.advance_repair();
+            self.advance_state_transfer();
+            self.advance_chunk_repair();
             self.advance_range_server();
             self.advance_scrubber();
             self.advance_heartbeat();
@@ -326,6 +354,11 @@ impl Replica {
     fn iter_other_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
         let own_id = self.id;
         self.membership.iter_replicas().filter(move |&replica| replica != own_id)
+    }
+
+    fn is_in_own_zone(&self, replica: ReplicaId) -> bool {
+        let zones = self.membership.get_zones();
+        zones[replica.to_index()] == zones[self.id.to_index()]
     }
 
     fn save_state(&mut self) {

@@ -91,7 +91,7 @@ impl Replica {
         } else if view == self.view {
             self.record_primary_heard(sender);
         }
-        if self.log.find_missing_ops().is_some()
+        if self.log.find_missing_after(OpNumber(0)).is_some()
             && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)
             && let Some(copies) =
                 find_authentic_prefix(&entries, self.log.get_history(), prepare.commit)
@@ -119,9 +119,16 @@ impl Replica {
     }
 
     pub(super) fn advance_log(&mut self) {
+        let max_unsynced_bytes =
+            if self.can_extend_log() { self.config.max_pipeline_bytes } else { 0 };
         if let Some(target) = self.phase.find_target() {
             let matched_op = target.get_matched_op();
-            target.extend_log(&mut self.log, self.known_commit, &self.config, &mut self.actions);
+            target.extend_log(
+                &mut self.log,
+                self.known_commit,
+                max_unsynced_bytes,
+                &mut self.actions,
+            );
             if target.get_matched_op() > matched_op {
                 self.record_view_change_progress();
             }

@@ -101,6 +101,19 @@ impl Peers {
         self.heard.iter().filter_map(|replica| Some((replica, self.find_heartbeat(replica)?)))
     }
 
+    /// Iterates over the last heartbeats that are younger than `max_age`.
+    pub(super) fn iter_recent(
+        &self,
+        now: Instant,
+        max_age: Duration,
+    ) -> impl Iterator<Item = &Heartbeat> {
+        self.peers
+            .iter()
+            .flatten()
+            .filter(move |peer| now - peer.heard_at < max_age)
+            .map(|peer| &peer.heartbeat)
+    }
+
     pub(super) fn iter_linked(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
         self.iter_heard().filter(|&(replica, _)| self.linked.contains(replica))
     }

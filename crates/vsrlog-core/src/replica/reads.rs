@@ -64,7 +64,7 @@ impl Replica {
             Phase::Backup(_) => self.standing == Standing::Verified,
             Phase::Observer | Phase::Voter(_) => false,
         };
-        is_serving && self.reads.total_bytes < self.config.max_queue_bytes
+        is_serving && self.log.is_complete() && self.reads.total_bytes < self.config.max_queue_bytes
     }
 
     pub(super) fn handle_read(
@@ -131,7 +131,8 @@ impl Replica {
         }
     }
 
-    /// Refuses every read that has not reached the executor, because its view has ended.
+    /// Refuses every read that has not reached the executor, because its view has ended or the
+    /// state is being replaced.
     pub(super) fn reject_reads(&mut self) {
         let Reads { waiting, round, confirmed, .. } = &mut self.reads;
         let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(_, reads)| reads))

@@ -80,7 +80,11 @@ impl Replica {
             return;
         }
         match self.find_verification_op() {
-            Some((op, event)) if self.log.get_synced_op() >= op && self.get_matched_op() >= op => {
+            Some((op, event))
+                if self.log.is_complete()
+                    && self.log.get_synced_op() >= op
+                    && self.get_matched_op() >= op =>
+            {
                 self.trace_event(event);
                 self.become_verified();
             }

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::action::TraceEvent;
+use super::state_transfer::STALL_TIMEOUTS;
 use super::{Phase, Replica};
 use crate::message::{Payload, RangeUnavailable, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -35,6 +36,9 @@ struct Fetch {
     failed_sources: ReplicaSet,
     timeout_count: u32,
     not_before: Instant,
+    /// The first op that is needed, and since when.
+    waiting: (OpNumber, Instant),
+    is_stalled: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +62,20 @@ impl Repair {
         }
     }
 
+    /// Returns the op that extends the log, if no peer can supply it.
+    pub(super) fn find_stalled_extension(&self) -> Option<OpNumber> {
+        self.find_stalled_op(EXTENSION_SLOT)
+    }
+
+    /// Returns the damaged op that is being fetched, if no peer can supply it.
+    pub(super) fn find_stalled_damage(&self) -> Option<OpNumber> {
+        self.find_stalled_op(DAMAGE_SLOT)
+    }
+
+    fn find_stalled_op(&self, slot: usize) -> Option<OpNumber> {
+        self.fetches[slot].is_stalled.then_some(self.fetches[slot].waiting.0)
+    }
+
     /// Forgets the transfer towards the previous target.
     pub(super) fn abandon_extension(&mut self) {
         self.fetches[EXTENSION_SLOT] = Fetch::default();
@@ -74,12 +92,33 @@ impl Replica {
     pub(super) fn advance_repair(&mut self) {
         let demand = self.find_extension_demand();
         self.advance_fetch(EXTENSION_SLOT, demand);
-        let demand = self.log.find_missing_ops().map(|ops| {
-            let sources =
-                self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.head_op));
-            Demand { ops, sources: sources.collect() }
-        });
+        let demand = self.find_damage_demand();
         self.advance_fetch(DAMAGE_SLOT, demand);
+    }
+
+    /// Returns whether entries are arriving that close a gap before queued ones.
+    pub(super) fn is_filling_log_gap(&mut self) -> bool {
+        let fetch = &self.repair.fetches[EXTENSION_SLOT];
+        let is_receiving = fetch.transfer.is_some() && fetch.timeout_count == 0;
+        is_receiving
+            && self.phase.find_target().is_some_and(|target| target.get_first_queued_op().is_some())
+    }
+
+    /// Damage that the executor has yet to pass comes first. The rest matters only to peers and after
+    /// a restart, and is repaired while some peer retains it.
+    fn find_damage_demand(&self) -> Option<Demand> {
+        self.log.find_missing_after(OpNumber(0))?;
+        let ops = self.log.find_missing_after(self.apply_feed.get_sent_op()).or_else(|| {
+            self.log.find_missing_after(
+                self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.trimmed_op).min()?,
+            )
+        })?;
+        let sources =
+            self.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.trimmed_op < *ops.start());
+        Some(Demand {
+            sources: sources.map(|(replica, heartbeat)| (replica, heartbeat.head_op)).collect(),
+            ops,
+        })
     }
 
     pub(super) fn handle_range_unavailable(&mut self, failure: RangeUnavailable) {
@@ -105,14 +144,14 @@ impl Replica {
         };
         let target = self.phase.find_target()?;
         let (matched_op, first_queued_op) = (target.get_matched_op(), target.get_first_queued_op());
-        let iter_sources = || {
-            self.peers
-                .iter_linked()
-                .map(|(replica, heartbeat)| (replica, target.find_available_op(heartbeat)))
-        };
+
         let last_op = match first_queued_op {
             Some(op) => op - 1,
-            None => iter_sources().map(|(_, op)| op).fold(required_op, OpNumber::max),
+            None => self
+                .peers
+                .iter_linked()
+                .map(|(_, heartbeat)| target.find_available_op(heartbeat))
+                .fold(required_op, OpNumber::max),
         };
         if last_op <= matched_op || self.repair.last_progress.0 != matched_op {
             self.repair.last_progress = (matched_op, now);
@@ -126,8 +165,18 @@ impl Replica {
             || now - self.repair.last_progress.1 >= self.peers.get_timeout() / 2;
         (is_needed && matched_op < last_op).then(|| Demand {
             ops: matched_op + 1..=last_op,
-            sources: iter_sources()
-                .map(|(replica, op)| (replica, if replica == primary { last_op } else { op }))
+            sources: (self.peers.iter_linked())
+                .filter(|(_, heartbeat)| heartbeat.trimmed_op <= matched_op)
+                .map(|(replica, heartbeat)| {
+                    (
+                        replica,
+                        if replica == primary {
+                            last_op
+                        } else {
+                            target.find_available_op(heartbeat)
+                        },
+                    )
+                })
                 .collect(),
         })
     }
@@ -138,11 +187,18 @@ impl Replica {
         };
         let (now, first_op) = (self.get_now(), *demand.ops.start());
         let deadline = now + self.draw_transfer_timeout(slot);
+        let is_disk_busy = self.log.get_unsynced_bytes() > self.config.repair_window_bytes;
         let fetch = &mut self.repair.fetches[slot];
+        if fetch.waiting.0 != first_op || is_disk_busy {
+            fetch.waiting = (first_op, now);
+        }
+        let has_source = demand.sources.iter().any(|&(_, op)| op >= first_op);
+        fetch.is_stalled = now - fetch.waiting.1
+            >= self.peers.get_timeout() * if has_source { STALL_TIMEOUTS } else { 1 };
         if let Some(transfer) = &mut fetch.transfer {
             if !(transfer.request.first_op..=transfer.request.last_op).contains(&first_op) {
                 fetch.transfer = None;
-            } else if self.log.get_unsynced_bytes() > self.config.repair_window_bytes {
+            } else if is_disk_busy {
                 // The window stays where it is until the disk has caught up.
                 return transfer.deadline = deadline;
             } else if first_op > transfer.request.first_op {
@@ -166,8 +222,7 @@ impl Replica {
     fn start_transfer(&mut self, slot: usize, demand: &Demand, deadline: Instant) {
         let (now, primary) = (self.get_now(), self.get_primary());
         let (first_op, last_op) = (*demand.ops.start(), *demand.ops.end());
-        let zones = self.membership.get_zones();
-        let fetch = &mut self.repair.fetches[slot];
+        let fetch = &self.repair.fetches[slot];
         if now < fetch.not_before {
             return;
         }
@@ -176,12 +231,9 @@ impl Replica {
         let source = (demand.sources.iter())
             .filter(|&&(replica, op)| op >= first_op && !fetch.failed_sources.contains(replica))
             .min_by_key(|&&(replica, op)| {
-                (
-                    op < middle_op,
-                    replica == primary,
-                    zones[replica.to_index()] != zones[self.id.to_index()],
-                )
+                (op < middle_op, replica == primary, !self.is_in_own_zone(replica))
             });
+        let fetch = &mut self.repair.fetches[slot];
         let Some(&(source, available_op)) = source else {
             if std::mem::take(&mut fetch.failed_sources) != ReplicaSet::default() {
                 fetch.not_before = now + self.peers.get_resend_interval();

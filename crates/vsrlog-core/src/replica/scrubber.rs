@@ -1,19 +1,25 @@
-//! Reads the whole log at a low rate, so that damage is found while other copies exist.
+//! Reads the whole log and then the whole checkpoint at a low rate, so that damage is found while
+//! other copies exist.
 
 use std::time::Duration;
 
 use super::Replica;
+use super::action::Action;
 use super::log::Reader;
+use crate::checkpoint::{ChunkCommand, ChunkId};
 use crate::config::ProtocolConfig;
 use crate::entry::EntryRange;
 use crate::types::{Instant, OpNumber};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Scrubber {
     /// The ops of the current pass that are not yet read. A pass ends where the log ended when it
-    /// began, so that a fast-growing log does not starve its oldest entries.
+    /// began, so that a fast-growing log does not starve its oldest entries or the chunks.
     next_op: OpNumber,
     last_op: Option<OpNumber>,
+    /// Chunks are read in the order of their names, which carries over to later checkpoints.
+    previous_chunk: ChunkId,
+    is_reading_chunk: bool,
     next_read_at: Instant,
 }
 
@@ -24,31 +30,67 @@ impl Scrubber {
     }
 
     fn schedule_pass(now: Instant, config: &ProtocolConfig) -> Self {
-        let next_read_at = now + Duration::from_millis(config.scrub_interval_ms);
-        Self { next_op: OpNumber(1), last_op: None, next_read_at }
+        Self {
+            next_read_at: now + Duration::from_millis(config.scrub_interval_ms),
+            ..Self::default()
+        }
     }
 }
 
 impl Replica {
     pub(super) fn advance_scrubber(&mut self) {
         let now = self.get_now();
-        if now < self.scrubber.next_read_at || self.log.is_reading(Reader::Scrubber) {
+        if now < self.scrubber.next_read_at
+            || self.scrubber.is_reading_chunk
+            || self.log.is_reading(Reader::Scrubber)
+        {
             return;
         }
         let synced_op = self.log.get_synced_op();
         let last_op = synced_op.min(*self.scrubber.last_op.get_or_insert(synced_op));
-        let first_op = self.log.skip_damage(self.scrubber.next_op);
-        if !self.log.start_read(Reader::Scrubber, first_op, last_op, &mut self.actions) {
+        let first_op =
+            self.log.skip_damage(self.scrubber.next_op.max(self.log.get_trimmed_op() + 1));
+        if self.log.start_read(Reader::Scrubber, first_op, last_op, &mut self.actions) {
+            return;
+        }
+        if let Some(manifest) = self.log.get_checkpoint().find_manifest() {
+            self.scrubber.is_reading_chunk = true;
+            self.actions.push_back(Action::Chunk(ChunkCommand::Scrub {
+                manifest,
+                previous: self.scrubber.previous_chunk,
+            }));
+        } else {
             self.scrubber = Scrubber::schedule_pass(now, &self.config);
         }
     }
 
     pub(super) fn record_scrubbed(&mut self, entries: &EntryRange) {
-        let bytes = entries.compute_encoded_size() as u32;
-        let pause = Duration::from_nanos(
-            u64::from(bytes) * 1_000_000_000 / self.config.scrub_bytes_per_s as u64,
-        );
         self.scrubber.next_op = entries.get_last_op() + 1;
+        self.pause_scrubber(entries.compute_encoded_size() as u64);
+    }
+
+    pub(super) fn record_scrubbed_chunk(
+        &mut self,
+        manifest: ChunkId,
+        id: Option<ChunkId>,
+        damaged: Option<ChunkId>,
+    ) {
+        self.scrubber.is_reading_chunk = false;
+        if manifest != self.log.get_checkpoint().manifest {
+            return;
+        }
+        damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+        if let Some(id) = id {
+            self.scrubber.previous_chunk = id;
+            self.pause_scrubber(id.size);
+        } else {
+            self.scrubber = Scrubber::schedule_pass(self.get_now(), &self.config);
+        }
+    }
+
+    fn pause_scrubber(&mut self, read_bytes: u64) {
+        let pause =
+            Duration::from_nanos(read_bytes * 1_000_000_000 / self.config.scrub_bytes_per_s as u64);
         self.scrubber.next_read_at = self.get_now() + pause;
     }
 }

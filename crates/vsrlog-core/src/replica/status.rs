@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Phase, Replica};
+use super::{Divergence, Phase, Replica, TransferProgress};
+use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::message::{Role, Standing};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
@@ -35,6 +36,22 @@ pub struct ReplicaStatus {
     pub applied_op: OpNumber,
     /// The number of its entries that are damaged and not yet repaired.
     pub damaged_op_count: u64,
+    /// The number of chunks of its checkpoint that are known to be damaged and not yet repaired.
+    pub damaged_chunk_count: usize,
+    /// Its log holds the ops after this one.
+    pub trimmed_op: OpNumber,
+    /// Its latest checkpoint, which is at op 0 if it has none.
+    pub checkpoint: CheckpointDescriptor,
+    /// The number of checkpoints that it has taken since it started.
+    pub checkpoint_count: u64,
+    /// Whether applying waits for the previous checkpoint to be written.
+    pub is_waiting_for_checkpoint: bool,
+    /// The checkpoint that it is fetching from its peers.
+    pub transfer: Option<TransferProgress>,
+    /// The number of checkpoints that it has begun to fetch since it started.
+    pub transfer_count: u64,
+    /// Set if the replicas' results differ and no majority agrees.
+    pub divergence: Option<Divergence>,
     /// The replicas with which it exchanges heartbeats in both directions.
     pub linked_replicas: Vec<ReplicaId>,
     /// The number of `RequestRange` messages that it has sent since it started.
@@ -69,6 +86,10 @@ pub enum WaitReason {
     ReplicationQuorum { replica_count: usize, required_count: usize },
     #[error("op {op} is damaged here and no reachable replica has supplied an intact copy yet")]
     DamagedEntry { op: OpNumber },
+    #[error("a chunk of the checkpoint is damaged and no reachable replica has supplied it yet")]
+    DamagedChunk,
+    #[error("the replica needs a checkpoint from its peers, because their logs start too late")]
+    StateTransfer,
     #[error("view {view} is being started by replica {primary}")]
     ViewChange { view: View, primary: ReplicaId },
     #[error("the new primary is fetching the log up to op {op}, which may have committed")]
@@ -100,6 +121,14 @@ impl Replica {
             commit: self.log.get_commit(),
             applied_op: self.apply_feed.get_applied_op(),
             damaged_op_count: self.log.count_damaged_ops(),
+            damaged_chunk_count: self.chunk_repair.count_missing(),
+            trimmed_op: self.log.get_trimmed_op(),
+            checkpoint: *self.log.get_checkpoint(),
+            checkpoint_count: self.checkpoints.completed_count,
+            is_waiting_for_checkpoint: self.apply_feed.is_waiting_for_checkpoint(),
+            transfer: self.state_transfer.find_progress(self.get_now()),
+            transfer_count: self.state_transfer.begun_count,
+            divergence: self.determinism.find_divergence(),
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,
             repair_response_count: self.repair.received_range_count,
@@ -131,7 +160,13 @@ impl Replica {
     }
 
     fn find_local_wait(&self) -> Option<WaitReason> {
-        if let Some(op) = self.log.find_damage_after(OpNumber(0)) {
+        if self.state_transfer.is_active() || !self.log.is_complete() {
+            return Some(WaitReason::StateTransfer);
+        }
+        if self.checkpoints.is_executor_blocked() {
+            return Some(WaitReason::DamagedChunk);
+        }
+        if let Some(op) = self.log.find_damage_after(self.log.get_checkpoint().head.op) {
             return Some(WaitReason::DamagedEntry { op });
         }
         if let Phase::Voter(voter) = &self.phase

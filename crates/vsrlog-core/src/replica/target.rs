@@ -60,6 +60,16 @@ impl TargetLog {
         self.matched_op
     }
 
+    /// Records that the local log holds the committed `op`.
+    pub(super) fn skip_to(&mut self, op: OpNumber) {
+        assert!(
+            op <= self.last_op,
+            "the selected log ends at op {}, below commit {op}",
+            self.last_op
+        );
+        self.matched_op = self.matched_op.max(op);
+    }
+
     pub(super) fn get_first_queued_op(&self) -> Option<OpNumber> {
         self.queued_ranges.keys().next().copied()
     }
@@ -95,7 +105,7 @@ impl TargetLog {
         if self.queued_ranges.get(&first_op).is_some_and(|queued| queued.len() >= entries.len()) {
             return;
         }
-        if first_op > next_op && self.queued_bytes >= config.max_queue_bytes {
+        if first_op > next_op && self.queued_bytes >= config.max_pipeline_bytes {
             return actions.push_back(Action::Trace(TraceEvent::DroppedEarlyEntries));
         }
         self.queued_bytes += entries.compute_encoded_size();
@@ -104,16 +114,16 @@ impl TargetLog {
         }
     }
 
-    /// Moves the queued entries that continue the matched prefix into `log`, while its disk keeps
-    /// up, and advances its commit number towards `known_commit`.
+    /// Moves the queued entries that continue the matched prefix into `log`, while it has less than
+    /// `max_unsynced_bytes` to write, and advances its commit number towards `known_commit`.
     pub(super) fn extend_log(
         &mut self,
         log: &mut Log,
         known_commit: OpNumber,
-        config: &ProtocolConfig,
+        max_unsynced_bytes: usize,
         actions: &mut Actions,
     ) {
-        while log.get_unsynced_bytes() < config.max_pipeline_bytes
+        while log.get_unsynced_bytes() < max_unsynced_bytes
             && let Some(queued) = self.queued_ranges.first_entry()
             && *queued.key() <= self.matched_op + 1
         {

@@ -1,0 +1,68 @@
+//! What the replica and the executor tell each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
+use crate::entry::EntryRange;
+use crate::message::{Message, ReplyMark};
+use crate::session::SessionSummary;
+use crate::types::{ConnectionId, RequestNumber, SessionId, View};
+
+/// An instruction from the replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ExecutorCommand {
+    /// Applies the next committed entries.
+    Apply(EntryRange),
+    /// Reports the session table to the new primary of `view`.
+    LoadSessions { view: View },
+    /// Sends the replies of `session` to `connection` until a view after `view` starts.
+    RouteReplies { view: View, session: SessionId, connection: ConnectionId },
+    /// Repeats the reply to a request, or to the registration if `number` is zero. Does nothing if
+    /// it has not been applied yet.
+    RepeatReply { session: SessionId, number: RequestNumber },
+    /// Answers `query` from the current state.
+    Read { connection: ConnectionId, read_id: u64, query: Bytes },
+    /// Captures the state, whose last entry is a `Checkpoint`.
+    Capture { job_id: u64 },
+    /// Reads chunks from the captured checkpoint, which is now written. Overtakes blocked commands.
+    FinishCheckpoint(Arc<Manifest>),
+    /// Replaces the state with a checkpoint, and cancels the blocked commands.
+    Restore(CheckpointDescriptor),
+    /// Retries the blocked command.
+    Resume,
+}
+
+/// A report to the replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ExecutorEvent {
+    /// Every entry up to `latest.op` is applied. `periodic` is the last of the marks that all
+    /// replicas take at the same ops.
+    Applied { latest: ReplyMark, periodic: ReplyMark },
+    /// The answer to [`ExecutorCommand::LoadSessions`].
+    SessionsLoaded { view: View, sessions: Vec<SessionSummary> },
+    /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
+    ReadAnswered { query_bytes: usize },
+    /// A [`ExecutorCommand::RouteReplies`] or [`ExecutorCommand::RepeatReply`] was performed.
+    SessionCommandDone,
+    /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.
+    RestoreBegan,
+    /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
+    CheckpointAdopted,
+    /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].
+    Blocked(CheckpointError),
+}
+
+/// A result of a command.
+#[derive(Debug)]
+pub enum ExecutorOutput {
+    /// Send this message to a client.
+    SendToClient(ConnectionId, Message),
+    /// Pass this job to the [`Checkpointer`](crate::checkpoint::Checkpointer).
+    WriteCheckpoint(CheckpointJob),
+    /// Pass this event to [`Replica::handle_executor_event`](crate::Replica).
+    Event(ExecutorEvent),
+}

@@ -1,0 +1,291 @@
+//! Applies committed entries to the session table and the state machine, and produces replies and
+//! snapshots.
+//!
+//! The executor runs on its own thread, so that a slow state machine never delays the protocol.
+//! It takes commands from the [`Replica`](crate::Replica) in order and decides nothing itself. A
+//! command that needs a damaged chunk blocks the queue until the replica has repaired it.
+
+mod command;
+mod replies;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+use self::replies::Routes;
+use crate::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
+};
+use crate::checkpoint::{ChunkId, ChunkStore, Manifest, Section};
+use crate::config::ProtocolConfig;
+use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::message::{Payload, ReadReply, RejectionReason, Reply, ReplyMark};
+use crate::session::{Registration, SessionTable, ViewParameters};
+use crate::state_machine::{ApplyContext, StateMachine};
+use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
+
+/// A periodic mark is taken at the first entry of each interval of log time.
+const MARK_INTERVAL_NS: u64 = 100_000_000;
+
+/// The executor's part of a checkpoint: a function of the applied log and the replies to it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ExecutorState {
+    applied: LogHead,
+    view_start_op: OpNumber,
+    sessions: SessionTable,
+    /// Chains every reply so far.
+    reply_checksum: u64,
+    periodic_mark: ReplyMark,
+}
+
+impl ExecutorState {
+    fn get_latest_mark(&self) -> ReplyMark {
+        ReplyMark { op: self.applied.op, checksum: self.reply_checksum }
+    }
+
+    fn report_applied(&self) -> ExecutorOutput {
+        ExecutorOutput::Event(ExecutorEvent::Applied {
+            latest: self.get_latest_mark(),
+            periodic: self.periodic_mark,
+        })
+    }
+}
+
+/// A state machine with exactly-once sessions and checkpoints.
+pub struct Executor<S> {
+    replica: ReplicaId,
+    config: ProtocolConfig,
+    state_machine: S,
+    state: ExecutorState,
+    checkpoint: Checkpoint,
+    routes: Routes,
+    /// A failed command, and those after it.
+    blocked_commands: VecDeque<ExecutorCommand>,
+}
+
+impl<S: StateMachine> Executor<S> {
+    /// Creates an executor for a state machine in its initial state.
+    pub fn new(
+        replica: ReplicaId,
+        config: &ProtocolConfig,
+        state_machine: S,
+        store: Arc<dyn ChunkStore>,
+    ) -> Self {
+        Self {
+            replica,
+            config: config.clone(),
+            state_machine,
+            state: ExecutorState::default(),
+            checkpoint: Checkpoint::new(store),
+            routes: Routes::default(),
+            blocked_commands: VecDeque::new(),
+        }
+    }
+
+    /// Returns the state machine.
+    pub fn get_state_machine(&self) -> &S {
+        &self.state_machine
+    }
+
+    /// Returns the last applied entry. After a panic in `apply`, the next op caused it.
+    pub fn get_applied_head(&self) -> LogHead {
+        self.state.applied
+    }
+
+    /// Performs `command`, and passes each result to `emit` as soon as it exists.
+    pub fn handle_command(
+        &mut self,
+        command: ExecutorCommand,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        match command {
+            ExecutorCommand::Resume => self.blocked_commands.push_front(command),
+            // The damaged chunk may not be part of the new checkpoint, and peers may have freed it.
+            ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),
+            ExecutorCommand::Restore(_) => {
+                emit(ExecutorOutput::Event(ExecutorEvent::RestoreBegan));
+                self.cancel_blocked_commands(emit);
+                self.blocked_commands.push_front(command);
+            }
+            _ => {
+                self.blocked_commands.push_back(command);
+                if self.blocked_commands.len() > 1 {
+                    return;
+                }
+            }
+        }
+        while let Some(command) = self.blocked_commands.pop_front() {
+            if let Err(error) = self.perform_command(&command, emit) {
+                self.blocked_commands.push_front(command);
+                return emit(ExecutorOutput::Event(ExecutorEvent::Blocked(error)));
+            }
+        }
+    }
+
+    /// Keeps only the commands that are valid whatever the applied op is.
+    fn cancel_blocked_commands(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
+        for command in std::mem::take(&mut self.blocked_commands) {
+            match &command {
+                ExecutorCommand::Read { connection, read_id, query } => {
+                    self.finish_read(
+                        (*connection, *read_id, query),
+                        Err(RejectionReason::ReadUnavailable),
+                        emit,
+                    );
+                }
+                ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. } => {
+                    self.blocked_commands.push_back(command);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Performs `command`, or as much of it as an earlier attempt has left.
+    fn perform_command(
+        &mut self,
+        command: &ExecutorCommand,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
+        match *command {
+            ExecutorCommand::Apply(ref entries) => {
+                let applied_count =
+                    (self.state.applied.op + 1).count_since(entries.get_first_op()) as usize;
+                let result = entries[applied_count..]
+                    .iter()
+                    .try_for_each(|entry| self.apply_entry(entry, emit));
+                emit(self.state.report_applied());
+                result?;
+            }
+            ExecutorCommand::LoadSessions { view } => {
+                let sessions = self.state.sessions.summarize_sessions();
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionsLoaded { view, sessions }));
+            }
+            ExecutorCommand::RouteReplies { view, session, connection } => {
+                self.routes.insert_route(view, session, connection);
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            }
+            ExecutorCommand::RepeatReply { session, number } => {
+                self.repeat_reply(session, number, emit);
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            }
+            ExecutorCommand::Read { connection, read_id, ref query } => {
+                self.state_machine.prefetch_query(query, &self.checkpoint)?;
+                let (result, op) = (self.state_machine.read(query), self.state.applied.op);
+                let reply = (result.len() <= MAX_PAYLOAD_SIZE)
+                    .then(|| Payload::ReadReply(ReadReply { read_id, op }, Body::new(result)));
+                self.finish_read(
+                    (connection, read_id, query),
+                    reply.ok_or(RejectionReason::ReadTooLarge),
+                    emit,
+                );
+            }
+            ExecutorCommand::Capture { job_id } => {
+                emit(ExecutorOutput::WriteCheckpoint(self.capture_state(job_id)))
+            }
+            ExecutorCommand::FinishCheckpoint(ref manifest) => {
+                self.checkpoint.manifest = Arc::clone(manifest);
+                self.state_machine.finish_checkpoint();
+                emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
+            }
+            ExecutorCommand::Restore(ref descriptor) => {
+                self.restore_state(descriptor)?;
+                emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
+                emit(self.state.report_applied());
+            }
+            ExecutorCommand::Resume => {}
+        }
+        Ok(())
+    }
+
+    fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
+        let (header, parent) = (entry.get_header(), self.state.applied);
+        assert!(
+            header.op == parent.op + 1 && header.parent_checksum == parent.checksum,
+            "op {} does not continue the applied log, which ends at op {}",
+            header.op,
+            parent.op
+        );
+        match header.kind {
+            EntryKind::ViewStart => {
+                let parameters = ViewParameters::read_from_bytes(entry.get_body())
+                    .expect("the primary wrote its parameters");
+                self.state.sessions.set_parameters(parameters);
+                self.state.view_start_op = header.op;
+                self.routes.advance_view(header.view);
+            }
+            EntryKind::Register => {
+                let registration = Registration::read_from_bytes(entry.get_body())
+                    .expect("the primary wrote a registration");
+                self.state.sessions.register_session(SessionId(header.op.0), registration);
+                self.send_registered(SessionId(header.op.0), emit);
+            }
+            EntryKind::Request => self.apply_request(entry, emit)?,
+            EntryKind::Expire => {
+                self.state.sessions.expire_session(header.session);
+                self.routes.remove_route(header.session);
+            }
+            EntryKind::Checkpoint => {}
+        }
+        self.state.applied = header.to_head();
+        if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
+            self.state.periodic_mark = self.state.get_latest_mark();
+        }
+        Ok(())
+    }
+
+    fn apply_request(
+        &mut self,
+        entry: &Entry,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
+        let header = entry.get_header();
+        let context = ApplyContext::new(header.op, header.timestamp);
+        self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
+        let reply = self.state_machine.apply(&context, entry.get_body());
+        let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
+        self.state.reply_checksum = u128::from_le_bytes(checksum.0) as u64;
+        // A boxed slice has no spare capacity that the reply budget would not count.
+        let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
+        let (session, number) = (header.session, header.request_number);
+        self.send_reply(Reply { session, number, op: header.op }, reply.as_ref(), emit);
+        self.state.sessions.record_reply(header, reply);
+        Ok(())
+    }
+
+    fn capture_state(&mut self, id: u64) -> CheckpointJob {
+        let (state, mut snapshot) = (self.state.clone(), self.state_machine.capture());
+        let Checkpoint { store, manifest } = &self.checkpoint;
+        CheckpointJob {
+            id,
+            descriptor: CheckpointDescriptor {
+                head: state.applied,
+                view_start_op: state.view_start_op,
+                manifest: ChunkId::default(),
+            },
+            previous: Checkpoint { store: Arc::clone(store), manifest: Arc::clone(manifest) },
+            snapshot: Box::new(move |writer: &mut CheckpointWriter<'_>| {
+                snapshot.write_to(writer)?;
+                writer.write_section(Section::Executor, &state)
+            }),
+        }
+    }
+
+    fn restore_state(&mut self, descriptor: &CheckpointDescriptor) -> Result<(), CheckpointError> {
+        self.checkpoint.manifest =
+            Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
+        let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;
+        assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
+        self.state_machine.restore(&self.checkpoint)?;
+        self.routes.advance_view(state.applied.view);
+        self.state = state;
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! Addresses the executor's answers to clients.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{Executor, ExecutorEvent, ExecutorOutput};
+use crate::entry::{Body, LogHead};
+use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionReason, Reply};
+use crate::session::RequestState;
+use crate::types::{ConnectionId, OpNumber, RequestNumber, SessionId, View};
+
+/// The connection of each session. Not replicated: only a primary has routes, so only it replies.
+#[derive(Debug, Default)]
+pub(super) struct Routes {
+    /// The view whose primary this replica was when it learned the routes.
+    view: View,
+    connections: BTreeMap<SessionId, ConnectionId>,
+}
+
+impl Routes {
+    /// Forgets the routes of views before `view`, in which a session id may have had another owner.
+    pub(super) fn advance_view(&mut self, view: View) {
+        if view > self.view {
+            *self = Self { view, connections: BTreeMap::new() };
+        }
+    }
+
+    pub(super) fn insert_route(
+        &mut self,
+        view: View,
+        session: SessionId,
+        connection: ConnectionId,
+    ) {
+        self.advance_view(view);
+        if view == self.view {
+            self.connections.insert(session, connection);
+        }
+    }
+
+    pub(super) fn remove_route(&mut self, session: SessionId) {
+        self.connections.remove(&session);
+    }
+}
+
+impl<S> Executor<S> {
+    pub(super) fn repeat_reply(
+        &self,
+        session: SessionId,
+        number: RequestNumber,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        if number == RequestNumber(0) {
+            return self.send_registered(session, emit);
+        }
+        match self.state.sessions.find_request(session, number) {
+            RequestState::NotExecuted => {}
+            RequestState::Executed(op, reply) => {
+                self.send_reply(Reply { session, number, op }, Some(reply), emit)
+            }
+            RequestState::ReplyDropped => {
+                self.send_reply(Reply { session, number, op: OpNumber(0) }, None, emit)
+            }
+        }
+    }
+
+    pub(super) fn send_registered(
+        &self,
+        session: SessionId,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        if let Some(&connection) = self.routes.connections.get(&session)
+            && let Some(registration) = self.state.sessions.find_registration(session)
+        {
+            let registered = Registered {
+                nonce: registration.nonce,
+                session,
+                session_timeout_ms: self.config.session_timeout_ms,
+                max_request_bytes: self.config.max_request_bytes as u32,
+                max_requests_in_flight: self.config.max_requests_in_flight.into(),
+            };
+            emit(self.address_payload(connection, Payload::Registered(registered)));
+        }
+    }
+
+    pub(super) fn send_reply(
+        &self,
+        reply: Reply,
+        body: Option<&Bytes>,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        let Some(&connection) = self.routes.connections.get(&reply.session) else { return };
+        let payload = match body {
+            Some(body) => Payload::Reply(reply, Body::new(body.clone())),
+            None => Payload::Rejection(Rejection {
+                reason: RejectionReason::ReplyUnavailable,
+                session: reply.session,
+                id: reply.number.0,
+            }),
+        };
+        emit(self.address_payload(connection, payload));
+    }
+
+    /// Answers the read `read_id` of `query`.
+    pub(super) fn finish_read(
+        &self,
+        (connection, read_id, query): (ConnectionId, u64, &Bytes),
+        result: Result<Payload, RejectionReason>,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        let payload = result.unwrap_or_else(|reason| {
+            Payload::Rejection(Rejection { reason, session: SessionId(0), id: read_id })
+        });
+        emit(self.address_payload(connection, payload));
+        emit(ExecutorOutput::Event(ExecutorEvent::ReadAnswered { query_bytes: query.len() }));
+    }
+
+    fn address_payload(&self, connection: ConnectionId, payload: Payload) -> ExecutorOutput {
+        let LogHead { epoch, view, .. } = self.state.applied;
+        let message = Message { epoch, view, sender: self.replica, receiver: CLIENT, payload };
+        ExecutorOutput::SendToClient(connection, message)
+    }
+}

@@ -1,0 +1,236 @@
+//! The life cycle of this replica's checkpoints: capture, write, save, adopt, collect.
+//!
+//! One checkpoint passes through these stages at a time. That gives the two orderings on which the
+//! stored state depends: the superblock names a checkpoint only after its chunks are synced, and
+//! chunks are freed only when neither the superblock, the executor nor a running job refers to them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Replica;
+use super::action::{Action, FatalError, TraceEvent};
+use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointerEvent};
+use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
+use crate::executor::ExecutorCommand;
+use crate::types::Instant;
+
+#[derive(Clone, Debug, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The executor captures the state and the checkpointer writes it.
+    Writing { blocker: Option<Blocker> },
+    /// The superblock is being updated. A transferred checkpoint has no `manifest` in memory.
+    Saving { manifest: Option<Arc<Manifest>> },
+    /// The executor switches to the saved checkpoint, or restores it.
+    Adopting,
+    /// The chunks of earlier checkpoints are garbage.
+    Uncollected,
+    /// The log no longer continues the saved checkpoint, so only a transferred one can follow.
+    AwaitingTransfer,
+}
+
+/// What a failed command waits for.
+#[derive(Clone, Copy, Debug)]
+enum Blocker {
+    Chunk(ChunkId),
+    Space { retry_at: Instant },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Checkpoints {
+    stage: Stage,
+    job_id: u64,
+    executor_blocker: Option<Blocker>,
+    is_collecting: bool,
+    /// The checkpoints that this boot has captured and saved.
+    pub(super) completed_count: u64,
+}
+
+impl Checkpoints {
+    pub(super) fn is_executor_blocked(&self) -> bool {
+        self.executor_blocker.is_some()
+    }
+
+    pub(super) fn await_transfer(&mut self) {
+        self.stage = Stage::AwaitingTransfer;
+    }
+}
+
+impl Replica {
+    /// Handles the result of an attempt to write a checkpoint.
+    pub fn handle_checkpointer_event(&mut self, event: CheckpointerEvent) {
+        self.has_new_events = true;
+        if !matches!(self.checkpoints.stage, Stage::Writing { .. })
+            || event.job_id != self.checkpoints.job_id
+        {
+            return self.trace_event(TraceEvent::AbandonedCheckpoint);
+        }
+        self.checkpoints.stage = match event.result {
+            Ok((descriptor, manifest)) => {
+                self.log.save_checkpoint(descriptor, &mut self.actions);
+                Stage::Saving { manifest: Some(manifest) }
+            }
+            Err(error) => Stage::Writing { blocker: self.find_blocker(error) },
+        };
+    }
+
+    /// Handles a report of the chunk worker.
+    pub fn handle_chunk_event(&mut self, event: ChunkEvent) {
+        self.has_new_events = true;
+        match event {
+            ChunkEvent::Served { replica, id, body } => self.send_chunk(replica, id, body),
+            ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
+            ChunkEvent::Listed { manifest, missing, total_bytes } => {
+                self.handle_missing_listed(manifest, missing, total_bytes)
+            }
+            ChunkEvent::Collected { damaged } => {
+                self.checkpoints.is_collecting = false;
+                damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+            }
+            ChunkEvent::Scrubbed { manifest, id, damaged } => {
+                self.record_scrubbed_chunk(manifest, id, damaged)
+            }
+            ChunkEvent::Damaged(id) => self.report_damaged_chunk(id),
+            ChunkEvent::Failed(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+            }
+        }
+    }
+
+    /// Starts from the stored checkpoint, if the stored log continues it.
+    pub(super) fn restore_stored_checkpoint(&mut self) {
+        if !self.log.is_complete() {
+            self.checkpoints.await_transfer();
+        } else if self.log.get_checkpoint().find_manifest().is_some() {
+            self.checkpoints.stage = Stage::Saving { manifest: None };
+        }
+    }
+
+    pub(super) fn can_capture(&self) -> bool {
+        matches!(self.checkpoints.stage, Stage::Idle) && !self.checkpoints.is_collecting
+    }
+
+    /// Returns whether the primary should append a `Checkpoint` entry. A full log needs one early.
+    pub(super) fn is_checkpoint_due(&self) -> bool {
+        let interval = if self.has_space { self.config.checkpoint_interval_bytes } else { 1 };
+        self.apply_feed.get_bytes_since_checkpoint() >= interval && self.can_capture()
+    }
+
+    /// Returns whether a backup takes more entries. With a full log it first lets its own progress
+    /// free space. It then continues, because only a later entry can trigger the next checkpoint.
+    pub(super) fn can_extend_log(&self) -> bool {
+        self.has_space
+            || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit()
+    }
+
+    pub(super) fn begin_capture(&mut self) {
+        self.checkpoints.job_id += 1;
+        self.checkpoints.stage = Stage::Writing { blocker: None };
+        self.actions.push_back(Action::Execute(ExecutorCommand::Capture {
+            job_id: self.checkpoints.job_id,
+        }));
+    }
+
+    /// Saves and restores a checkpoint whose chunks have been fetched and synced.
+    pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
+        self.log.save_checkpoint(descriptor, &mut self.actions);
+        self.checkpoints.stage = Stage::Saving { manifest: None };
+    }
+
+    pub(super) fn handle_checkpoint_adopted(&mut self) {
+        // The executor retries a blocked command by itself, and reports any damage again.
+        self.checkpoints.executor_blocker = None;
+        self.chunk_repair = Default::default();
+        if matches!(self.checkpoints.stage, Stage::Adopting) {
+            self.checkpoints.stage = Stage::Uncollected;
+        }
+    }
+
+    pub(super) fn handle_executor_blocked(&mut self, error: CheckpointError) {
+        self.trace_event(TraceEvent::ExecutorBlocked);
+        self.checkpoints.executor_blocker = self.find_blocker(error);
+    }
+
+    fn find_blocker(&mut self, error: CheckpointError) -> Option<Blocker> {
+        match error {
+            CheckpointError::Unavailable(id) => {
+                self.report_damaged_chunk(id);
+                Some(Blocker::Chunk(id))
+            }
+            CheckpointError::DiskFull => {
+                Some(Blocker::Space { retry_at: self.get_now() + self.peers.get_timeout() * 4 })
+            }
+            CheckpointError::Fatal(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+                None
+            }
+        }
+    }
+
+    fn is_resolved(&self, blocker: Option<Blocker>) -> bool {
+        blocker.is_some_and(|blocker| match blocker {
+            Blocker::Chunk(id) => !self.chunk_repair.is_fetching(id),
+            Blocker::Space { retry_at } => self.get_now() >= retry_at,
+        })
+    }
+
+    pub(super) fn advance_checkpoints(&mut self) {
+        if self.is_resolved(self.checkpoints.executor_blocker) {
+            self.checkpoints.executor_blocker = None;
+            self.actions.push_back(Action::Execute(ExecutorCommand::Resume));
+        }
+        match &self.checkpoints.stage {
+            &Stage::Writing { blocker } if self.is_resolved(blocker) => {
+                self.checkpoints.stage = Stage::Writing { blocker: None };
+                self.trace_event(TraceEvent::ResumedCheckpoint);
+                self.actions.push_back(Action::ResumeCheckpointer);
+            }
+            Stage::Saving { manifest } if !self.log.is_saving_checkpoint() => {
+                if let Some(manifest) = manifest.clone() {
+                    self.checkpoints.completed_count += 1;
+                    self.actions
+                        .push_back(Action::Execute(ExecutorCommand::FinishCheckpoint(manifest)));
+                } else {
+                    self.checkpoints.executor_blocker = None;
+                    self.chunk_repair = Default::default();
+                    self.restore_executor(*self.log.get_checkpoint());
+                }
+                self.checkpoints.stage = Stage::Adopting;
+                self.is_heartbeat_due = true;
+            }
+            // A transfer's chunks belong to no stored manifest yet.
+            Stage::Uncollected if !self.state_transfer.is_active() => {
+                let is_collected = self.collect_chunks(None);
+                self.checkpoints.stage =
+                    if is_collected { Stage::Idle } else { Stage::Uncollected };
+            }
+            _ => {}
+        }
+    }
+
+    /// Frees the chunks that neither the saved checkpoint, the checkpoint being `fetched` nor a peer
+    /// needs, unless that is unsafe now. Returns whether it did.
+    ///
+    /// A peer's heartbeats are a lease on the checkpoint that it fetches, and on its own latest one,
+    /// whose chunks it may need for repair.
+    pub(super) fn collect_chunks(&mut self, fetched: Option<ChunkId>) -> bool {
+        let is_stable = matches!(
+            self.checkpoints.stage,
+            Stage::Idle | Stage::Uncollected | Stage::AwaitingTransfer
+        );
+        if !is_stable || self.checkpoints.is_collecting || self.log.is_saving_checkpoint() {
+            return false;
+        }
+        let lease = Duration::from_millis(self.config.checkpoint_lease_ms);
+        let optional = (self.peers.iter_recent(self.get_now(), lease))
+            .flat_map(|heartbeat| [heartbeat.pinned_manifest, heartbeat.checkpoint.manifest])
+            .filter(|&manifest| manifest != ChunkId::default())
+            .collect();
+        let required =
+            self.log.get_checkpoint().find_manifest().into_iter().chain(fetched).collect();
+        self.checkpoints.is_collecting = true;
+        self.actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
+        true
+    }
+}

@@ -1,0 +1,276 @@
+//! Fetches chunks from peers and serves them. A chunk is verified by its name, so any replica may
+//! supply it, and the choice of a source affects only speed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::Replica;
+use super::action::{Action, TraceEvent};
+use crate::checkpoint::{ChunkCommand, ChunkId};
+use crate::entry::Body;
+use crate::message::{ChunkRequest, Payload};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The most chunks that one fetcher has in flight, however small they are.
+const MAX_REQUEST_COUNT: usize = 32;
+/// The most chunks that wait to be read for one peer: both of its fetchers, and retries.
+const MAX_SERVED_COUNT: usize = 4 * MAX_REQUEST_COUNT;
+/// A source that sends no chunk for this many suspicion timeouts has lost the request.
+const REQUEST_TIMEOUTS: u32 = 4;
+/// A source in another zone is used when those in this zone have this many more requests.
+const OTHER_ZONE_PENALTY: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+enum RequestState {
+    /// Waits for a source, not before this time.
+    Unassigned(Instant),
+    Sent {
+        source: ReplicaId,
+        deadline: Instant,
+    },
+    Storing {
+        source: ReplicaId,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    state: RequestState,
+    failed_sources: ReplicaSet,
+}
+
+impl Request {
+    fn fail_source(&mut self, source: ReplicaId, retry_at: Instant) {
+        self.failed_sources.insert(source);
+        self.state = RequestState::Unassigned(retry_at);
+    }
+
+    fn is_sent_to(&self, replica: ReplicaId) -> bool {
+        matches!(self.state, RequestState::Sent { source, .. } if source == replica)
+    }
+}
+
+/// A set of chunks that is being fetched within a window.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ChunkFetcher {
+    /// The chunks in `queue` and in `requests`.
+    missing: BTreeSet<ChunkId>,
+    missing_bytes: u64,
+    queue: VecDeque<ChunkId>,
+    requests: BTreeMap<ChunkId, Request>,
+    progress_at: Instant,
+}
+
+impl ChunkFetcher {
+    pub(super) fn count_missing(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.missing_bytes
+    }
+
+    pub(super) fn is_fetching(&self, id: ChunkId) -> bool {
+        self.missing.contains(&id)
+    }
+
+    /// Returns for how long chunks have been missing and none has been stored.
+    pub(super) fn get_idle_time(&self, now: Instant) -> Duration {
+        if self.missing.is_empty() { Duration::ZERO } else { now - self.progress_at }
+    }
+
+    pub(super) fn restart_idle_time(&mut self, now: Instant) {
+        self.progress_at = now;
+    }
+
+    /// Adds `id`, and returns whether it is new.
+    pub(super) fn add_chunk(&mut self, id: ChunkId, now: Instant) -> bool {
+        if self.missing.is_empty() {
+            self.progress_at = now;
+        }
+        let is_new = self.missing.insert(id);
+        if is_new {
+            self.missing_bytes += id.size;
+            self.queue.push_back(id);
+        }
+        is_new
+    }
+
+    /// Records that `source` sent chunk `id`, and returns whether it should be stored.
+    fn record_arrival(&mut self, source: ReplicaId, id: ChunkId, deadline: Instant) -> bool {
+        // A source answers in order, so its other answers are still on their way.
+        for request in self.requests.values_mut().filter(|request| request.is_sent_to(source)) {
+            request.state = RequestState::Sent { source, deadline };
+        }
+        let request = self
+            .requests
+            .get_mut(&id)
+            .filter(|request| !matches!(request.state, RequestState::Storing { .. }));
+        request.map(|request| request.state = RequestState::Storing { source }).is_some()
+    }
+
+    fn record_stored(&mut self, id: ChunkId, is_stored: bool, now: Instant, retry_at: Instant) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let RequestState::Storing { source } = request.state else { return };
+        if is_stored {
+            self.requests.remove(&id);
+            self.missing.remove(&id);
+            self.missing_bytes -= id.size;
+            self.progress_at = now;
+        } else {
+            request.fail_source(source, retry_at);
+        }
+    }
+
+    fn fill_window(&mut self, max_bytes: usize, now: Instant) {
+        let mut bytes: u64 = self.requests.keys().map(|id| id.size).sum();
+        while bytes < max_bytes as u64
+            && self.requests.len() < MAX_REQUEST_COUNT
+            && let Some(id) = self.queue.pop_front()
+        {
+            bytes += id.size;
+            self.requests.insert(
+                id,
+                Request {
+                    state: RequestState::Unassigned(now),
+                    failed_sources: ReplicaSet::default(),
+                },
+            );
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn report_damaged_chunk(&mut self, id: ChunkId) {
+        if self.chunk_repair.add_chunk(id, self.get_now()) {
+            self.trace_event(TraceEvent::FoundDamagedChunk);
+        }
+    }
+
+    pub(super) fn advance_chunk_repair(&mut self) {
+        if self.chunk_repair.count_missing() > 0 {
+            let mut fetcher = std::mem::take(&mut self.chunk_repair);
+            self.request_chunks(&mut fetcher, self.log.get_checkpoint().head.op);
+            self.chunk_repair = fetcher;
+        }
+    }
+
+    /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
+    pub(super) fn request_chunks(&mut self, fetcher: &mut ChunkFetcher, op: OpNumber) {
+        let now = self.get_now();
+        fetcher.fill_window(self.config.transfer_window_bytes, now);
+        let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
+        for id in ids {
+            let mut request = fetcher.requests[&id];
+            if let RequestState::Sent { source, deadline } = request.state
+                && (now >= deadline || !self.peers.get_linked().contains(source))
+            {
+                request.fail_source(source, now);
+            }
+            if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
+                if let Some(source) = self.choose_chunk_source(fetcher, request.failed_sources, op)
+                {
+                    request.state =
+                        RequestState::Sent { source, deadline: self.get_chunk_deadline() };
+                    self.send_to_replica(source, Payload::RequestChunk(ChunkRequest { id }));
+                } else if request.failed_sources != ReplicaSet::default() {
+                    request = Request {
+                        state: RequestState::Unassigned(now + self.peers.get_timeout()),
+                        failed_sources: ReplicaSet::default(),
+                    };
+                    // A chunk that nobody has must not keep the others out of the window.
+                    if let Some(next_id) = fetcher.queue.pop_front() {
+                        fetcher.requests.remove(&id);
+                        fetcher.requests.insert(next_id, request);
+                        fetcher.queue.push_back(id);
+                        continue;
+                    }
+                }
+            }
+            fetcher.requests.insert(id, request);
+        }
+    }
+
+    /// Prefers a source that should have the chunk, then spares the primary, then spreads the load.
+    fn choose_chunk_source(
+        &self,
+        fetcher: &ChunkFetcher,
+        failed_sources: ReplicaSet,
+        op: OpNumber,
+    ) -> Option<ReplicaId> {
+        let sources =
+            self.peers.iter_linked().filter(|&(replica, _)| !failed_sources.contains(replica));
+        let source = sources.min_by_key(|&(replica, heartbeat)| {
+            let request_count =
+                fetcher.requests.values().filter(|request| request.is_sent_to(replica)).count();
+            let zone_penalty = if self.is_in_own_zone(replica) { 0 } else { OTHER_ZONE_PENALTY };
+            (
+                heartbeat.checkpoint.head.op < op,
+                replica == self.get_primary(),
+                request_count + zone_penalty,
+            )
+        });
+        source.map(|(replica, _)| replica)
+    }
+
+    fn get_chunk_deadline(&self) -> Instant {
+        self.get_now() + self.peers.get_timeout() * REQUEST_TIMEOUTS
+    }
+
+    fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
+        [&mut self.chunk_repair].into_iter().chain(self.state_transfer.find_fetcher())
+    }
+
+    pub(super) fn handle_chunk(&mut self, sender: ReplicaId, id: ChunkId, body: &Body) {
+        let deadline = self.get_chunk_deadline();
+        let is_repair = self.chunk_repair.record_arrival(sender, id, deadline);
+        let is_transfer = self
+            .state_transfer
+            .find_fetcher()
+            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, deadline));
+        if is_repair || is_transfer {
+            self.actions.push_back(Action::Chunk(ChunkCommand::Store {
+                id,
+                bytes: body.get_bytes().clone(),
+                is_repair,
+            }));
+        }
+    }
+
+    pub(super) fn handle_chunk_unavailable(&mut self, sender: ReplicaId, id: ChunkId) {
+        let now = self.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            if let Some(request) =
+                fetcher.requests.get_mut(&id).filter(|request| request.is_sent_to(sender))
+            {
+                request.fail_source(sender, now);
+            }
+        }
+    }
+
+    pub(super) fn handle_chunk_stored(&mut self, id: ChunkId, is_stored: bool) {
+        let (now, retry_at) = (self.get_now(), self.get_chunk_deadline());
+        if is_stored && self.chunk_repair.is_fetching(id) {
+            self.trace_event(TraceEvent::RepairedChunk);
+        }
+        self.iter_chunk_fetchers()
+            .for_each(|fetcher| fetcher.record_stored(id, is_stored, now, retry_at));
+    }
+
+    pub(super) fn handle_request_chunk(&mut self, replica: ReplicaId, id: ChunkId) {
+        let served_count = &mut self.served_chunk_counts[replica.to_index()];
+        if *served_count < MAX_SERVED_COUNT {
+            *served_count += 1;
+            self.actions.push_back(Action::Chunk(ChunkCommand::Serve { replica, id }));
+        }
+    }
+
+    pub(super) fn send_chunk(&mut self, replica: ReplicaId, id: ChunkId, body: Option<Body>) {
+        self.served_chunk_counts[replica.to_index()] -= 1;
+        let request = ChunkRequest { id };
+        self.send_to_replica(
+            replica,
+            body.map_or(Payload::ChunkUnavailable(request), |body| Payload::Chunk(request, body)),
+        );
+    }
+}

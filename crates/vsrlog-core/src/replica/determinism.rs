@@ -1,0 +1,161 @@
+//! Detects a state machine that gives different results on different replicas.
+//!
+//! Heartbeats carry a running checksum of all replies, and the root of the latest manifest. A replica
+//! that differs from an agreeing majority stops, because its answers would be wrong. If there is no
+//! such majority, nobody can tell which is right, and every replica reports the divergence.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use super::action::{Action, FatalError, TraceEvent};
+use crate::checkpoint::ChunkId;
+use crate::message::{Heartbeat, ReplyMark};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::types::{OpNumber, ReplicaId};
+
+/// The number of recent ops for which reports are kept.
+const MAX_COMPARED_OPS: usize = 64;
+
+/// A difference between replicas that applied the same log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum Divergence {
+    #[error(
+        "replies differ between replicas for a request in ops {first_op} to {last_op}: \
+         StateMachine::apply may depend only on the state, its context and the request; look for \
+         clocks, random numbers, HashMap iteration, state that restore does not rebuild, and \
+         different builds"
+    )]
+    Replies { first_op: OpNumber, last_op: OpNumber },
+    #[error(
+        "the checkpoint at op {last_op} differs between replicas, through a change in ops \
+         {first_op} to {last_op}: a snapshot must write the same bytes on every replica; look for a \
+         serialized HashMap or HashSet, caches or local times in the snapshot, and different builds"
+    )]
+    Checkpoint { first_op: OpNumber, last_op: OpNumber },
+}
+
+enum Verdict {
+    Agreed,
+    Outvoted,
+    Split,
+}
+
+/// The values that replicas reported for recent ops.
+#[derive(Clone, Debug, Default)]
+struct Comparison<T> {
+    reports: BTreeMap<OpNumber, [Option<T>; MAX_REPLICA_COUNT]>,
+}
+
+impl<T: Copy + Eq> Comparison<T> {
+    /// Records a report, and returns what the reports for `op` say about `own_id`, if that is new.
+    fn record_report(
+        &mut self,
+        replica: ReplicaId,
+        (op, value): (OpNumber, T),
+        own_id: ReplicaId,
+        majority: usize,
+    ) -> Option<Verdict> {
+        if op == OpNumber(0) {
+            return None;
+        }
+        let values = self.reports.entry(op).or_insert([None; MAX_REPLICA_COUNT]);
+        let is_new = values[replica.to_index()].replace(value) != Some(value);
+        let values = *values;
+        if self.reports.len() > MAX_COMPARED_OPS {
+            self.reports.pop_first();
+        }
+        let own_value = values[own_id.to_index()].filter(|_| is_new)?;
+        let iter_values = || values.iter().flatten();
+        match iter_values()
+            .find(|&value| iter_values().filter(|&other| other == value).count() >= majority)
+        {
+            Some(&value) if value == own_value => Some(Verdict::Agreed),
+            Some(_) => Some(Verdict::Outvoted),
+            None => (iter_values().count() >= majority).then_some(Verdict::Split),
+        }
+    }
+}
+
+/// What is known of either replies or checkpoints.
+#[derive(Clone, Copy, Debug, Default)]
+struct Agreement {
+    agreed_op: OpNumber,
+    /// The first op after `agreed_op` without an agreeing majority.
+    split_op: Option<OpNumber>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Determinism {
+    /// Under load, replicas report the same periodic marks. When idle, the same latest one.
+    own_marks: [ReplyMark; 2],
+    marks: [Comparison<u64>; 2],
+    manifests: Comparison<ChunkId>,
+    replies: Agreement,
+    checkpoints: Agreement,
+}
+
+impl Determinism {
+    pub(super) fn set_own_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
+        self.own_marks = [latest, periodic];
+    }
+
+    pub(super) fn get_own_marks(&self) -> [ReplyMark; 2] {
+        self.own_marks
+    }
+
+    /// Returns the divergence that no majority resolves.
+    pub(super) fn find_divergence(&self) -> Option<Divergence> {
+        let describe_replies =
+            |last_op| Divergence::Replies { first_op: self.replies.agreed_op + 1, last_op };
+        let describe_checkpoint =
+            |last_op| Divergence::Checkpoint { first_op: self.checkpoints.agreed_op + 1, last_op };
+        self.replies
+            .split_op
+            .map(describe_replies)
+            .or(self.checkpoints.split_op.map(describe_checkpoint))
+    }
+}
+
+impl Replica {
+    /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
+    pub(super) fn compare_results(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
+        let (own_id, majority) = (self.id, self.membership.get_view_change_quorum());
+        let Determinism { marks, manifests, replies, checkpoints, .. } = &mut self.determinism;
+        let mut divergence = None;
+        for (comparison, ReplyMark { op, checksum }) in marks.iter_mut().zip(heartbeat.reply_marks)
+        {
+            let verdict = comparison.record_report(sender, (op, checksum), own_id, majority);
+            let first_op = replies.record_verdict(op, verdict);
+            divergence = divergence
+                .or(first_op.map(|first_op| Divergence::Replies { first_op, last_op: op }));
+        }
+        let op = heartbeat.checkpoint.head.op;
+        let verdict =
+            manifests.record_report(sender, (op, heartbeat.checkpoint.manifest), own_id, majority);
+        let first_op = checkpoints.record_verdict(op, verdict);
+        if let Some(divergence) =
+            divergence.or(first_op.map(|first_op| Divergence::Checkpoint { first_op, last_op: op }))
+        {
+            self.trace_event(TraceEvent::Diverged);
+            self.actions.push_back(Action::Stop(FatalError::Diverged(divergence)));
+        }
+    }
+}
+
+impl Agreement {
+    /// Returns the first op that may differ if this replica is outvoted at `op`.
+    fn record_verdict(&mut self, op: OpNumber, verdict: Option<Verdict>) -> Option<OpNumber> {
+        match verdict? {
+            Verdict::Outvoted => return Some(op.min(self.agreed_op + 1)),
+            Verdict::Agreed => self.agreed_op = self.agreed_op.max(op),
+            Verdict::Split => self.split_op = self.split_op.or(Some(op)),
+        }
+        self.split_op = self.split_op.filter(|&split_op| split_op > self.agreed_op);
+        None
+    }
+}

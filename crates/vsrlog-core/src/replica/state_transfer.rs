@@ -1,0 +1,225 @@
+//! Replaces this replica's state with a peer's checkpoint, when entries or chunks that it needs no
+//! longer exist anywhere.
+//!
+//! The replica pins one checkpoint through its heartbeats and fetches the chunks that it lacks. If its
+//! log does not reach that checkpoint, it first resets the log to the checkpoint's head and follows
+//! the live log from there. Newer checkpoints then do not move the target, and no peer retains
+//! entries for it.
+//!
+//! Such a log lacks a committed prefix. It is a valid vote, because a vote only has to show every
+//! entry that the replica acknowledged. It is no copy, so the replica acknowledges nothing until the
+//! checkpoint is saved. Discarding the old log loses nothing: the replicas that committed the
+//! checkpoint's own entry held everything before it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::action::{Action, TraceEvent};
+use super::chunks::ChunkFetcher;
+use super::{Replica, ResendTimer};
+use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
+use crate::types::{Instant, OpNumber};
+
+/// A fetch has failed when it has made no progress for this many suspicion timeouts.
+pub(super) const STALL_TIMEOUTS: u32 = 16;
+
+/// The progress of a state transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct TransferProgress {
+    /// The op of the checkpoint that is being fetched.
+    pub op: OpNumber,
+    /// The size of the checkpoint, or zero until its manifest has arrived.
+    pub total_bytes: u64,
+    /// The size of the chunks that are still missing.
+    pub remaining_bytes: u64,
+    /// The estimated time until the last chunk arrives.
+    pub remaining_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+struct Transfer {
+    checkpoint: CheckpointDescriptor,
+    fetcher: ChunkFetcher,
+    is_listing: bool,
+    list_timer: ResendTimer,
+    total_bytes: u64,
+    /// When the fetcher was last filled, and with how many bytes.
+    listed: (Instant, u64),
+    has_collected: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct StateTransfer {
+    transfer: Option<Transfer>,
+    last_manifest: ChunkId,
+    /// The number of different checkpoints that this boot has begun to fetch.
+    pub(super) begun_count: u64,
+}
+
+impl StateTransfer {
+    pub(super) fn is_active(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub(super) fn get_pinned_manifest(&self) -> ChunkId {
+        self.transfer.as_ref().map(|transfer| transfer.checkpoint.manifest).unwrap_or_default()
+    }
+
+    pub(super) fn find_fetcher(&mut self) -> Option<&mut ChunkFetcher> {
+        self.transfer.as_mut().map(|transfer| &mut transfer.fetcher)
+    }
+
+    pub(super) fn find_progress(&self, now: Instant) -> Option<TransferProgress> {
+        let Transfer {
+            checkpoint, fetcher, total_bytes, listed: (listed_at, listed_bytes), ..
+        } = self.transfer.as_ref()?;
+        let remaining_bytes = fetcher.get_missing_bytes();
+        let remaining_ms = ((now - *listed_at).as_millis() * u128::from(remaining_bytes))
+            .checked_div(u128::from(listed_bytes - remaining_bytes))
+            .map(|time| time as u64);
+        Some(TransferProgress {
+            op: checkpoint.head.op,
+            total_bytes: *total_bytes,
+            remaining_bytes,
+            remaining_ms,
+        })
+    }
+}
+
+impl Replica {
+    pub(super) fn advance_state_transfer(&mut self) {
+        if self.is_heartbeat_due
+            && let Some(checkpoint) = self.choose_checkpoint()
+        {
+            self.begin_transfer(checkpoint);
+        }
+        let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
+        let (now, manifest) = (self.get_now(), transfer.checkpoint.manifest);
+        if transfer.fetcher.get_idle_time(now) >= self.get_stall_timeout() {
+            // The fetched chunks stay. If a transfer is still needed, the latest checkpoint is pinned.
+            return self.trace_event(TraceEvent::AbandonedStateTransfer);
+        }
+        if transfer.total_bytes > 0 && !transfer.has_collected {
+            transfer.has_collected = self.collect_chunks(Some(manifest));
+        }
+        if self.is_filling_log_gap() {
+            // Peers trim their logs, but keep the pinned chunks.
+            transfer.fetcher.restart_idle_time(now);
+        } else if transfer.fetcher.count_missing() > 0 {
+            self.request_chunks(&mut transfer.fetcher, transfer.checkpoint.head.op);
+        }
+        if transfer.fetcher.count_missing() == 0
+            && !transfer.is_listing
+            && transfer.list_timer.poll_due(now, self.peers.get_timeout())
+        {
+            transfer.is_listing = true;
+            self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest }));
+        }
+        self.state_transfer.transfer = Some(transfer);
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        self.peers.get_timeout() * STALL_TIMEOUTS
+    }
+
+    /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
+    fn find_required_op(&self) -> Option<OpNumber> {
+        if let Some(op) = self.repair.find_stalled_extension() {
+            return Some(op);
+        }
+        if self.state_transfer.is_active() || self.log.is_saving_checkpoint() {
+            return None;
+        }
+        if !self.log.is_complete()
+            || self.chunk_repair.get_idle_time(self.get_now()) >= self.get_stall_timeout()
+        {
+            return Some(OpNumber(1));
+        }
+        // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
+        self.repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
+    }
+
+    fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
+        let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
+        let checkpoints = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.checkpoint);
+        let usable = checkpoints.filter(|checkpoint| {
+            checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
+        });
+        // Peers whose manifests differ at one op take turns, in case one cannot supply its own.
+        usable.max_by_key(|checkpoint| {
+            (checkpoint.head.op, checkpoint.manifest != self.state_transfer.last_manifest)
+        })
+    }
+
+    /// `checkpoint` is committed in a view up to the current one, so it is part of any target log.
+    fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
+        let op = checkpoint.head.op;
+        if self.log.contains_entry(&checkpoint.head) {
+            self.log.advance_commit(op);
+        } else if self.phase.find_target().is_some() {
+            self.trace_event(TraceEvent::ResetLog);
+            self.log.reset_to(checkpoint, &mut self.actions);
+            self.checkpoints.await_transfer();
+            self.reject_reads();
+        } else {
+            // A vote must not change while it is being confirmed.
+            return;
+        }
+        self.learn_commit(op);
+        if let Some(target) = self.phase.find_target() {
+            target.skip_to(op);
+        }
+        self.repair.abandon_extension();
+        self.record_view_change_progress();
+        self.trace_event(TraceEvent::BeganStateTransfer);
+        let state = &mut self.state_transfer;
+        state.begun_count += u64::from(
+            std::mem::replace(&mut state.last_manifest, checkpoint.manifest) != checkpoint.manifest,
+        );
+        let (fetcher, list_timer, listed) = Default::default();
+        state.transfer = Some(Transfer {
+            checkpoint,
+            fetcher,
+            is_listing: false,
+            list_timer,
+            total_bytes: 0,
+            listed,
+            has_collected: false,
+        });
+    }
+
+    pub(super) fn handle_missing_listed(
+        &mut self,
+        manifest: ChunkId,
+        missing: Option<Vec<ChunkId>>,
+        total_bytes: Option<u64>,
+    ) {
+        let now = self.get_now();
+        let Some(transfer) = self
+            .state_transfer
+            .transfer
+            .as_mut()
+            .filter(|t| t.is_listing && t.checkpoint.manifest == manifest)
+        else {
+            return;
+        };
+        transfer.is_listing = false;
+        let Some(missing) = missing else { return };
+        if missing.is_empty() {
+            let checkpoint = transfer.checkpoint;
+            self.state_transfer.transfer = None;
+            // This replica may have finished a later checkpoint by itself meanwhile.
+            if checkpoint.head.op >= self.log.get_lowest_checkpoint_op() {
+                self.trace_event(TraceEvent::InstalledCheckpoint);
+                self.install_checkpoint(checkpoint);
+            }
+            return;
+        }
+        missing.into_iter().for_each(|id| _ = transfer.fetcher.add_chunk(id, now));
+        transfer.list_timer = ResendTimer::default();
+        transfer.total_bytes = total_bytes.unwrap_or(0);
+        transfer.listed = (now, transfer.fetcher.get_missing_bytes());
+    }
+}
