@@ -90,7 +90,7 @@ impl Lifecycle {
         let _ = self.first_error.set(ReplicaError::ThreadPanic { thread, message });
     }
 
-    fn record_error(&self, error: ReplicaError) {
+    pub(super) fn record_error(&self, error: ReplicaError) {
         let _ = self.first_error.set(error.clone());
         self.request_stop();
         tracing::error!(replica = self.replica.0, "the replica stops: {error}");

@@ -25,7 +25,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
-use vsrlog_transport::{Credentials, ReplicaTransport, ReplicaTransportConfig};
+use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
@@ -84,7 +84,8 @@ impl Replica {
             disk = Some(open_disk().map_err(to_error)?);
         }
         let (event_sender, events) = unbounded();
-        let transport = Arc::new(start_transport(config, replica, event_sender.clone())?);
+        let transport =
+            Arc::new(start_transport(config, Arc::clone(&lifecycle), event_sender.clone())?);
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let identity =
             ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
@@ -190,9 +191,10 @@ impl fmt::Debug for Replica {
 
 fn start_transport(
     config: &Config,
-    replica: ReplicaId,
+    lifecycle: Arc<Lifecycle>,
     events: Sender<Event>,
 ) -> Result<ReplicaTransport, ReplicaError> {
+    let replica = lifecycle.replica;
     let paths = &config.replicas[replica.to_index()];
     let credentials =
         Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
@@ -212,6 +214,9 @@ fn start_transport(
         transport_config.client_thread_count = count;
     }
     let sink = move |event| {
+        if let ReplicaEvent::ThreadPanicked { thread, message } = event {
+            return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
+        }
         monitor::log_link_event(replica, &event);
         let _ = events.send(Event::Transport(event));
     };
