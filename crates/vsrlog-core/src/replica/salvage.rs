@@ -26,7 +26,7 @@ impl Salvage {
 
 impl Replica {
     pub(super) fn advance_salvage(&mut self) {
-        let Some(ops) = self.log.find_missing_ops() else {
+        let Some(ops) = self.find_next_missing_ops() else {
             return self.salvage = Salvage::default();
         };
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
