@@ -57,8 +57,8 @@ pub trait Disk: Send + Sync {
     /// been written.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()>;
 
-    /// Gives the file `name` the unused name `new_name`. After a power loss before
-    /// [`Disk::sync_directory`], it has either name.
+    /// Gives the file `name` the name `new_name`, replacing any file of that name. After a power
+    /// loss before [`Disk::sync_directory`], it has either name.
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
 
     /// Makes the readable content of the file `name` durable, whichever process wrote it.

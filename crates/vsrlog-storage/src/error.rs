@@ -4,6 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
 
@@ -41,12 +42,22 @@ pub enum StorageError {
         "an append at op {first_op} does not follow an entry of the log, whose head is {head_op}"
     )]
     InvalidAppend { first_op: OpNumber, head_op: OpNumber },
+    #[error("a checkpoint at op {op} is not an entry of the log from op {base_op} to op {head_op}")]
+    InvalidCheckpoint { op: OpNumber, base_op: OpNumber, head_op: OpNumber },
+    #[error("a reset to op {op} precedes op {base_op}, which is the last checkpoint or reset")]
+    InvalidReset { op: OpNumber, base_op: OpNumber },
     #[error("the log has {run_count} uncommitted views; the superblock holds {max_run_count}")]
     HistoryTooLong { run_count: usize, max_run_count: usize },
     #[error("ops {} to {} of the log are damaged", .0.start(), .0.end())]
     DamagedEntries(RangeInclusive<OpNumber>),
     #[error("the log accepts no writes after a failed write or sync")]
     WriterFailed,
+}
+
+impl From<StorageError> for CheckpointError {
+    fn from(error: StorageError) -> Self {
+        if error.is_retryable() { Self::DiskFull } else { Self::from_cause(error) }
+    }
 }
 
 impl StorageError {

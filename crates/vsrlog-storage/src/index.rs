@@ -1,14 +1,16 @@
 //! The in-memory map from op numbers to bytes on disk.
 //!
 //! It holds one 32-byte extent per record, or per 64 KiB of a large record, and not one per entry.
-//! An op up to the head that no extent covers is damaged.
+//! An op after the trimmed op and up to the head that no extent covers is damaged.
 
+use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use vsrlog_core::types::{OpNumber, View};
 
 use crate::disk::BLOCK_SIZE;
+use crate::retention::FinishedSegment;
 use crate::segment::Position;
 
 /// Bounds the bytes that are read and verified in vain to reach one entry.
@@ -114,9 +116,16 @@ pub(crate) enum Lookup<'a> {
 
 #[derive(Default)]
 pub(crate) struct LogIndex {
-    /// Disjoint, ascending, and at most `head_op`.
+    /// Disjoint, ascending, after `trimmed_op` and at most `head_op`.
     extents: Vec<Extent>,
+    trimmed_op: OpNumber,
     head_op: OpNumber,
+    /// Ascending.
+    finished_segments: VecDeque<FinishedSegment>,
+    /// The total size of `finished_segments` in bytes.
+    finished_size: u64,
+    /// Earlier segments may be overwritten at any time.
+    first_segment: u32,
 }
 
 impl LogIndex {
@@ -124,10 +133,66 @@ impl LogIndex {
         &self.extents
     }
 
+    pub(crate) fn get_trimmed_op(&self) -> OpNumber {
+        self.trimmed_op
+    }
+
+    pub(crate) fn get_first_segment(&self) -> u32 {
+        self.first_segment
+    }
+
+    pub(crate) fn get_finished_segments(&self) -> &VecDeque<FinishedSegment> {
+        &self.finished_segments
+    }
+
+    /// Returns the bytes from the first record that is not trimmed to the position `end`.
+    pub(crate) fn compute_log_size(&self, end: Position) -> u64 {
+        let first_segment =
+            self.finished_segments.front().map_or(end.segment, |first| first.segment);
+        let start = self.extents.first().map_or(end, |extent| extent.record);
+        let has_trimmed_blocks = self.trimmed_op > OpNumber(0) && start.segment == first_segment;
+        let trimmed_block_count = if has_trimmed_blocks { start.block } else { 0 };
+        let to_size = |block_count: u32| u64::from(block_count) * BLOCK_SIZE as u64;
+        (self.finished_size + to_size(end.block)).saturating_sub(to_size(trimmed_block_count))
+    }
+
+    /// Records that no more records are added to `segment`, which has `block_count` blocks.
+    pub(crate) fn finish_segment(&mut self, segment: u32, block_count: u32) {
+        let size = u64::from(block_count) * BLOCK_SIZE as u64;
+        self.finished_segments.push_back(FinishedSegment { segment, size, last_op: self.head_op });
+        self.finished_size += size;
+    }
+
+    /// Removes the ops up to `trimmed_op`.
+    pub(crate) fn trim_ops(&mut self, trimmed_op: OpNumber) {
+        self.trimmed_op = trimmed_op;
+        let count = self.extents.partition_point(|extent| extent.get_last_op() <= trimmed_op);
+        self.extents.drain(..count);
+        if let Some(first) = self.extents.first_mut() {
+            *first = first.slice_ops(trimmed_op + 1, self.head_op).expect("an op is retained");
+        }
+    }
+
+    /// Removes and returns the segments before `first_segment`, whose ops are all trimmed.
+    pub(crate) fn remove_segments_before(&mut self, first_segment: u32) -> Vec<u32> {
+        self.first_segment = first_segment;
+        let count = self.finished_segments.partition_point(|file| file.segment < first_segment);
+        let removed = self.finished_segments.drain(..count).map(|file| {
+            assert!(file.last_op <= self.trimmed_op);
+            self.finished_size -= file.size;
+            file.segment
+        });
+        removed.collect()
+    }
+
     /// Moves the head to `head_op`. Later ops are removed; added ops are damaged until inserted.
     pub(crate) fn set_head(&mut self, head_op: OpNumber) {
         self.head_op = head_op;
         self.remove_ops_after(head_op);
+        let segments = self.finished_segments.iter_mut().rev();
+        for segment in segments.take_while(|segment| segment.last_op > head_op) {
+            segment.last_op = head_op;
+        }
     }
 
     /// Marks all ops after `last_op` as damaged.
@@ -140,6 +205,8 @@ impl LogIndex {
     /// Applies a record: moves the head to `head_op`, and maps the ops of `extents` to them.
     pub(crate) fn insert_extents(&mut self, extents: &[Extent], head_op: OpNumber) {
         self.set_head(head_op);
+        let slice_retained = |extent: &Extent| extent.slice_ops(self.trimmed_op + 1, head_op);
+        let extents: Vec<Extent> = extents.iter().filter_map(slice_retained).collect();
         for adjacent in extents.chunk_by(|a, b| a.get_last_op() + 1 == b.first_op) {
             let first_op = adjacent[0].first_op;
             let last_op = adjacent[adjacent.len() - 1].get_last_op();
@@ -154,7 +221,7 @@ impl LogIndex {
     }
 
     pub(crate) fn find_op(&self, op: OpNumber) -> Lookup<'_> {
-        if op == OpNumber(0) || op > self.head_op {
+        if op <= self.trimmed_op || op > self.head_op {
             return Lookup::Absent;
         }
         let index = self.extents.partition_point(|extent| extent.get_last_op() < op);
@@ -171,7 +238,7 @@ impl LogIndex {
 
     /// Returns the ops, usually none, between the extent at `index` and its predecessor.
     fn get_gap_before(&self, index: usize) -> RangeInclusive<OpNumber> {
-        let previous_op = self.extents[..index].last().map_or(OpNumber(0), Extent::get_last_op);
+        let previous_op = self.extents[..index].last().map_or(self.trimmed_op, Extent::get_last_op);
         previous_op + 1..=self.extents.get(index).map_or(self.head_op, |next| next.first_op - 1)
     }
 }

@@ -14,7 +14,8 @@ use crate::reader::LogReader;
 use crate::recovery::recover_log;
 use crate::superblock::SuperblockFiles;
 
-/// The entries that a restart would find, in op order, committed or not. It never writes.
+/// The entries that a restart would find, from the first that is not trimmed, committed or not. It
+/// never writes.
 ///
 /// Each damaged range yields one [`StorageError::DamagedEntries`], and iteration continues after
 /// it. Any other error is the last item.
@@ -38,7 +39,7 @@ impl LogIterator {
         Ok(Self {
             stored_state: log.to_stored_state(),
             reader: LogReader::new(disk, log.index),
-            next_op: OpNumber(1),
+            next_op: log.anchor.start.trimmed_op + 1,
             buffered_entries: VecDeque::new(),
         })
     }

@@ -1,9 +1,11 @@
-//! The write-ahead log (WAL) and superblock of vsrlog.
+//! The write-ahead log (WAL), superblock and chunk store of vsrlog.
 //!
 //! The WAL is a sequence of *records* in *segment* files. Each record is one durable write, and no
 //! synced record is ever overwritten: truncation and repair append, too. The *superblock* holds the
 //! replica's identity and durable state, and a recent synced head of the log with the viewstamps
-//! that lead to it. `docs/disk-format.md` gives the layouts and the recovery rules.
+//! that lead to it. Once a checkpoint covers a prefix of the log, that prefix is trimmed and its
+//! segments are recycled. The [`DiskChunkStore`] holds the content of checkpoints.
+//! `docs/disk-format.md` gives the layouts and the recovery rules.
 //!
 //! [`Storage::open`] returns one object per job. The crate starts no threads and reads no clock: a
 //! server calls each object from a thread of its own, and a simulator calls them directly.
@@ -49,13 +51,14 @@ mod preparer;
 mod reader;
 mod record;
 mod recovery;
+mod retention;
 mod scan;
 mod scrubber;
 mod segment;
 mod superblock;
 mod writer;
 
-pub use chunks::{CHUNK_FILE_NAME, DiskChunkStore};
+pub use chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 pub use disk::{BLOCK_SIZE, Block, Disk};
 pub use error::StorageError;
 pub use file_disk::FileDisk;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use vsrlog_core::storage::{DurableState, StoredState};
 
-use crate::chunks::DiskChunkStore;
+use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 use crate::disk::{Disk, list_files, sync_directory};
 use crate::error::StorageError;
 use crate::options::{ReplicaIdentity, StorageOptions};
@@ -16,7 +16,7 @@ use crate::preparer::{SegmentPool, SegmentPreparer};
 use crate::reader::LogReader;
 use crate::recovery::recover_log;
 use crate::scrubber::Scrubber;
-use crate::segment::{parse_segment_name, write_zeros};
+use crate::segment::{Position, parse_segment_name, write_zeros};
 use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
 use crate::writer::LogWriter;
 
@@ -40,7 +40,10 @@ pub fn format_directory(
 pub(crate) fn list_storage_files(disk: &dyn Disk) -> Result<Vec<String>, StorageError> {
     let mut names = list_files(disk)?;
     names.retain(|name| {
-        SUPERBLOCK_FILE_NAMES.contains(&name.as_str()) || parse_segment_name(name).is_some()
+        SUPERBLOCK_FILE_NAMES.contains(&name.as_str())
+            || CHUNK_INDEX_FILE_NAMES.contains(&name.as_str())
+            || name == CHUNK_FILE_NAME
+            || parse_segment_name(name).is_some()
     });
     Ok(names)
 }
@@ -62,7 +65,7 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Opens the directory of `identity`, and reads and verifies its whole log.
+    /// Opens the directory of `identity`, and reads and verifies its retained log.
     ///
     /// Damage is never an error: it is reported in [`Storage::stored_state`]. A directory without
     /// files opens as an empty replica. A directory of another replica or format is not changed.
@@ -94,16 +97,22 @@ impl Storage {
         let stored_state = log.to_stored_state();
 
         let salt = log.salt.or(options.salt).unwrap_or_else(|| RandomState::new().hash_one(()));
-        let segment = log.anchor.position.segment;
+        let (Position { segment, block }, first_segment) =
+            (log.anchor.position, log.anchor.start.first_segment);
         let superblock =
             Superblock { identity: identity.clone(), state: log.state, salt, anchor: log.anchor };
         superblock_files.write_copies(&*disk, &superblock)?;
-        // The next boot would otherwise report the same torn write again.
-        write_zeros(&*disk, segment, log.discarded_blocks)?;
+        if log.has_discarded_tail {
+            // The next boot would otherwise report the same torn write again.
+            write_zeros(&*disk, segment, block..block + 1)?;
+        }
 
+        let chunks = Arc::new(DiskChunkStore::open(Arc::clone(&disk), options)?);
         let pool = Arc::new(SegmentPool::new(Arc::clone(&disk), options, segment));
+        let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
+        pool.release_segments(segments.filter(|other| !(first_segment..=segment).contains(other)));
         let reader = LogReader::new(disk, log.index);
-        let scrubber = Scrubber::new(reader.clone(), salt);
+        let scrubber = Scrubber::new(reader.clone(), salt, Arc::clone(&chunks));
         let writer = LogWriter::new(
             reader.clone(),
             Arc::clone(&pool),
@@ -111,15 +120,8 @@ impl Storage {
             options,
             superblock,
             superblock_files,
-            log.earlier_segments_size,
         );
-        Ok(Self {
-            stored_state,
-            writer,
-            reader,
-            preparer: SegmentPreparer::new(pool),
-            scrubber,
-            chunks: Arc::default(),
-        })
+        let preparer = SegmentPreparer::new(pool);
+        Ok(Self { stored_state, writer, reader, preparer, scrubber, chunks })
     }
 }

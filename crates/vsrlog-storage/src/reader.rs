@@ -1,7 +1,8 @@
 //! Reads entries while the writer runs.
 //!
 //! A read copies a few extents from the index and fetches them with one disk read. Synced records
-//! are never overwritten, so the bytes stay valid even if the ops are truncated meanwhile.
+//! are overwritten only by recycling, so the bytes stay valid even if the ops are truncated
+//! meanwhile. A read whose segment was trimmed before it ended is discarded and repeated.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,17 +51,30 @@ impl LogReader {
     /// Reads and verifies synced entries. Damage and medium errors are outcomes; an error means
     /// that the disk cannot be used at all.
     pub fn read_entries(&mut self, command: &ReadCommand) -> Result<ReadOutcome, StorageError> {
+        loop {
+            let extents = match self.index.lock_shared().find_op(command.first_op) {
+                Lookup::Found(extents) => select_extents(extents, command).to_vec(),
+                Lookup::Damaged(ops) => return Ok(ReadOutcome::Damaged(ops)),
+                Lookup::Absent => return Ok(ReadOutcome::Truncated),
+            };
+            let outcome = self.read_selected_entries(&extents, command)?;
+            if extents[0].record.segment >= self.index.lock_shared().get_first_segment() {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    fn read_selected_entries(
+        &mut self,
+        extents: &[Extent],
+        command: &ReadCommand,
+    ) -> Result<ReadOutcome, StorageError> {
         let ReadCommand { first_op, last_op, max_bytes, .. } = *command;
-        let extents = match self.index.lock_shared().find_op(first_op) {
-            Lookup::Found(extents) => select_extents(extents, command).to_vec(),
-            Lookup::Damaged(ops) => return Ok(ReadOutcome::Damaged(ops)),
-            Lookup::Absent => return Ok(ReadOutcome::Truncated),
-        };
         let mut entries: Vec<Entry> = Vec::new();
         let mut total_size = 0;
         // If no intact entry header leads to `first_op`, the rest of its extent is lost too.
         let mut last_damaged_op = extents[0].get_last_op();
-        for StoredEntry { header, entry } in self.read_extents(&extents)? {
+        for StoredEntry { header, entry } in self.read_extents(extents)? {
             if header.op < first_op {
                 continue;
             }

@@ -1,5 +1,6 @@
 //! A record is one write to the WAL: a header, consecutive entries of one view, and zero padding up
-//! to a block boundary.
+//! to a block boundary. The same write puts a *terminator*, a block of zeros, where the next record
+//! will start, so that a torn write can be told from the old content of a recycled segment.
 //!
 //! A record is issued only when all earlier ones are synced, so a valid header proves that
 //! everything before its position was durable. The header's checksum covers only the header:
@@ -110,7 +111,7 @@ impl RecordHeader {
         }
     }
 
-    /// Fills `blocks` with this header and `entries`, and returns where the entries are.
+    /// Fills `blocks` with this header, `entries` and zeros, and returns where the entries are.
     pub(crate) fn encode_record(mut self, entries: &[&Entry], blocks: &mut [Block]) -> Vec<Extent> {
         self.checksum = self.compute_checksum();
         let bytes = blocks.as_mut_bytes();

@@ -1,23 +1,23 @@
 //! Decides, without writing, what a data directory holds.
 //!
 //! With a current superblock, the log is what the scan finds, damaged ranges included. Without one,
-//! the latest view and the history are unknown: the replica is empty, and keeps only the intact prefix of
-//! its log, whose history follows from the entries themselves.
+//! the latest view, the history and the checkpoint are unknown: the replica is empty, and keeps only
+//! the intact prefix of its log from op 1, whose history follows from the entries themselves.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::ViewHistory;
 use vsrlog_core::storage::{DurableState, StoredState};
 
-use crate::disk::{BLOCK_SIZE, Disk, count_blocks};
+use crate::disk::{Disk, count_blocks};
 use crate::error::StorageError;
 use crate::index::SharedIndex;
 use crate::options::ReplicaIdentity;
 use crate::reader::LogReader;
 use crate::record::RecordHeader;
-use crate::scan::{ScannedLog, SegmentFile, read_first_block, scan_log};
+use crate::retention::LogStart;
+use crate::scan::{ScannedLog, SegmentFile, read_block, scan_log};
 use crate::segment::{Position, format_segment_name, parse_segment_name};
 use crate::superblock::{Anchor, Superblock};
 
@@ -31,10 +31,8 @@ pub(crate) struct RecoveredLog {
     /// The end of the log.
     pub(crate) anchor: Anchor,
     pub(crate) index: SharedIndex,
-    /// The blocks of the anchor's segment that hold a torn write.
-    pub(crate) discarded_blocks: Range<u32>,
-    /// The total size of the segments before the anchor's, in bytes.
-    pub(crate) earlier_segments_size: u64,
+    /// Whether the block at the anchor holds a torn write.
+    pub(crate) has_discarded_tail: bool,
 }
 
 impl RecoveredLog {
@@ -45,8 +43,9 @@ impl RecoveredLog {
             commit: self.anchor.commit,
             history: self.anchor.history.clone(),
             damaged_ranges: self.index.lock_shared().list_damaged_ranges(),
-            has_discarded_tail: !self.discarded_blocks.is_empty(),
-            ..StoredState::default()
+            has_discarded_tail: self.has_discarded_tail,
+            checkpoint: self.anchor.start.checkpoint,
+            trimmed_op: self.anchor.start.trimmed_op,
         }
     }
 }
@@ -83,7 +82,7 @@ pub(crate) fn recover_log(
         return recover_intact_prefix(disk, &segments, state, Some(salt));
     }
 
-    let Anchor { position, mut segment_block_count, mut history, .. } = anchor;
+    let Anchor { position, mut segment_block_count, mut history, start, .. } = anchor;
     let last_file = segments.iter().find(|file| file.segment == position.segment);
     if last_file.map_or(0, |file| file.block_count) < segment_block_count {
         let name = format_segment_name(position.segment);
@@ -92,7 +91,7 @@ pub(crate) fn recover_log(
     }
     history.truncate_after(log.head.op);
     let salt = (log.end != Position::default()).then_some(salt);
-    Ok(finish_recovery(log, &segments, state, salt, segment_block_count, history))
+    Ok(finish_recovery(log, state, salt, segment_block_count, history, start))
 }
 
 fn list_segments(disk: &dyn Disk, file_names: &[String]) -> Result<Vec<SegmentFile>, StorageError> {
@@ -114,7 +113,7 @@ fn find_first_record(
 ) -> Result<Option<RecordHeader>, StorageError> {
     for &file in segments.iter().rev() {
         let position = Position { segment: file.segment, block: 0 };
-        let header = RecordHeader::decode_with_any_salt(&read_first_block(disk, file)?, position);
+        let header = RecordHeader::decode_with_any_salt(&read_block(disk, file, 0)?, position);
         if header.is_some() {
             return Ok(header);
         }
@@ -134,7 +133,8 @@ fn recover_intact_prefix(
     };
     log.generation += LOST_GENERATION_MARGIN;
     let state = DurableState { is_empty: true, ..state };
-    let mut recovered = finish_recovery(log, segments, state, salt, 0, ViewHistory::default());
+    let (history, start) = (ViewHistory::default(), LogStart::default());
+    let mut recovered = finish_recovery(log, state, salt, 0, history, start);
 
     let (anchor, index) = (&mut recovered.anchor, &recovered.index);
     let first_damage = index.lock_shared().list_damaged_ranges().first().cloned();
@@ -158,21 +158,18 @@ fn recover_intact_prefix(
 
 fn finish_recovery(
     log: ScannedLog,
-    segments: &[SegmentFile],
     state: DurableState,
     salt: Option<u64>,
     segment_block_count: u32,
     history: ViewHistory,
+    start: LogStart,
 ) -> RecoveredLog {
-    let ScannedLog { index, head, commit, end: position, generation, discarded_blocks, .. } = log;
-    let earlier_segments = segments.iter().filter(|file| file.segment < position.segment);
-    let earlier_block_count: u64 = earlier_segments.map(|file| u64::from(file.block_count)).sum();
+    let ScannedLog { index, head, commit, end: position, generation, has_discarded_tail, .. } = log;
     RecoveredLog {
         state: DurableState { view: state.view.max(head.view).max(log.replica_view), ..state },
         salt,
-        anchor: Anchor { position, segment_block_count, generation, head, commit, history },
+        anchor: Anchor { position, segment_block_count, generation, head, commit, history, start },
         index: SharedIndex::new(index),
-        discarded_blocks,
-        earlier_segments_size: earlier_block_count * BLOCK_SIZE as u64,
+        has_discarded_tail,
     }
 }

@@ -47,8 +47,8 @@ pub(crate) struct ScannedLog {
     /// Whether a record depends on a superblock update that the anchor lacks. The other fields are
     /// then meaningless.
     pub(crate) is_anchor_stale: bool,
-    /// The blocks from `end` to the last nonzero block of its segment.
-    pub(crate) discarded_blocks: Range<u32>,
+    /// Whether the block at `end` is not the terminator that a complete record leaves there.
+    pub(crate) has_discarded_tail: bool,
 }
 
 /// Scans `segments`, which are in ascending order.
@@ -58,38 +58,47 @@ pub(crate) fn scan_log(
     salt: u64,
     anchor: Option<&Anchor>,
 ) -> Result<ScannedLog, StorageError> {
-    let log = ScannedLog::default();
+    let start = anchor.map(|anchor| anchor.start).unwrap_or_default();
+    let segments = &segments[segments.partition_point(|file| file.segment < start.first_segment)..];
+    let mut log = ScannedLog::default();
+    log.index.trim_ops(start.trimmed_op);
     let mut replay = Replay {
         log,
         anchor,
         unreached_anchor: anchor,
+        unfinished_segments: segments,
         incomplete_record: None,
         may_mix_branches: false,
     };
     let mut buffer = Vec::new();
-    let mut used_ends = Vec::new();
     for &file in segments {
         // A later segment than the anchor's is a spare, unless the superblock is stale.
         let is_after_anchor = anchor.is_some_and(|anchor| file.segment > anchor.position.segment);
-        if is_after_anchor && read_first_block(disk, file)?.is_zero() {
+        if is_after_anchor && read_block(disk, file, 0)?.is_zero() {
             continue;
         }
         let name = format_segment_name(file.segment);
         let mut window = Window { disk, name, file, buffer: &mut buffer, loaded_blocks: 0..0 };
-        used_ends.push(replay.replay_segment(&mut window, salt)?);
+        replay.replay_segment(&mut window, salt)?;
     }
     replay.apply_anchor();
     let mut log = replay.log;
-    let used_end = used_ends.iter().find(|used_end| used_end.segment == log.end.segment);
-    log.discarded_blocks = log.end.block..used_end.map_or(0, |used_end| used_end.block);
+    if let Some(&file) = segments.iter().find(|file| file.segment == log.end.segment) {
+        log.has_discarded_tail = !read_block(disk, file, log.end.block)?.is_zero();
+    }
     Ok(log)
 }
 
-pub(crate) fn read_first_block(disk: &dyn Disk, file: SegmentFile) -> Result<Block, StorageError> {
+/// Returns block `index` of `file`, or zeros if the file ends before it.
+pub(crate) fn read_block(
+    disk: &dyn Disk,
+    file: SegmentFile,
+    index: u32,
+) -> Result<Block, StorageError> {
     let mut block = Block([0; BLOCK_SIZE]);
-    if file.block_count > 0 {
+    if index < file.block_count {
         let name = format_segment_name(file.segment);
-        read_surviving_blocks(disk, &name, 0, std::slice::from_mut(&mut block))?;
+        read_surviving_blocks(disk, &name, index.into(), std::slice::from_mut(&mut block))?;
     }
     Ok(block)
 }
@@ -133,6 +142,8 @@ struct Replay<'a> {
     anchor: Option<&'a Anchor>,
     /// `anchor`, until the replay has reached its position.
     unreached_anchor: Option<&'a Anchor>,
+    /// The segments from that of the latest record on.
+    unfinished_segments: &'a [SegmentFile],
     /// The latest record, if it is incomplete and not yet known to have been synced.
     incomplete_record: Option<(RecordHeader, Vec<Extent>)>,
     /// Whether entries were kept because the final log has them, although a missing record may have
@@ -141,16 +152,13 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// Replays one segment, and returns the position after its last nonzero block.
-    fn replay_segment(&mut self, window: &mut Window, salt: u64) -> Result<Position, StorageError> {
+    fn replay_segment(&mut self, window: &mut Window, salt: u64) -> Result<(), StorageError> {
         let mut position = Position { segment: window.file.segment, block: 0 };
-        let mut used_end = position;
         while position.block < window.file.block_count {
             if self.unreached_anchor.is_some_and(|anchor| position >= anchor.position) {
                 self.apply_anchor();
             }
             let block = &window.load_blocks(position.block, 1)?[0];
-            let is_used = !block.is_zero();
             let header = RecordHeader::decode(block, position, salt);
             // The size of an incomplete record is not trusted: it may be the remainder of a
             // discarded write, with newer records inside its blocks.
@@ -163,11 +171,8 @@ impl Replay<'_> {
                 }
                 self.replay_record(header, entries);
             }
-            if is_used {
-                used_end = position;
-            }
         }
-        Ok(used_end)
+        Ok(())
     }
 
     /// Returns whether `header` remains from a write that an earlier boot discarded: it follows a
@@ -228,6 +233,12 @@ impl Replay<'_> {
             self.apply_record(&header, extents);
         }
         self.log.index.set_head(head.op);
+        while let [file, later_files @ ..] = self.unfinished_segments
+            && file.segment < position.segment
+        {
+            self.log.index.finish_segment(file.segment, file.block_count);
+            self.unfinished_segments = later_files;
+        }
         // After a rollback, the log may hold uncommitted entries at ops that it once had committed.
         self.log.commit = self.log.commit.min(commit);
         let last_confirmed = self.log.index.get_extents().iter().rev().find_map(|extent| {

@@ -2,7 +2,8 @@
 //!
 //! The scrubber cycles through the log and verifies each record as a restart would. That is
 //! stricter than a read, which skips record headers. Entries that a restart would lose but that are
-//! still readable are handed to the writer, as are bad superblock copies; no peer is needed for them.
+//! still readable are handed to the writer, as are bad superblock copies, and bad pages of the
+//! chunk index are rewritten; no peer is needed for them.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -11,6 +12,7 @@ use vsrlog_core::entry::EntryRange;
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
 
+use crate::chunks::DiskChunkStore;
 use crate::error::StorageError;
 use crate::index::Lookup;
 use crate::reader::LogReader;
@@ -37,17 +39,18 @@ impl RewriteRequests {
     }
 }
 
-/// Verifies the log and the superblock, in steps that the caller paces.
+/// Verifies the log, the superblock and the chunk index, in steps that the caller paces.
 pub struct Scrubber {
     reader: LogReader,
     salt: u64,
     next_op: OpNumber,
     requests: RewriteRequests,
+    chunks: Arc<DiskChunkStore>,
 }
 
 impl Scrubber {
-    pub(crate) fn new(reader: LogReader, salt: u64) -> Self {
-        Self { reader, salt, next_op: OpNumber(1), requests: RewriteRequests::default() }
+    pub(crate) fn new(reader: LogReader, salt: u64, chunks: Arc<DiskChunkStore>) -> Self {
+        Self { reader, salt, next_op: OpNumber(1), requests: RewriteRequests::default(), chunks }
     }
 
     pub(crate) fn get_rewrite_requests(&self) -> RewriteRequests {
@@ -57,6 +60,8 @@ impl Scrubber {
     /// Verifies about 256 KiB, and returns ops that must be repaired from a peer, if it finds any.
     /// They are returned once in each cycle until they are repaired.
     pub fn run_step(&mut self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
+        self.chunks.scrub_index()?;
+        self.next_op = self.next_op.max(self.reader.index.lock_shared().get_trimmed_op() + 1);
         let mut block_count = 0;
         while block_count < STEP_BLOCK_COUNT && self.requests.lock_rewrites().entries.is_none() {
             let found = match self.reader.index.lock_shared().find_op(self.next_op) {

@@ -15,6 +15,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
 use crate::error::StorageError;
 use crate::options::ReplicaIdentity;
+use crate::retention::LogStart;
 use crate::segment::Position;
 
 /// The version of the disk format that this crate reads and writes.
@@ -56,14 +57,11 @@ struct Header {
     replica_count: u8,
     reserved: [u8; 5],
     zones: [u8; 64],
-    // The remaining fields are zero. A binary that gives them no meaning refuses other values.
-    /// One byte per replica: voter, standby or removed.
+    /// One byte per replica: voter, standby or removed. Like `reserved` and `unassigned` it is zero,
+    /// and a binary that gives it no meaning refuses other values.
     replica_roles: [u8; 64],
-    /// The head before the first retained op, and the position of the first retained record.
-    log_start: [u8; 48],
-    /// The head at a checkpoint, and the hash and location of its manifest.
-    checkpoint: [u8; 128],
-    unassigned: [u8; 56],
+    start: LogStart,
+    unassigned: [u8; 88],
 }
 
 /// A synced state of the log.
@@ -80,11 +78,13 @@ pub(crate) struct Anchor {
     pub(crate) commit: OpNumber,
     /// The viewstamps up to `head` and of all records of this generation.
     pub(crate) history: ViewHistory,
+    pub(crate) start: LogStart,
 }
 
 impl Anchor {
+    /// Returns a checksum of what the records of this generation depend on.
     pub(crate) fn compute_history_checksum(&self) -> Checksum {
-        Checksum::compute(self.history.as_bytes())
+        Checksum::compute_salted(self.start.base.op.0, self.history.as_bytes())
     }
 }
 
@@ -125,6 +125,7 @@ impl Superblock {
             replica: identity.replica,
             is_empty: state.is_empty.into(),
             replica_count: zones.len() as u8,
+            start: anchor.start,
             ..Header::new_zeroed()
         };
         header.zones[..zones.len()].copy_from_slice(zones);
@@ -153,8 +154,6 @@ impl Superblock {
         }
         for (name, field) in [
             ("replica_roles", &header.replica_roles[..]),
-            ("log_start", &header.log_start),
-            ("checkpoint", &header.checkpoint),
             ("reserved field", &header.reserved),
             ("reserved field", &header.unassigned),
         ] {
@@ -171,12 +170,20 @@ impl Superblock {
             .and_then(|zones| Membership::new(header.epoch, zones.to_vec()).ok())
             .ok_or(StorageError::UnsupportedFeature("replica_count"))?;
         let Header { cluster, replica, view, salt, generation, head, commit, .. } = *header;
-        let Header { position, segment_block_count, .. } = *header;
+        let Header { position, segment_block_count, start, .. } = *header;
         let superblock = Self {
             identity: ReplicaIdentity { cluster, replica, membership },
             state: DurableState { view, is_empty: header.is_empty != 0 },
             salt,
-            anchor: Anchor { position, segment_block_count, generation, head, commit, history },
+            anchor: Anchor {
+                position,
+                segment_block_count,
+                generation,
+                head,
+                commit,
+                history,
+                start,
+            },
         };
         Ok(Some((header.sequence, superblock)))
     }

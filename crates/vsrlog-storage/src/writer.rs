@@ -2,12 +2,14 @@
 //!
 //! The writer keeps the superblock in memory as it should be. Appending within a view and a segment
 //! only moves its anchor, which is written when the log is idle. Every other change (the durable
-//! state, a truncation, a new view, a new segment) starts a *generation*: the superblock is written
-//! first, and then the records that depend on it. A crash in between leaves a valid log.
+//! state, a truncation, a new view, a new segment, a checkpoint, a trim, a reset) starts a
+//! *generation*: the superblock is written first, and then the records that depend on it. A crash in
+//! between leaves a valid log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
@@ -21,7 +23,7 @@ use crate::reader::LogReader;
 use crate::record::{RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, count_record_blocks};
 use crate::scrubber::RewriteRequests;
 use crate::segment::{Position, format_segment_name};
-use crate::superblock::{Superblock, SuperblockFiles};
+use crate::superblock::{Anchor, Superblock, SuperblockFiles};
 
 /// The most bytes of entries in one record, unless a single entry is larger. It bounds the buffer,
 /// the wait for the first acknowledgement, and the loss from one damaged record header.
@@ -33,6 +35,7 @@ pub struct LogWriter {
     pool: Arc<SegmentPool>,
     rewrite_requests: RewriteRequests,
     max_log_size: u64,
+    log_retention: u64,
     max_history_run_count: usize,
     superblock: Superblock,
     superblock_files: SuperblockFiles,
@@ -42,7 +45,8 @@ pub struct LogWriter {
     saved_position: Position,
     /// Whether the last change is followed by a record that proves it was synced.
     is_sealed: bool,
-    earlier_segments_size: u64,
+    /// The trimmed op on disk.
+    saved_trimmed_op: OpNumber,
     is_disk_full: bool,
     has_failed: bool,
     buffer: Vec<Block>,
@@ -56,7 +60,6 @@ impl LogWriter {
         options: &StorageOptions,
         superblock: Superblock,
         superblock_files: SuperblockFiles,
-        earlier_segments_size: u64,
     ) -> Self {
         Self {
             reader,
@@ -64,12 +67,13 @@ impl LogWriter {
             rewrite_requests,
             max_log_size: options.max_log_size,
             max_history_run_count: options.max_history_run_count,
+            log_retention: options.log_retention,
+            saved_trimmed_op: superblock.anchor.start.trimmed_op,
             saved_position: superblock.anchor.position,
             superblock,
             superblock_files,
             is_superblock_dirty: false,
             is_sealed: true,
-            earlier_segments_size,
             is_disk_full: false,
             has_failed: false,
             buffer: Vec::new(),
@@ -82,7 +86,7 @@ impl LogWriter {
     /// A group is as many consecutive appends of one view as fit one record. A command that is
     /// written in part stays at the front with its remaining entries. A crash may thus leave any
     /// prefix of an append, and its truncation without any of its entries. A repair skips entries
-    /// that are not in the log.
+    /// that are not in the log. The log is trimmed whenever that is due, even if `queue` is empty.
     ///
     /// After an error that [is retryable](StorageError::is_retryable), `queue` is unchanged and
     /// must be passed again. After any other error, every call fails.
@@ -91,8 +95,14 @@ impl LogWriter {
         queue: &mut VecDeque<WriteCommand>,
     ) -> Result<Option<u64>, StorageError> {
         self.run_guarded(|writer| {
+            writer.trim_log()?;
             writer.perform_rewrites()?;
-            writer.write_group(queue)
+            let completed_id = writer.write_group(queue)?;
+            // Trimming at once keeps `has_space` true. If it cannot, the next call repeats it.
+            match writer.trim_log() {
+                Err(error) if !error.is_retryable() => Err(error),
+                _ => Ok(completed_id),
+            }
         })
     }
 
@@ -100,9 +110,10 @@ impl LogWriter {
     /// wrote anything. Call it, until it returns false, when no command has arrived for a while.
     ///
     /// The first step appends a record without entries. The second moves the superblock's anchor.
+    /// A step trims the log instead if that is due.
     pub fn run_idle_step(&mut self) -> Result<bool, StorageError> {
         self.run_guarded(|writer| {
-            if writer.perform_rewrites()? {
+            if writer.trim_log()? || writer.perform_rewrites()? {
                 return Ok(true);
             }
             let anchor = &writer.superblock.anchor;
@@ -123,13 +134,12 @@ impl LogWriter {
 
     /// Returns the op after which the log starts. Any call that writes may advance it.
     pub fn get_trimmed_op(&self) -> OpNumber {
-        OpNumber(0)
+        self.saved_trimmed_op
     }
 
-    /// Returns the size of the WAL in bytes, without spare segments.
+    /// Returns the size of the WAL in bytes, without trimmed records and spare segments.
     pub fn get_log_size(&self) -> u64 {
-        let block_count = u64::from(self.superblock.anchor.position.block);
-        self.earlier_segments_size + block_count * BLOCK_SIZE as u64
+        self.reader.index.lock_shared().compute_log_size(self.superblock.anchor.position)
     }
 
     /// After a failed sync the disk's content is unknown, and a retry could report false success.
@@ -171,17 +181,86 @@ impl LogWriter {
         let entry_count = match &command.operation {
             WriteOperation::SaveState(state) => {
                 self.superblock.state = *state;
-                self.start_generation();
-                self.flush_superblock()?;
-                return Ok(queue.pop_front().map(|command| command.id));
+                return self.complete_superblock_command(queue);
+            }
+            WriteOperation::SaveCheckpoint(checkpoint) => {
+                self.record_checkpoint(checkpoint)?;
+                return self.complete_superblock_command(queue);
+            }
+            WriteOperation::ResetLog(checkpoint) => {
+                self.record_reset(checkpoint)?;
+                return self.complete_superblock_command(queue);
             }
             WriteOperation::Append { entries, .. } => self.write_appends(entries, queue)?,
             WriteOperation::Repair(entries) if self.contains_entry(&entries[0]) => {
                 self.write_repairs(entries, queue)?
             }
-            _ => return Ok(queue.pop_front().map(|command| command.id)),
+            WriteOperation::Repair(entries) => {
+                entries.iter().take_while(|entry| !self.contains_entry(entry)).count()
+            }
         };
         Ok(remove_written_entries(queue, entry_count))
+    }
+
+    /// Saves the change that the first command of `queue` made, with the trim that it allows.
+    fn complete_superblock_command(
+        &mut self,
+        queue: &mut VecDeque<WriteCommand>,
+    ) -> Result<Option<u64>, StorageError> {
+        self.record_trim();
+        self.start_generation();
+        self.flush_superblock()?;
+        Ok(queue.pop_front().map(|command| command.id))
+    }
+
+    fn record_checkpoint(&mut self, checkpoint: &CheckpointDescriptor) -> Result<(), StorageError> {
+        let (anchor, head) = (&mut self.superblock.anchor, checkpoint.head);
+        let (base_op, head_op) = (anchor.start.base.op, anchor.head.op);
+        let has_other_view =
+            anchor.history.find_view(head.op).is_some_and(|view| view != head.view);
+        if !(base_op..=head_op).contains(&head.op) || has_other_view {
+            return Err(StorageError::InvalidCheckpoint { op: head.op, base_op, head_op });
+        }
+        (anchor.start.checkpoint, anchor.start.base) = (*checkpoint, head);
+        anchor.commit = anchor.commit.max(head.op);
+        Ok(())
+    }
+
+    /// The records of the old log stay in the current segment, where recovery treats them like any
+    /// other trimmed prefix and truncated suffix.
+    fn record_reset(&mut self, checkpoint: &CheckpointDescriptor) -> Result<(), StorageError> {
+        let (anchor, head) = (&mut self.superblock.anchor, checkpoint.head);
+        if head.op < anchor.start.base.op {
+            return Err(StorageError::InvalidReset { op: head.op, base_op: anchor.start.base.op });
+        }
+        (anchor.head, anchor.commit) = (head, head.op);
+        (anchor.start.base, anchor.start.trimmed_op) = (head, head.op);
+        anchor.history = checkpoint.get_view_run().into();
+        self.superblock.state.view = self.superblock.state.view.max(head.view);
+        let mut index = self.reader.index.lock_exclusive();
+        index.set_head(head.op);
+        index.trim_ops(head.op);
+        Ok(())
+    }
+
+    /// Trims the log in memory, without retention if space is short. Returns whether it did.
+    fn record_trim(&mut self) -> bool {
+        let retention = if self.has_space() { self.log_retention } else { 0 };
+        let (start, index) = (&mut self.superblock.anchor.start, &self.reader.index);
+        let is_trimmed = start.trim_log(index.lock_shared().get_finished_segments(), retention);
+        if is_trimmed {
+            index.lock_exclusive().trim_ops(start.trimmed_op);
+        }
+        is_trimmed
+    }
+
+    /// Trims the log if that is due, completes any failed update of the superblock, and returns
+    /// whether it wrote anything.
+    fn trim_log(&mut self) -> Result<bool, StorageError> {
+        if self.record_trim() {
+            self.start_generation();
+        }
+        self.flush_superblock()
     }
 
     /// Writes one record that starts with `first_entries`, and returns its number of entries.
@@ -233,7 +312,7 @@ impl LogWriter {
     /// Ops before the history are committed, so every copy of them is the same.
     fn contains_entry(&self, entry: &Entry) -> bool {
         let (anchor, header) = (&self.superblock.anchor, entry.get_header());
-        header.op <= anchor.head.op
+        (anchor.start.trimmed_op + 1..=anchor.head.op).contains(&header.op)
             && anchor.history.find_view(header.op).is_none_or(|view| view == header.view)
     }
 
@@ -243,8 +322,8 @@ impl LogWriter {
         let op = header.op - 1;
         let parent = if op >= anchor.head.op {
             Some(anchor.head)
-        } else if op == OpNumber(0) {
-            Some(LogHead::default())
+        } else if op <= anchor.start.base.op {
+            Some(anchor.start.base)
         } else if let Some(entries) = self.reader.read_entry(op)? {
             Some(entries.get_head())
         } else {
@@ -284,8 +363,11 @@ impl LogWriter {
         if self.count_free_blocks() < min_block_count {
             let (segment, block_count) = self.pool.take_segment(min_block_count)?;
             let anchor = &mut self.superblock.anchor;
-            let finished_block_count = anchor.segment_block_count.max(anchor.position.block);
-            self.earlier_segments_size += u64::from(finished_block_count) * BLOCK_SIZE as u64;
+            if anchor.position.segment > 0 {
+                let finished_block_count = anchor.segment_block_count.max(anchor.position.block);
+                let mut index = self.reader.index.lock_exclusive();
+                index.finish_segment(anchor.position.segment, finished_block_count);
+            }
             anchor.position = Position { segment, block: 0 };
             anchor.segment_block_count = block_count;
             // The superblock names the last segment, so that its loss is detected.
@@ -309,7 +391,11 @@ impl LogWriter {
     fn flush_superblock(&mut self) -> Result<bool, StorageError> {
         if self.is_superblock_dirty {
             self.superblock_files.write_copies(&*self.reader.disk, &self.superblock)?;
-            self.saved_position = self.superblock.anchor.position;
+            let Anchor { position, start, .. } = self.superblock.anchor;
+            (self.saved_position, self.saved_trimmed_op) = (position, start.trimmed_op);
+            let index = &self.reader.index;
+            let trimmed = index.lock_exclusive().remove_segments_before(start.first_segment);
+            self.pool.release_segments(trimmed);
         }
         Ok(std::mem::take(&mut self.is_superblock_dirty))
     }
@@ -339,7 +425,9 @@ impl LogWriter {
         };
         header.describe_entries(entries);
         assert!(header.get_end().block <= anchor.segment_block_count && commit <= head.op);
-        let blocks = reserve_blocks(&mut self.buffer, header.count_blocks() as usize);
+        let has_terminator = header.get_end().block < anchor.segment_block_count;
+        let block_count = header.count_blocks() as usize + usize::from(has_terminator);
+        let blocks = reserve_blocks(&mut self.buffer, block_count);
         let extents = header.encode_record(entries, blocks);
         let name = format_segment_name(anchor.position.segment);
         (self.reader.disk)

@@ -1,48 +1,251 @@
-//! The chunks of checkpoints.
+//! The chunks of checkpoints: one file of content, and a mirrored index of what is where.
+//!
+//! A write makes the content durable and then enters it in the index in memory; a sync saves the
+//! index. The file only grows, and the blocks of removed chunks are reused. Every block is verified
+//! against the id that is being read, so neither damage nor a race with reuse yields wrong bytes,
+//! and a read holds no lock during I/O.
+
+mod allocator;
+mod block;
+mod index_files;
+mod table;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MemoryChunkStore};
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
+
+use self::block::{PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block};
+pub use self::index_files::CHUNK_INDEX_FILE_NAMES;
+use self::index_files::IndexFiles;
+use self::table::{ChunkTable, Reservation};
+use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
+use crate::error::StorageError;
+use crate::options::StorageOptions;
 
 /// The file that holds the content of all chunks.
 pub const CHUNK_FILE_NAME: &str = "chunks";
 
-/// The [`ChunkStore`] of a data directory.
-#[derive(Default)]
-pub struct DiskChunkStore(MemoryChunkStore);
+/// The largest write: 256 KiB occupies the device for as long as a WAL write does.
+const MAX_WRITE_BLOCK_COUNT: usize = 64;
+
+/// The index files double in size, by at most this many pages at a time.
+const MAX_ADDED_PAGE_COUNT: usize = 64;
+
+/// The chunks that `retain_chunks` examines per acquisition of the lock, which reads also need.
+const RETAIN_BATCH_SIZE: usize = 1024;
+
+const POISON_MESSAGE: &str = "a thread panicked in the chunk store";
+
+/// The table as all threads share it. It is never locked during I/O.
+struct SharedTable(RwLock<ChunkTable>);
+
+impl SharedTable {
+    fn lock_shared(&self) -> RwLockReadGuard<'_, ChunkTable> {
+        self.0.read().expect(POISON_MESSAGE)
+    }
+
+    fn lock_exclusive(&self) -> RwLockWriteGuard<'_, ChunkTable> {
+        self.0.write().expect(POISON_MESSAGE)
+    }
+}
+
+struct Files {
+    index: IndexFiles,
+    /// The size of the chunk file.
+    block_count: u64,
+}
+
+/// The [`ChunkStore`] of a data directory. It creates its files when the first chunk is written.
+pub struct DiskChunkStore {
+    disk: Arc<dyn Disk>,
+    growth_block_count: u64,
+    /// Locked while a file is extended or the index is saved, and always before `table`.
+    files: Mutex<Files>,
+    table: SharedTable,
+}
 
 impl DiskChunkStore {
+    /// Loads the index from synced files, and restores its redundancy. Reads no content.
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        options: &StorageOptions,
+    ) -> Result<Self, StorageError> {
+        let block_count = count_blocks(&*disk, CHUNK_FILE_NAME)?;
+        let mut index = IndexFiles::default();
+        let (slots, sequences) = index.load_pages(&*disk)?;
+        let table = SharedTable(ChunkTable::from_slots(slots, &sequences, block_count).into());
+        ignore_full_disk(index.save_changes(&*disk, &table))?;
+        let growth_block_count = options.segment_size / BLOCK_SIZE as u64;
+        Ok(Self { disk, growth_block_count, files: Files { index, block_count }.into(), table })
+    }
+
     /// Returns the blocks of [`CHUNK_FILE_NAME`] that hold chunk `id`, in order, or none if it is
     /// not stored. Damage to any byte of them makes the chunk unavailable.
-    pub fn locate_chunk(&self, _id: ChunkId) -> Vec<u64> {
-        Vec::new()
+    pub fn locate_chunk(&self, id: ChunkId) -> Vec<u64> {
+        self.table.lock_shared().find_chunk(id).map_or(0..0, |(_, blocks)| blocks).collect()
     }
 
     /// Returns the ids of all stored chunks in ascending order.
     pub fn list_chunks(&self) -> Vec<ChunkId> {
-        self.0.lock_chunks().keys().copied().collect()
+        self.table.lock_shared().iter_chunks(ChunkId::default()).collect()
+    }
+
+    /// Verifies a few pages of the index files, and rewrites damaged ones from memory.
+    pub(crate) fn scrub_index(&self) -> Result<(), StorageError> {
+        ignore_full_disk(self.lock_files().index.scrub_pages(&*self.disk, &self.table))
+    }
+
+    fn lock_files(&self) -> MutexGuard<'_, Files> {
+        self.files.lock().expect(POISON_MESSAGE)
+    }
+
+    fn reserve_space(&self, block_count: u64) -> Result<Reservation, StorageError> {
+        let try_reserve = || self.table.lock_exclusive().reserve_space(block_count);
+        if let Some(reservation) = try_reserve() {
+            return Ok(reservation);
+        }
+        let mut files = self.lock_files();
+        loop {
+            if let Some(reservation) = try_reserve() {
+                return Ok(reservation);
+            }
+            if !self.table.lock_shared().has_free_slot() {
+                let page_count = self.table.lock_shared().count_pages();
+                let page_count = page_count + page_count.clamp(1, MAX_ADDED_PAGE_COUNT);
+                files.index.extend_files(&*self.disk, page_count)?;
+                self.table.lock_exclusive().extend_pages(page_count);
+            } else if files.index.has_removed_blocks(&self.table) {
+                files.index.save_changes(&*self.disk, &self.table)?;
+            } else {
+                // On a nearly full disk, one chunk may fit where a whole step does not.
+                match self.extend_file(&mut files, self.growth_block_count.max(block_count)) {
+                    Err(error) if error.is_retryable() => self.extend_file(&mut files, block_count),
+                    result => result,
+                }?;
+            }
+        }
+    }
+
+    fn extend_file(&self, files: &mut Files, added_count: u64) -> Result<(), StorageError> {
+        let added_blocks = files.block_count..files.block_count + added_count;
+        create_file(&*self.disk, CHUNK_FILE_NAME, added_blocks.end)?;
+        files.block_count = added_blocks.end;
+        self.table.lock_exclusive().allocator.free_blocks(added_blocks);
+        Ok(())
+    }
+
+    fn write_content(&self, id: ChunkId, bytes: &[u8], start: u64) -> Result<(), StorageError> {
+        let block_count = count_chunk_blocks(id) as usize;
+        let mut buffer = Block::allocate_zeroed(block_count.min(MAX_WRITE_BLOCK_COUNT));
+        for first_index in (0..block_count).step_by(MAX_WRITE_BLOCK_COUNT) {
+            buffer.truncate(block_count - first_index);
+            for (index, block) in (first_index..).zip(&mut buffer) {
+                encode_block(id, bytes, index, block);
+            }
+            (self.disk)
+                .write_blocks(CHUNK_FILE_NAME, start + first_index as u64, &buffer)
+                .map_err(StorageError::from_io("write", CHUNK_FILE_NAME))?;
+        }
+        Ok(())
+    }
+
+    /// Returns `range` of chunk `id`, which starts at block `start`, unless a block is invalid.
+    fn read_content(
+        &self,
+        id: ChunkId,
+        range: &Range<usize>,
+        start: u64,
+    ) -> Result<Option<Bytes>, StorageError> {
+        // An empty range reads one block too, so that reading an empty chunk verifies it.
+        let last_index = range.end.saturating_sub(1) / PAYLOAD_SIZE;
+        let first_index = last_index.min(range.start / PAYLOAD_SIZE);
+        let mut blocks = Block::allocate_zeroed(last_index + 1 - first_index);
+        let first_block = start + first_index as u64;
+        read_surviving_blocks(&*self.disk, CHUNK_FILE_NAME, first_block, &mut blocks)?;
+        let mut bytes = Vec::with_capacity(range.len());
+        for (index, block) in (first_index..).zip(&blocks) {
+            let Some(payload) = decode_block(id, index, block) else { return Ok(None) };
+            let offset = index * PAYLOAD_SIZE;
+            let end = PAYLOAD_SIZE.min(range.end - offset);
+            bytes.extend_from_slice(&payload[range.start.saturating_sub(offset)..end]);
+        }
+        Ok(Some(bytes.into()))
+    }
+
+    fn read_range(&self, id: ChunkId, range: &Range<usize>) -> Result<Bytes, CheckpointError> {
+        if range.start > range.end || range.end as u64 > id.size {
+            return Err(CheckpointError::Fatal(format!("bytes {range:?} are not within {id:?}")));
+        }
+        loop {
+            let found = self.table.lock_shared().find_chunk(id);
+            let (handle, blocks) = found.ok_or(CheckpointError::Unavailable(id))?;
+            if let Some(bytes) = self.read_content(id, range, blocks.start)? {
+                return Ok(bytes);
+            }
+            // The chunk may have been removed, and even written again, during the read.
+            let mut table = self.table.lock_exclusive();
+            if table.find_chunk(id).is_some_and(|(current, _)| current == handle) {
+                table.remove_chunk(id);
+                drop(table);
+                tracing::warn!(%id, ?blocks, "a chunk is damaged");
+            }
+        }
     }
 }
 
 impl ChunkStore for DiskChunkStore {
     fn contains_chunk(&self, id: ChunkId) -> bool {
-        self.0.contains_chunk(id)
+        self.table.lock_shared().find_chunk(id).is_some()
     }
+
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        self.0.write_chunk(id, bytes)
+        let size = bytes.len();
+        if id.size != size as u64 || size > MAX_CHUNK_SIZE || id == ChunkId::default() {
+            return Err(CheckpointError::Fatal(format!(
+                "cannot store {size} bytes as {id:?}; a chunk has at most {MAX_CHUNK_SIZE} bytes"
+            )));
+        }
+        if self.contains_chunk(id) {
+            return Ok(());
+        }
+        let reservation = self.reserve_space(count_chunk_blocks(id))?;
+        let result = self.write_content(id, bytes, reservation.blocks.start);
+        match result {
+            Ok(()) => self.table.lock_exclusive().insert_chunk(id, reservation),
+            Err(_) => self.table.lock_exclusive().cancel_reservation(reservation),
+        }
+        Ok(result?)
     }
+
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        self.0.read_ranges(ranges)
+        ranges.iter().map(|(id, range)| self.read_range(*id, range)).collect()
     }
+
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
-        self.0.sync_chunks()
+        Ok(self.lock_files().index.save_changes(&*self.disk, &self.table)?)
     }
+
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
-        self.0.retain_chunks(retained)
+        let mut previous = ChunkId::default();
+        loop {
+            let batch: Vec<ChunkId> =
+                self.table.lock_shared().iter_chunks(previous).take(RETAIN_BATCH_SIZE).collect();
+            let Some(&last) = batch.last() else { return self.sync_chunks() };
+            for id in batch.into_iter().filter(|id| !retained.contains(id)) {
+                self.table.lock_exclusive().remove_chunk(id);
+            }
+            previous = last;
+        }
     }
+}
+
+/// What could not be saved stays pending, and the next sync repeats it.
+fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), StorageError> {
+    result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
 }

@@ -73,8 +73,7 @@ fn newer_format_is_refused() {
     for (offset, expected_message) in [
         (24, "has format version 2; this binary supports 1"),
         (216, "replica_roles requires a newer binary"),
-        (280, "log_start requires a newer binary"),
-        (328, "checkpoint requires a newer binary"),
+        (424, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;
         let mut blocks = Block::allocate_zeroed(1);
