@@ -1,6 +1,9 @@
 //! A replicated counter that continues through the failure of a replica.
 
-use vsrlog::{ApplyContext, Client, Replica, ReplicaLocation, StateMachine};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, Client, Replica, ReplicaLocation, Snapshot,
+    StateMachine,
+};
 
 /// A durable counter. A request is a number to add, and every reply is the total.
 #[derive(Default)]
@@ -15,6 +18,14 @@ impl StateMachine for Counter {
 
     fn read(&self, _query: &[u8]) -> Vec<u8> {
         self.0.to_le_bytes().to_vec()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(self.0)
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value().map(|total| self.0 = total)
     }
 }
 

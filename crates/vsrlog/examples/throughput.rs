@@ -8,7 +8,8 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use vsrlog::{
-    ApplyContext, Bytes, Client, ClientError, Connector, Replica, ReplicaLocation, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, Client, ClientError, Connector, Replica,
+    ReplicaLocation, Snapshot, StateMachine,
 };
 
 const DURATION: Duration = Duration::from_secs(3);
@@ -23,6 +24,14 @@ impl StateMachine for OpEcho {
 
     fn read(&self, _query: &[u8]) -> Vec<u8> {
         Vec::new()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
     }
 }
 

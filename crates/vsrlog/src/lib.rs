@@ -16,6 +16,10 @@ mod log_reader;
 mod replica;
 
 pub use bytes::Bytes;
+pub use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
+    MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, capture_value,
+};
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
@@ -23,7 +27,9 @@ pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 pub use vsrlog_core::types::{
     Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
-pub use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
+pub use vsrlog_core::{
+    Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
+};
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 pub use crate::client::{Call, Client, ClientError, ClientOptions, Connector};
@@ -34,7 +40,7 @@ pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
-    pub use vsrlog_storage::{BLOCK_SIZE, Block, Disk, FileDisk, StorageError};
+    pub use vsrlog_storage::{BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, StorageError};
 }
 
 /// Compiles the examples of the guide.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use super::CheckpointDescriptor;
 use super::manifest::Manifest;
 use super::reader::Checkpoint;
-use super::store::CheckpointError;
+use super::store::{CheckpointError, ChunkStore};
 use super::writer::{CheckpointWriter, Snapshot};
+use crate::types::OpNumber;
 
 /// A snapshot on its way from the executor to the [`Checkpointer`].
 pub struct CheckpointJob {
@@ -16,6 +17,19 @@ pub struct CheckpointJob {
     pub(crate) descriptor: CheckpointDescriptor,
     pub(crate) previous: Checkpoint,
     pub(crate) snapshot: Box<dyn Snapshot>,
+}
+
+impl CheckpointJob {
+    /// Returns the op at which the snapshot was captured.
+    pub fn get_op(&self) -> OpNumber {
+        self.descriptor.head.op
+    }
+
+    /// Makes the job use `store`, which must hold the same chunks as the executor's store. A caller
+    /// can thereby pace or cancel the job without affecting the executor.
+    pub fn set_store(&mut self, store: Arc<dyn ChunkStore>) {
+        self.previous.store = store;
+    }
 }
 
 impl fmt::Debug for CheckpointJob {

@@ -51,7 +51,7 @@ pub struct Config {
         serialize_with = "tuning::serialize_overrides"
     )]
     pub protocol: ProtocolConfig,
-    /// The log's sizes.
+    /// The log's sizes and the rates of checkpoints.
     #[serde(
         default,
         skip_serializing_if = "is_default",
@@ -213,7 +213,7 @@ impl Config {
             }
         }
         self.protocol.validate().map_err(|error| format!("protocol.{error}"))?;
-        self.storage.check_values()?;
+        self.storage.check_values(&self.protocol)?;
         self.network.check_values()
     }
 

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 
 use serde::ser::Error;
 use serde::{Deserialize, Serialize, Serializer};
+use vsrlog_core::ProtocolConfig;
 use vsrlog_storage::StorageOptions;
 use vsrlog_transport::NetworkOptions;
 
-/// The sizes of a replica's log. They may differ between replicas and between starts.
+/// The sizes of a replica's log and the rates of its checkpoints. They may differ between replicas and between starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[non_exhaustive]
@@ -19,6 +20,16 @@ pub struct StorageConfig {
     pub spare_segment_count: u64,
     /// The size of the log at which the primary stops admitting requests.
     pub max_log_size_mib: u64,
+    /// The size of the log that is kept before the latest checkpoint, for peers that lag.
+    pub log_retention_mib: u64,
+    /// The size of the log between two checkpoints: `protocol.checkpoint_interval_bytes` in MiB.
+    pub checkpoint_interval_mib: Option<u64>,
+    /// The rate at which a checkpoint is written while the log is idle. Load raises it.
+    pub checkpoint_rate_mib_s: u64,
+    /// The same rate for chunks that are served to peers or fetched from them.
+    pub transfer_rate_mib_s: u64,
+    /// The number of threads that help with one `Checkpoint::read_ranges` call.
+    pub chunk_read_thread_count: usize,
 }
 
 impl Default for StorageConfig {
@@ -28,15 +39,40 @@ impl Default for StorageConfig {
             segment_size_mib: options.segment_size >> 20,
             spare_segment_count: options.spare_segment_count as u64,
             max_log_size_mib: options.max_log_size >> 20,
+            log_retention_mib: options.log_retention >> 20,
+            checkpoint_interval_mib: None,
+            checkpoint_rate_mib_s: 64,
+            transfer_rate_mib_s: 192,
+            chunk_read_thread_count: 16,
         }
     }
 }
 
 impl StorageConfig {
-    pub(super) fn check_values(&self) -> Result<(), String> {
+    pub(super) fn check_values(&self, protocol: &ProtocolConfig) -> Result<(), String> {
         check_range("storage.segment_size_mib", self.segment_size_mib, 1..=1024)?;
         check_range("storage.spare_segment_count", self.spare_segment_count, 1..=1024)?;
-        check_range("storage.max_log_size_mib", self.max_log_size_mib, 1..=1 << 40)
+        check_range("storage.max_log_size_mib", self.max_log_size_mib, 1..=1 << 40)?;
+        check_range("storage.log_retention_mib", self.log_retention_mib, 0..=1 << 40)?;
+        check_range("storage.checkpoint_rate_mib_s", self.checkpoint_rate_mib_s, 1..=1 << 20)?;
+        // At a lower rate, requests for chunks would time out while they wait.
+        check_range("storage.transfer_rate_mib_s", self.transfer_rate_mib_s, 16..=1 << 20)?;
+        check_range("storage.chunk_read_thread_count", self.chunk_read_thread_count, 0..=256)?;
+        let Some(interval_mib) = self.checkpoint_interval_mib else { return Ok(()) };
+        let interval_bytes = protocol.checkpoint_interval_bytes;
+        if interval_bytes != ProtocolConfig::default().checkpoint_interval_bytes {
+            return Err(format!(
+                "storage.checkpoint_interval_mib is {interval_mib} and \
+                 protocol.checkpoint_interval_bytes is {interval_bytes}, expected only one of them"
+            ));
+        }
+        check_range("storage.checkpoint_interval_mib", interval_mib, 1..=1 << 20)
+    }
+
+    pub(crate) fn apply_to(&self, protocol: &mut ProtocolConfig) {
+        if let Some(interval_mib) = self.checkpoint_interval_mib {
+            protocol.checkpoint_interval_bytes = (interval_mib << 20) as usize;
+        }
     }
 
     pub(crate) fn to_options(&self) -> StorageOptions {
@@ -44,6 +80,7 @@ impl StorageConfig {
             segment_size: self.segment_size_mib << 20,
             spare_segment_count: self.spare_segment_count as usize,
             max_log_size: self.max_log_size_mib << 20,
+            log_retention: self.log_retention_mib << 20,
             ..StorageOptions::default()
         }
     }

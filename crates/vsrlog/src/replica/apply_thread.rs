@@ -1,62 +1,139 @@
-//! The thread that owns the state machine. It sends replies directly to the transport, so they do
-//! not pass through the protocol thread.
+//! The thread that owns the state machine. It sends replies directly to the transport and snapshots
+//! directly to the checkpointer, so they do not pass through the protocol thread.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::OpNumber;
-use vsrlog_core::{Executor, ExecutorCommand, ExecutorOutput, ProtocolConfig};
+use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
 use vsrlog_transport::ReplicaTransport;
 
 use super::ReplicaError;
-use super::lifecycle::{Lifecycle, describe_panic};
+use super::checkpoint_threads::CheckpointerCommand;
+use super::chunks::{ManagedStore, StoreContext};
+use super::lifecycle::describe_panic;
 use super::protocol_thread::Event;
 
-/// Records the op that is being applied, for the report of a panic.
+/// The running call to the state machine, for the report of a panic.
+#[derive(Default)]
+struct CallTracker {
+    /// The method, and its op unless that is the last applied one.
+    current_call: Cell<Option<(&'static str, Option<OpNumber>)>>,
+    restored_op: Cell<Option<OpNumber>>,
+}
+
+impl CallTracker {
+    fn track_call<T>(
+        &self,
+        method: &'static str,
+        op: Option<OpNumber>,
+        call: impl FnOnce() -> T,
+    ) -> T {
+        self.current_call.set(Some((method, op)));
+        let result = call();
+        self.current_call.set(None);
+        result
+    }
+}
+
 struct TrackedStateMachine<'a, S> {
     inner: S,
-    current_op: &'a Cell<Option<OpNumber>>,
+    tracker: &'a CallTracker,
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        self.current_op.set(Some(context.op));
-        let reply = self.inner.apply(context, request);
-        self.current_op.set(None);
-        reply
+        let call = || self.inner.apply(context, request);
+        self.tracker.track_call("StateMachine::apply", Some(context.op), call)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
-        self.inner.read(query)
+        self.tracker.track_call("StateMachine::read", None, || self.inner.read(query))
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.tracker.track_call("StateMachine::capture", None, || self.inner.capture())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        let op = self.tracker.restored_op.get();
+        self.tracker.track_call("StateMachine::restore", op, || self.inner.restore(checkpoint))
+    }
+
+    fn finish_checkpoint(&mut self) {
+        let call = || self.inner.finish_checkpoint();
+        self.tracker.track_call("StateMachine::finish_checkpoint", None, call);
+    }
+
+    fn prefetch_request(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let call = || self.inner.prefetch_request(context, request, checkpoint);
+        self.tracker.track_call("StateMachine::prefetch_request", Some(context.op), call)
+    }
+
+    fn prefetch_query(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let call = || self.inner.prefetch_query(query, checkpoint);
+        self.tracker.track_call("StateMachine::prefetch_query", None, call)
     }
 }
 
 pub(super) fn run_executor(
-    lifecycle: &Lifecycle,
+    context: &Arc<StoreContext>,
     config: &ProtocolConfig,
     state_machine: impl StateMachine,
     commands: &Receiver<ExecutorCommand>,
-    events: &Sender<Event>,
+    checkpointer: &Sender<CheckpointerCommand>,
     transport: &ReplicaTransport,
 ) -> Result<(), ReplicaError> {
-    let current_op = Cell::new(None);
-    let state_machine = TrackedStateMachine { inner: state_machine, current_op: &current_op };
-    let mut executor = Executor::new(lifecycle.replica, config, state_machine);
+    let StoreContext { lifecycle, events, .. } = &**context;
+    let tracker = CallTracker::default();
+    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
+    let store = Arc::new(ManagedStore::new(context));
+    let mut executor = Executor::new(lifecycle.replica, config, state_machine, store);
+    let mut job_store = ManagedStore::new(context);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
             transport.send_to_client(connection, message);
         }
-        ExecutorOutput::Event(event) => drop(events.send(Event::Executor(event))),
+        ExecutorOutput::WriteCheckpoint(mut job) => {
+            job_store = ManagedStore::new(context);
+            job.set_store(Arc::new(job_store.clone()));
+            let _ = checkpointer.send(CheckpointerCommand::Write(job));
+        }
+        ExecutorOutput::Event(event) => {
+            // A restore supersedes the running job, and frees the chunks that it reads.
+            if matches!(event, ExecutorEvent::RestoreBegan) {
+                job_store.cancel_calls();
+            }
+            let _ = events.send(Event::Executor(event));
+        }
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
         for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+            if let ExecutorCommand::Restore(checkpoint) = &command {
+                tracker.restored_op.set(Some(checkpoint.head.op));
+            }
             executor.handle_command(command, &mut emit);
         }
     }));
-    result.map_err(|panic| match current_op.get() {
-        Some(op) => ReplicaError::ApplyPanic { op, message: describe_panic(&*panic) },
+    result.map_err(|panic| match tracker.current_call.get() {
+        Some((method, op)) => ReplicaError::StateMachinePanic {
+            method,
+            op: op.unwrap_or(executor.get_applied_head().op),
+            message: describe_panic(&*panic),
+        },
         None => resume_unwind(panic),
     })
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use vsrlog_core::FatalError;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::StorageError;
 use vsrlog_transport::{CertificateError, TransportError};
@@ -27,8 +28,10 @@ pub enum ReplicaError {
     Storage { data_directory: PathBuf, cause: Arc<StorageError> },
     #[error("cannot start thread {thread}: {cause}")]
     ThreadSpawn { thread: String, cause: Arc<io::Error> },
-    #[error("StateMachine::apply panicked at op {op}: {message}")]
-    ApplyPanic { op: OpNumber, message: String },
+    #[error(transparent)]
+    Fatal(FatalError),
+    #[error("{method} panicked at op {op}: {message}")]
+    StateMachinePanic { method: &'static str, op: OpNumber, message: String },
     #[error("thread {thread} panicked: {message}")]
     ThreadPanic { thread: String, message: String },
 }

@@ -54,6 +54,11 @@ impl Lifecycle {
         self.is_stopping.load(Ordering::Relaxed)
     }
 
+    /// Returns a channel that becomes disconnected when a stop is requested.
+    pub(super) fn get_stop_signal(&self) -> &Receiver<()> {
+        &self.stop_receiver
+    }
+
     /// Sleeps for `duration` or until a stop is requested, and returns whether to keep running.
     pub(super) fn sleep_while_running(&self, duration: Duration) -> bool {
         self.stop_receiver.recv_timeout(duration).is_err_and(|error| error.is_timeout())
@@ -150,6 +155,15 @@ impl Drop for ThreadGroup {
             // Each thread has already recorded its own panic.
             let _ = thread.join();
         }
+    }
+}
+
+/// Lets the calling thread yield the CPU to the threads that clients wait for. Only Linux has a nice
+/// value per thread; elsewhere the call would affect the whole host process.
+pub(super) fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(10) {
+        tracing::debug!("cannot lower the priority of a background thread: {error}");
     }
 }
 

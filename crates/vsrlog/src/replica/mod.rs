@@ -1,16 +1,18 @@
 //! A running replica: the sans-I/O replica of `vsrlog-core` and the threads that serve it.
 //!
 //! ```text
-//! network threads --> protocol --> wal, read --(completions)--> protocol
+//! network threads --> protocol --> wal, read, chunk --(completions)--> protocol
 //!        ^               |    \--> apply --(progress)--> protocol
-//!        \---messages----/-----------/
+//!        \---messages----/---------/   \--> checkpoint --(result)--> protocol
 //! ```
 //!
 //! The channels never block, because the protocol thread must not. They are bounded at their
 //! sources: a network event holds its connection's inbound credit until it is dropped, and the
-//! protocol limits its outstanding writes, reads and executions.
+//! protocol limits its outstanding writes, reads, executions and chunk commands.
 
 mod apply_thread;
+mod checkpoint_threads;
+mod chunks;
 mod error;
 mod lifecycle;
 mod monitor;
@@ -22,11 +24,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use crossbeam_channel::{Sender, bounded, unbounded};
 use vsrlog_core::ReplicaStatus;
+use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
 use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 
+use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::protocol_thread::{Event, ProtocolThread};
@@ -58,9 +62,10 @@ impl Replica {
     /// Binds the replica's port, verifies its log, starts its threads and returns. It blocks, and
     /// needs no async runtime.
     ///
-    /// `state_machine` must be in its initial state: the replica applies the whole log to it. A
-    /// missing or empty data directory starts a replacement, which copies the log from its peers
-    /// before it votes. If the port or the directory is in use, nothing on disk is changed.
+    /// `state_machine` must be in its initial state: the replica restores its latest checkpoint
+    /// into it and applies the log from there, after this call has returned. A missing or empty
+    /// data directory starts a replacement, which copies the state from its peers before it votes.
+    /// If the port or the directory is in use, nothing on disk is changed.
     pub fn start(
         config: &Config,
         replica: ReplicaId,
@@ -89,11 +94,12 @@ impl Replica {
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let identity =
             ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
-        let Storage { stored_state, writer, reader, preparer, scrubber } =
+        let Storage { stored_state, writer, reader, preparer, scrubber, chunks } =
             Storage::open(disk, &identity, &config.storage.to_options()).map_err(to_error)?;
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
-        let protocol_config = config.protocol.clone();
+        let mut protocol_config = config.protocol.clone();
+        config.storage.apply_to(&mut protocol_config);
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,
             membership,
@@ -110,6 +116,9 @@ impl Replica {
         let (writes, write_receiver) = unbounded();
         let (reads, read_receiver) = unbounded();
         let (executions, execution_receiver) = unbounded();
+        let (checkpointer_commands, checkpointer_receiver) = unbounded();
+        let (chunk_commands, chunk_receiver) = unbounded();
+        let disk_load = Arc::new(DiskLoad::default());
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
         let protocol = ProtocolThread {
             replica: core,
@@ -119,16 +128,18 @@ impl Replica {
             writes,
             reads,
             executions,
+            checkpointer_commands: checkpointer_commands.clone(),
+            chunk_commands,
+            disk_load: Arc::clone(&disk_load),
             trace_events,
             status: Arc::clone(&status),
         };
         workers.spawn_thread("protocol", move |lifecycle| {
-            protocol.run_loop(lifecycle);
-            Ok(())
+            protocol.run_loop(lifecycle).map_err(ReplicaError::Fatal)
         })?;
-        let events = event_sender.clone();
+        let (events, load) = (event_sender.clone(), Arc::clone(&disk_load));
         workers.spawn_storage_thread("wal", move |lifecycle| {
-            storage_threads::run_writer(lifecycle, writer, &write_receiver, &events)
+            storage_threads::run_writer(lifecycle, writer, &write_receiver, &events, &load)
         })?;
         let events = event_sender.clone();
         workers.spawn_storage_thread("read", move |lifecycle| {
@@ -137,13 +148,32 @@ impl Replica {
         workers.spawn_storage_thread("maintain", move |lifecycle| {
             storage_threads::run_maintenance(lifecycle, preparer, scrubber)
         })?;
-        workers.spawn_thread("apply", move |lifecycle| {
+        let store: Arc<dyn ChunkStore> = chunks;
+        let thread_count = config.storage.chunk_read_thread_count;
+        let store_context = Arc::new(StoreContext {
+            lifecycle: Arc::clone(&lifecycle),
+            store: Arc::clone(&store),
+            events: event_sender.clone(),
+            read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
+            write_pacer: Mutex::new(Pacer::new(config.storage.checkpoint_rate_mib_s, &disk_load)),
+        });
+        let events = event_sender.clone();
+        workers.spawn_thread("checkpoint", move |lifecycle| {
+            checkpoint_threads::run_checkpointer(lifecycle, &checkpointer_receiver, &events)
+        })?;
+        let pacer = Pacer::new(config.storage.transfer_rate_mib_s, &disk_load);
+        workers.spawn_thread("chunk", move |lifecycle| {
+            let (commands, events) = (&chunk_receiver, &event_sender);
+            checkpoint_threads::run_chunk_worker(lifecycle, &store, pacer, commands, events);
+            Ok(())
+        })?;
+        workers.spawn_thread("apply", move |_| {
             apply_thread::run_executor(
-                lifecycle,
+                &store_context,
                 &protocol_config,
                 state_machine,
                 &execution_receiver,
-                &event_sender,
+                &checkpointer_commands,
                 &transport,
             )
         })?;
@@ -164,8 +194,8 @@ impl Replica {
 
     /// Blocks until the replica has stopped and has released its port and its directory.
     ///
-    /// A replica stops by itself, with an error, after a failed write or sync, or a panic in the
-    /// state machine or in one of its threads.
+    /// A replica stops by itself, with an error, after a failed write or sync, after a panic in
+    /// the state machine or in one of its threads, or when a majority has other results than it.
     pub fn wait(&self) -> Result<(), ReplicaError> {
         self.lifecycle.wait_until_stopped()
     }
@@ -176,7 +206,7 @@ impl Replica {
     }
 
     /// Stops the replica and then [waits](Replica::wait). The log is sealed, and requests that it
-    /// had not answered are retried by their clients.
+    /// had not answered are retried by their clients. An unfinished checkpoint is abandoned.
     pub fn shutdown(&self) -> Result<(), ReplicaError> {
         self.lifecycle.request_stop();
         self.wait()

@@ -8,13 +8,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
+use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
-use vsrlog_core::types::{ClientAddress, Instant};
-use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, ReplicaStatus, TraceEvent};
+use vsrlog_core::types::{ClientAddress, Instant, OpNumber};
+use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent};
 use vsrlog_transport::{ReplicaEvent, ReplicaTransport};
 
+use super::checkpoint_threads::CheckpointerCommand;
+use super::chunks::DiskLoad;
 use super::lifecycle::Lifecycle;
 use crate::clock::Clock;
 
@@ -28,7 +31,10 @@ pub(super) enum Event {
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
     LogSpace(bool),
+    LogTrimmed(OpNumber),
     Executor(ExecutorEvent),
+    Checkpointer(CheckpointerEvent),
+    Chunk(ChunkEvent),
 }
 
 pub(super) struct ProtocolThread {
@@ -39,15 +45,18 @@ pub(super) struct ProtocolThread {
     pub(super) writes: Sender<WriteCommand>,
     pub(super) reads: Sender<ReadCommand>,
     pub(super) executions: Sender<ExecutorCommand>,
+    pub(super) checkpointer_commands: Sender<CheckpointerCommand>,
+    pub(super) chunk_commands: Sender<ChunkCommand>,
+    pub(super) disk_load: Arc<DiskLoad>,
     pub(super) trace_events: Sender<TraceEvent>,
     pub(super) status: Arc<Mutex<ReplicaStatus>>,
 }
 
 impl ProtocolThread {
-    pub(super) fn run_loop(mut self, lifecycle: &Lifecycle) {
+    pub(super) fn run_loop(mut self, lifecycle: &Lifecycle) -> Result<(), FatalError> {
         let mut status_time = Instant(0);
         while !lifecycle.is_stopping() {
-            self.perform_actions();
+            self.perform_actions()?;
             let deadline = self.replica.get_next_deadline().min(status_time);
             let mut next_event =
                 self.events.recv_deadline(self.clock.convert_instant(deadline)).ok();
@@ -62,10 +71,17 @@ impl ProtocolThread {
             }
             if now.monotonic >= status_time {
                 status_time = now.monotonic + STATUS_INTERVAL;
-                if let Ok(mut status) = self.status.try_lock() {
-                    *status = self.replica.get_status();
-                }
+                self.publish_status();
             }
+        }
+        Ok(())
+    }
+
+    fn publish_status(&self) {
+        let status = self.replica.get_status();
+        self.disk_load.record_status(&status);
+        if let Ok(mut published) = self.status.try_lock() {
+            *published = status;
         }
     }
 
@@ -92,6 +108,9 @@ impl ProtocolThread {
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
             Event::LogSpace(has_space) => self.replica.handle_log_space(has_space),
+            Event::LogTrimmed(op) => self.replica.handle_log_trimmed(op),
+            Event::Checkpointer(event) => self.replica.handle_checkpointer_event(event),
+            Event::Chunk(event) => self.replica.handle_chunk_event(event),
             Event::Executor(event) => self.replica.handle_executor_event(event),
         }
         message_count
@@ -114,7 +133,7 @@ impl ProtocolThread {
     }
 
     /// A channel is closed only if its thread has failed, which also stops this one.
-    fn perform_actions(&mut self) {
+    fn perform_actions(&mut self) -> Result<(), FatalError> {
         while let Some(action) = self.replica.poll_action() {
             match action {
                 Action::SendToReplica(replica, message) => {
@@ -128,7 +147,13 @@ impl ProtocolThread {
                 Action::Write(command) => drop(self.writes.send(command)),
                 Action::Read(command) => drop(self.reads.send(command)),
                 Action::Execute(command) => drop(self.executions.send(command)),
+                Action::Chunk(command) => drop(self.chunk_commands.send(command)),
+                Action::ResumeCheckpointer => {
+                    let _ = self.checkpointer_commands.send(CheckpointerCommand::Resume);
+                }
+                Action::Stop(error) => return Err(error),
             }
         }
+        Ok(())
     }
 }

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use vsrlog_core::storage::{ReadCommand, WriteCommand};
+use vsrlog_core::storage::{ReadCommand, WriteCommand, WriteOperation};
 use vsrlog_storage::{LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
+use super::chunks::{DiskLoad, RateMeter};
 use super::lifecycle::Lifecycle;
 use super::protocol_thread::Event;
 
@@ -27,10 +28,17 @@ pub(super) fn run_writer(
     mut writer: LogWriter,
     commands: &Receiver<WriteCommand>,
     events: &Sender<Event>,
+    disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     let mut queue = VecDeque::new();
     let mut has_space = true;
+    let mut trimmed_op = writer.get_trimmed_op();
+    let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
+        if trimmed_op != writer.get_trimmed_op() {
+            trimmed_op = writer.get_trimmed_op();
+            let _ = events.send(Event::LogTrimmed(trimmed_op));
+        }
         if has_space != writer.has_space() {
             has_space = !has_space;
             let _ = events.send(Event::LogSpace(has_space));
@@ -45,6 +53,7 @@ pub(super) fn run_writer(
                 );
             }
         }
+        let counted_command_count = queue.len();
         if queue.is_empty() {
             match commands.recv_timeout(IDLE_DELAY) {
                 Ok(command) => queue.push_back(command),
@@ -53,6 +62,10 @@ pub(super) fn run_writer(
             }
         }
         queue.extend(commands.try_iter());
+        let new_bytes = queue.range(counted_command_count..).map(compute_appended_bytes).sum();
+        if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
+            disk_load.set_log_rate(bytes_per_s);
+        }
         let result = if queue.is_empty() {
             writer.run_idle_step().map(|_| None)
         } else {
@@ -76,6 +89,13 @@ pub(super) fn run_writer(
             Err(error) if !error.is_retryable() => return Err(error),
             _ => return Ok(()),
         }
+    }
+}
+
+fn compute_appended_bytes(command: &WriteCommand) -> usize {
+    match &command.operation {
+        WriteOperation::Append { entries, .. } => entries.compute_encoded_size(),
+        _ => 0,
     }
 }
 

@@ -7,7 +7,8 @@ use std::{fs, io};
 
 use vsrlog::storage::{Block, Disk, FileDisk};
 use vsrlog::{
-    ApplyContext, Execution, Replica, ReplicaError, ReplicaId, ReplicaOptions, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Execution, Replica, ReplicaError, ReplicaId,
+    ReplicaOptions, Snapshot, StateMachine,
 };
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
@@ -53,6 +54,10 @@ impl Disk for FaultyDisk {
             Some(Fault::Error(kind)) => Err(io::Error::new(kind, "injected error")),
             Some(Fault::Panic) => panic!("injected panic"),
         }
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(name, new_name)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
@@ -149,6 +154,14 @@ impl StateMachine for PanickingMachine {
         assert!(query.is_empty(), "unexpected query");
         Vec::new()
     }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
+    }
 }
 
 #[tokio::test]
@@ -169,15 +182,15 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 }
 
 #[tokio::test]
-async fn panic_in_read_names_the_thread() {
+async fn panic_in_read_names_the_method() {
     let cluster = Cluster::create(1);
     let start = |config| Replica::start(config, ReplicaId(0), Default::default(), PanickingMachine);
     let replica = start(&cluster.config).unwrap();
     let client = cluster.connect_client().await;
-    client.submit("").await.unwrap();
+    let op = client.submit("").await.unwrap().op;
     let call = client.read("query");
     let message = wait_for_error(&replica).await.to_string();
-    assert_eq!(message, "thread vsr0-apply panicked: unexpected query");
+    assert_eq!(message, format!("StateMachine::read panicked at op {op}: unexpected query"));
 
     let _replica = Replica::start(
         &cluster.config,

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use vsrlog::{
-    ApplyContext, Checksum, Client, ClientOptions, Config, Connector, EntryKind, Replica,
-    ReplicaId, ReplicaLocation, ReplicaOptions, Reply, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config, Connector,
+    EntryKind, Replica, ReplicaId, ReplicaLocation, ReplicaOptions, Reply, Snapshot, StateMachine,
 };
 
 /// Reached only by a failing test.
@@ -28,6 +28,14 @@ impl StateMachine for RequestCounter {
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         [&self.0.to_le_bytes(), query].concat()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(self.0)
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value().map(|count| self.0 = count)
     }
 }
 

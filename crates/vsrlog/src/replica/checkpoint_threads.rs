@@ -1,0 +1,69 @@
+//! The two background threads of checkpoints: one writes snapshots, the other serves, stores,
+//! scrubs and frees chunks. They are separate so that a paced checkpoint never delays a repair.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use crossbeam_channel::{Receiver, Sender};
+use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
+use vsrlog_core::types::OpNumber;
+
+use super::ReplicaError;
+use super::chunks::Pacer;
+use super::lifecycle::{Lifecycle, describe_panic, lower_thread_priority};
+use super::protocol_thread::Event;
+
+pub(super) enum CheckpointerCommand {
+    Write(CheckpointJob),
+    Resume,
+}
+
+pub(super) fn run_checkpointer(
+    lifecycle: &Lifecycle,
+    commands: &Receiver<CheckpointerCommand>,
+    events: &Sender<Event>,
+) -> Result<(), ReplicaError> {
+    lower_thread_priority();
+    let mut checkpointer = Checkpointer::default();
+    let mut op = OpNumber(0);
+    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        let event = catch_unwind(AssertUnwindSafe(|| match command {
+            CheckpointerCommand::Write(job) => {
+                op = job.get_op();
+                Some(checkpointer.handle_job(job))
+            }
+            CheckpointerCommand::Resume => checkpointer.resume_job(),
+        }));
+        let event = event.map_err(|panic| ReplicaError::StateMachinePanic {
+            method: "Snapshot::write_to",
+            op,
+            message: describe_panic(&*panic),
+        })?;
+        if let Some(event) = event {
+            let _ = events.send(Event::Checkpointer(event));
+        }
+    }
+    Ok(())
+}
+
+/// The core bounds the queue, and its windows keep the wait behind paced commands short.
+pub(super) fn run_chunk_worker(
+    lifecycle: &Lifecycle,
+    store: &Arc<dyn ChunkStore>,
+    mut pacer: Pacer,
+    commands: &Receiver<ChunkCommand>,
+    events: &Sender<Event>,
+) {
+    lower_thread_priority();
+    let mut worker = ChunkWorker::new(Arc::clone(store));
+    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        match &command {
+            ChunkCommand::Serve { id, .. } if store.contains_chunk(*id) => {
+                pacer.wait_for_budget(lifecycle, id.size as usize);
+            }
+            ChunkCommand::Store { bytes, .. } => pacer.wait_for_budget(lifecycle, bytes.len()),
+            _ => {}
+        }
+        let _ = events.send(Event::Chunk(worker.handle_command(command)));
+    }
+}

@@ -1,0 +1,122 @@
+//! Access to the chunk store from a replica's threads.
+//!
+//! The chunk worker uses the store directly. The executor and each checkpoint job get their own
+//! [`ManagedStore`], which adds what the sans-I/O core cannot do: it waits for the repair of a
+//! damaged chunk, reads on several threads, paces writes, and fails once its user is cancelled.
+
+mod pacer;
+mod read_pool;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::Sender;
+use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
+
+pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
+pub(super) use self::read_pool::ReadPool;
+use super::lifecycle::Lifecycle;
+use super::protocol_thread::Event;
+
+/// How long a read waits for a repair. Its failure makes a restore or a snapshot start over.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What all [`ManagedStore`]s of a replica share.
+pub(super) struct StoreContext {
+    pub(super) lifecycle: Arc<Lifecycle>,
+    pub(super) store: Arc<dyn ChunkStore>,
+    pub(super) events: Sender<Event>,
+    pub(super) read_pool: ReadPool,
+    pub(super) write_pacer: Mutex<Pacer>,
+}
+
+/// The chunk store as a state machine sees it. Clones are cancelled together.
+#[derive(Clone)]
+pub(super) struct ManagedStore {
+    context: Arc<StoreContext>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+impl ManagedStore {
+    pub(super) fn new(context: &Arc<StoreContext>) -> Self {
+        Self { context: Arc::clone(context), is_cancelled: Arc::default() }
+    }
+
+    /// Makes all further reads and writes fail.
+    pub(super) fn cancel_calls(&self) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// The core never acts on this error: it ignores a superseded job, and the protocol thread
+    /// performs no action that follows from an event sent after a stop request.
+    pub(super) fn check_active(&self) -> Result<(), CheckpointError> {
+        if self.is_cancelled.load(Ordering::Relaxed) || self.context.lifecycle.is_stopping() {
+            return Err(CheckpointError::from_cause("cancelled by a shutdown or a state transfer"));
+        }
+        Ok(())
+    }
+
+    fn read_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
+        let StoreContext { lifecycle, store, events, .. } = &*self.context;
+        let mut repair_deadline = None;
+        loop {
+            self.check_active()?;
+            let id = match store.read_ranges(std::slice::from_ref(range)) {
+                Err(CheckpointError::Unavailable(id)) => id,
+                result => return Ok(result?.swap_remove(0)),
+            };
+            // The chunks of a superseded job are freed everywhere, and must not be reported.
+            self.check_active()?;
+            let _ = events.send(Event::Chunk(ChunkEvent::Damaged(id)));
+            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
+            loop {
+                lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);
+                self.check_active()?;
+                if Instant::now() >= deadline {
+                    return Err(CheckpointError::Unavailable(id));
+                }
+                if store.contains_chunk(id) {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+impl ChunkStore for ManagedStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.context.store.contains_chunk(id)
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        let StoreContext { lifecycle, store, write_pacer, .. } = &*self.context;
+        if !store.contains_chunk(id) {
+            let mut pacer = write_pacer.lock().unwrap_or_else(PoisonError::into_inner);
+            pacer.wait_for_budget(lifecycle, bytes.len());
+        }
+        self.check_active()?;
+        store.write_chunk(id, bytes)
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let store = self.clone();
+        self.context.read_pool.read_ranges(ranges, move |range| store.read_range(range))
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        self.check_active()?;
+        self.context.store.sync_chunks()
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.context.store.retain_chunks(retained)
+    }
+}

@@ -1,0 +1,99 @@
+//! Spaces bulk disk I/O evenly in time, so that a write of the log never queues behind a burst.
+//!
+//! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
+//! the next checkpoint is due. `journal/checkpoint-pacing.md` has the measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use vsrlog_core::{ReplicaStatus, WaitReason};
+
+use crate::replica::lifecycle::Lifecycle;
+
+/// A checkpoint of up to this multiple of the checkpoint interval finishes within one interval, at
+/// any load.
+const LOG_RATE_MULTIPLE: u64 = 2;
+/// Multiplies the rate while clients wait for the checkpoint itself.
+const URGENT_RATE_FACTOR: u64 = 4;
+/// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
+const MAX_CREDIT: Duration = Duration::from_millis(2);
+/// What a tiny chunk costs the disk, in bytes of a large one.
+const MIN_COST_BYTES: usize = 16 << 10;
+const RATE_WINDOW: Duration = Duration::from_millis(250);
+
+/// The inputs of pacing that other threads measure.
+#[derive(Default)]
+pub(in crate::replica) struct DiskLoad {
+    log_bytes_per_s: AtomicU64,
+    is_checkpoint_urgent: AtomicBool,
+}
+
+impl DiskLoad {
+    pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
+        self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
+    }
+
+    pub(in crate::replica) fn record_status(&self, status: &ReplicaStatus) {
+        let is_urgent =
+            status.is_waiting_for_checkpoint || status.wait_reason == Some(WaitReason::LogSpace);
+        self.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
+    }
+}
+
+/// Measures a rate over consecutive windows.
+pub(in crate::replica) struct RateMeter {
+    window_start: Instant,
+    window_bytes: usize,
+}
+
+impl RateMeter {
+    pub(in crate::replica) fn new(now: Instant) -> Self {
+        Self { window_start: now, window_bytes: 0 }
+    }
+
+    /// Returns the rate in bytes per second if a window has ended.
+    pub(in crate::replica) fn record_bytes(&mut self, bytes: usize, now: Instant) -> Option<u64> {
+        self.window_bytes += bytes;
+        let elapsed = now - self.window_start;
+        (elapsed >= RATE_WINDOW).then(|| {
+            let window_bytes = std::mem::replace(self, Self::new(now)).window_bytes;
+            (window_bytes as f64 / elapsed.as_secs_f64()) as u64
+        })
+    }
+}
+
+/// Schedules one sequence of disk operations.
+pub(in crate::replica) struct Pacer {
+    base_bytes_per_s: u64,
+    load: Arc<DiskLoad>,
+    next_start: Instant,
+}
+
+impl Pacer {
+    pub(in crate::replica) fn new(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        let (base_bytes_per_s, next_start) = (base_mib_s << 20, Instant::now());
+        Self { base_bytes_per_s, load: Arc::clone(load), next_start }
+    }
+
+    /// Blocks until an operation on `bytes` may start, or until a stop is requested.
+    pub(in crate::replica) fn wait_for_budget(&mut self, lifecycle: &Lifecycle, bytes: usize) {
+        let delay = self.schedule_operation(bytes, Instant::now());
+        if !delay.is_zero() {
+            lifecycle.sleep_while_running(delay);
+        }
+    }
+
+    /// Returns the delay from `now` until the operation starts.
+    fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
+        let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
+        let mut bytes_per_s = self.base_bytes_per_s + LOG_RATE_MULTIPLE * log_bytes_per_s;
+        if self.load.is_checkpoint_urgent.load(Ordering::Relaxed) {
+            bytes_per_s *= URGENT_RATE_FACTOR;
+        }
+        let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
+        let cost_s = bytes.max(MIN_COST_BYTES) as f64 / bytes_per_s as f64;
+        self.next_start = start + Duration::from_secs_f64(cost_s);
+        start.saturating_duration_since(now)
+    }
+}

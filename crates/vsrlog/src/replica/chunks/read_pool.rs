@@ -1,0 +1,116 @@
+//! Spreads the ranges of one read over several threads, to keep several disk reads in flight.
+//!
+//! The caller reads too, and every thread claims the next range from a shared counter. A call
+//! therefore never waits for a helper that is busy with another call: it only gets less help.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, bounded, select, unbounded};
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
+
+use crate::replica::ReplicaError;
+use crate::replica::lifecycle::{Lifecycle, ThreadGroup};
+
+/// The size of the reads that one call has in flight. Large reads reach the disk's bandwidth with
+/// few threads, and more would only queue in front of the log's writes.
+const MAX_IN_FLIGHT_BYTES: usize = 2 << 20;
+
+type ChunkRange = (ChunkId, Range<usize>);
+type Task = Box<dyn FnOnce() + Send>;
+
+pub(in crate::replica) struct ReadPool {
+    tasks: Sender<Task>,
+    thread_count: usize,
+    stop_signal: Receiver<()>,
+}
+
+/// The ranges of one call.
+struct SharedRead<F> {
+    ranges: Vec<ChunkRange>,
+    next_index: AtomicUsize,
+    read_range: F,
+    results: Sender<(usize, Result<Bytes, CheckpointError>)>,
+}
+
+impl<F: Fn(&ChunkRange) -> Result<Bytes, CheckpointError>> SharedRead<F> {
+    fn read_unclaimed_ranges(&self) {
+        loop {
+            let index = self.next_index.fetch_add(1, Ordering::Relaxed);
+            let Some(range) = self.ranges.get(index) else { return };
+            let result = (self.read_range)(range);
+            if result.is_err() {
+                self.next_index.store(self.ranges.len(), Ordering::Relaxed);
+            }
+            let _ = self.results.send((index, result));
+        }
+    }
+}
+
+impl ReadPool {
+    /// Starts `thread_count` helpers in `threads`. They end when `lifecycle` stops.
+    pub(in crate::replica) fn start_threads(
+        lifecycle: &Lifecycle,
+        threads: &mut ThreadGroup,
+        thread_count: usize,
+    ) -> Result<Self, ReplicaError> {
+        let (tasks, task_receiver) = bounded::<Task>(thread_count);
+        for _ in 0..thread_count {
+            let tasks = task_receiver.clone();
+            threads.spawn_thread("chunk-read", move |lifecycle| {
+                loop {
+                    select! {
+                        recv(tasks) -> task => match task {
+                            Ok(task) => task(),
+                            Err(_) => return Ok(()),
+                        },
+                        recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
+                    }
+                }
+            })?;
+        }
+        Ok(Self { tasks, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
+    }
+
+    /// Returns the results of `read_range` in the order of `ranges`, or the first error.
+    pub(super) fn read_ranges(
+        &self,
+        ranges: &[ChunkRange],
+        read_range: impl Fn(&ChunkRange) -> Result<Bytes, CheckpointError> + Send + Sync + 'static,
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let total_bytes: usize = ranges.iter().map(|(_, range)| range.len()).sum();
+        let reader_count =
+            (MAX_IN_FLIGHT_BYTES * ranges.len() / total_bytes.max(1)).min(ranges.len());
+        let helper_count = reader_count.saturating_sub(1).min(self.thread_count);
+        if helper_count == 0 {
+            return ranges.iter().map(read_range).collect();
+        }
+        let (results, result_receiver) = unbounded();
+        let next_index = AtomicUsize::new(0);
+        let read =
+            Arc::new(SharedRead { ranges: ranges.to_vec(), next_index, read_range, results });
+        for _ in 0..helper_count {
+            // A weak reference, so that a task that is never run keeps nothing alive.
+            let read = Arc::downgrade(&read);
+            let task = move || read.upgrade().iter().for_each(|read| read.read_unclaimed_ranges());
+            let _ = self.tasks.try_send(Box::new(task));
+        }
+        read.read_unclaimed_ranges();
+        let mut output = vec![Bytes::new(); ranges.len()];
+        for _ in ranges {
+            select! {
+                recv(result_receiver) -> message => {
+                    let (index, result) = message.expect("`read` holds the sender");
+                    output[index] = result?;
+                }
+                // A helper that panics sends no result, and stops the replica.
+                recv(self.stop_signal) -> _ => {
+                    return Err(CheckpointError::from_cause("cancelled by a shutdown"));
+                }
+            }
+        }
+        Ok(output)
+    }
+}
