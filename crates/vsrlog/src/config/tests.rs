@@ -87,6 +87,14 @@ fn errors_name_the_file_the_key_and_the_value() {
             "protocol.max_request_bytes is 100000000",
         ),
         (append("[storage]\nsegment_size_mib = 0"), "storage.segment_size_mib is 0"),
+        (append("[storage]\ncheckpoint_interval_mib = 0"), "storage.checkpoint_interval_mib is 0"),
+        (
+            append(
+                "[storage]\ncheckpoint_interval_mib = 1\n[protocol]\ncheckpoint_interval_bytes = 9",
+            ),
+            "expected only one of them",
+        ),
+        (append("[storage]\ntransfer_rate_mib_s = 1"), "storage.transfer_rate_mib_s is 1"),
         (append("[network]\nudp_payload_bytes = 576"), "network.udp_payload_bytes is 576"),
         (String::new(), "missing field `cluster_id`"),
     ];

@@ -14,7 +14,7 @@ use vsrlog_transport::ReplicaTransport;
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
-use super::chunks::{ManagedStore, StoreContext};
+use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
 use super::protocol_thread::Event;
 
@@ -109,7 +109,7 @@ pub(super) fn run_executor(
         }
         ExecutorOutput::WriteCheckpoint(mut job) => {
             job_store = ManagedStore::new(context);
-            job.set_store(Arc::new(job_store.clone()));
+            job.set_store(Arc::new(JobStore::new(job_store.clone(), job.get_op())));
             let _ = checkpointer.send(CheckpointerCommand::Write(job));
         }
         ExecutorOutput::Event(event) => {

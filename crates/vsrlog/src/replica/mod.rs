@@ -155,7 +155,8 @@ impl Replica {
             store: Arc::clone(&store),
             events: event_sender.clone(),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
-            write_pacer: Mutex::new(Pacer::new(config.storage.checkpoint_rate_mib_s, &disk_load)),
+            disk_load: Arc::clone(&disk_load),
+            checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
         let events = event_sender.clone();
         workers.spawn_thread("checkpoint", move |lifecycle| {

@@ -1,6 +1,6 @@
 //! Logs changes of the replica's status, and joins the other threads when the replica stops.
 //!
-//! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing.
+//! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
 use std::path::Path;
 use std::sync::{Mutex, PoisonError};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use vsrlog_core::storage::StoredState;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_core::{ReplicaStatus, TraceEvent};
+use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress};
 use vsrlog_transport::ReplicaEvent;
 
 use super::lifecycle::{Lifecycle, ThreadGroup};
@@ -18,11 +18,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter wait, such as a view change, is routine.
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const TRANSFER_LOG_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) fn log_start(id: ReplicaId, directory: &Path, stored: &StoredState, trust_disk: bool) {
     let (replica, directory) = (id.0, directory.display());
     let (view, head_op) = (stored.durable_state.view.0, stored.head.op.0);
-    tracing::info!(replica, %directory, view, head_op, trust_disk, "starting");
+    let checkpoint_op = stored.checkpoint.head.op.0;
+    tracing::info!(replica, %directory, view, head_op, checkpoint_op, trust_disk, "starting");
     if stored.durable_state.is_empty {
         tracing::warn!(replica, %directory, "data is missing; no vote until it is copied from peers");
     }
@@ -70,13 +72,29 @@ pub(super) fn run_monitor(
     let replica = lifecycle.replica.0;
     let mut previous = get_status();
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
+    let mut transfer_log_time = Instant::now();
     while lifecycle.sleep_while_running(POLL_INTERVAL) {
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
         }
         let status = get_status();
         log_changes(&previous, &status);
+        log_checkpoint_changes(&previous, &status);
         let now = Instant::now();
+        if let Some(TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. }) =
+            status.transfer
+            && now >= transfer_log_time
+        {
+            tracing::info!(
+                replica,
+                op = op.0,
+                total_bytes,
+                remaining_bytes,
+                remaining_ms,
+                "fetching a checkpoint"
+            );
+            transfer_log_time = now + TRANSFER_LOG_INTERVAL;
+        }
         match status.wait_reason {
             None => warning_time = now + FIRST_WARNING_DELAY,
             Some(reason) if now >= warning_time => {
@@ -102,5 +120,38 @@ fn log_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
         tracing::warn!(replica, damaged_op_count, "found damaged ops; repairing them from peers");
     } else if damaged_op_count == 0 && previous.damaged_op_count > 0 {
         tracing::info!(replica, "all damaged ops are repaired");
+    }
+}
+
+fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
+    let ReplicaStatus { id, checkpoint, damaged_chunk_count, divergence, .. } = *status;
+    let replica = id.0;
+    if status.transfer_count > previous.transfer_count {
+        let op = status.transfer.map(|transfer| transfer.op.0);
+        tracing::info!(replica, op, "began a state transfer");
+    }
+    if let (Some(transfer), None) = (previous.transfer, status.transfer) {
+        let (op, total_bytes) = (transfer.op.0, transfer.total_bytes);
+        tracing::info!(replica, op, total_bytes, "stopped fetching a checkpoint");
+    }
+    if checkpoint != previous.checkpoint {
+        let (op, manifest) = (checkpoint.head.op.0, checkpoint.manifest);
+        tracing::info!(replica, op, %manifest, "saved a checkpoint");
+    }
+    if damaged_chunk_count > 0 && previous.damaged_chunk_count == 0 {
+        tracing::warn!(
+            replica,
+            damaged_chunk_count,
+            "found damaged chunks; repairing them from peers"
+        );
+    } else if damaged_chunk_count == 0 && previous.damaged_chunk_count > 0 {
+        tracing::info!(replica, "all damaged chunks are repaired or replaced");
+    }
+    match divergence {
+        _ if divergence == previous.divergence => {}
+        Some(divergence) => {
+            tracing::error!(replica, "the state machine is not deterministic: {divergence}")
+        }
+        None => tracing::info!(replica, "the replicas' results agree again"),
     }
 }

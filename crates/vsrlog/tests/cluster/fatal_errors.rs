@@ -7,13 +7,13 @@ use std::{fs, io};
 
 use vsrlog::storage::{Block, Disk, FileDisk};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Execution, Replica, ReplicaError, ReplicaId,
-    ReplicaOptions, Snapshot, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Execution, Replica, ReplicaId, ReplicaOptions,
+    Snapshot, StateMachine,
 };
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
 use crate::fixture::{
-    Cluster, RequestCounter, TEST_TIMEOUT, commit_requests, get_count, wait_until,
+    Cluster, RequestCounter, commit_requests, get_count, wait_for_error, wait_until,
 };
 
 #[derive(Clone, Copy)]
@@ -78,13 +78,6 @@ fn start_with_faulty_disk(replica_count: u8) -> (Cluster, FaultSwitch) {
     cluster.start_replica(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() });
     cluster.start_missing_replicas();
     (cluster, fault)
-}
-
-async fn wait_for_error(replica: &Replica) -> ReplicaError {
-    let error =
-        tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await.unwrap().unwrap_err();
-    assert_eq!(replica.shutdown().unwrap_err().to_string(), error.to_string());
-    error
 }
 
 #[tokio::test]

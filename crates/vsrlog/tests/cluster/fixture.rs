@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config, Connector,
-    EntryKind, Replica, ReplicaId, ReplicaLocation, ReplicaOptions, Reply, Snapshot, StateMachine,
+    EntryKind, Replica, ReplicaError, ReplicaId, ReplicaLocation, ReplicaOptions, Reply, Snapshot,
+    StateMachine,
 };
 
 /// Reached only by a failing test.
@@ -84,6 +85,13 @@ pub(crate) async fn wait_until(description: &str, mut is_satisfied: impl FnMut()
     }
 }
 
+pub(crate) async fn wait_for_error(replica: &Replica) -> ReplicaError {
+    let error =
+        tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await.unwrap().unwrap_err();
+    assert_eq!(replica.shutdown().unwrap_err().to_string(), error.to_string());
+    error
+}
+
 pub(crate) fn create_client_options() -> ClientOptions {
     ClientOptions { timeout: TEST_TIMEOUT, connect_timeout: TEST_TIMEOUT, ..Default::default() }
 }
@@ -116,12 +124,19 @@ impl Cluster {
         self.replicas.insert(id, replica.unwrap());
     }
 
-    pub(crate) fn start_missing_replicas(&mut self) {
+    /// Starts each stopped replica with the state machine that `create_machine` returns for it.
+    pub(crate) fn start_machines<S: StateMachine + Send + 'static>(
+        &mut self,
+        create_machine: impl Fn(ReplicaId) -> S,
+    ) {
         for id in self.config.iter_replica_ids() {
-            if !self.replicas.contains_key(&id) {
-                self.start_replica(id, ReplicaOptions::default());
-            }
+            let start = || Replica::start(&self.config, id, Default::default(), create_machine(id));
+            self.replicas.entry(id).or_insert_with(|| start().unwrap());
         }
+    }
+
+    pub(crate) fn start_missing_replicas(&mut self) {
+        self.start_machines(|_| RequestCounter::default());
     }
 
     pub(crate) fn stop_replica(&mut self, id: ReplicaId) {

@@ -1,8 +1,12 @@
 //! Tests of the public API on real loopback sockets and files.
 
+mod blob_store;
+mod checkpoints;
 mod client;
 mod creation;
+mod determinism;
 mod fatal_errors;
 mod fixture;
 mod replication;
+mod snapshot_failures;
 mod startup;

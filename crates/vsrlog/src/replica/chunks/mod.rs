@@ -1,22 +1,24 @@
 //! Access to the chunk store from a replica's threads.
 //!
-//! The chunk worker uses the store directly. The executor and each checkpoint job get their own
-//! [`ManagedStore`], which adds what the sans-I/O core cannot do: it waits for the repair of a
-//! damaged chunk, reads on several threads, paces writes, and fails once its user is cancelled.
+//! The chunk worker uses the store directly. The executor uses a [`ManagedStore`], which adds what
+//! the sans-I/O core cannot do: it waits for the repair of a damaged chunk, reads on several threads,
+//! and fails once it is cancelled. Each checkpoint job uses a [`JobStore`], which also paces writes.
 
+mod job_store;
 mod pacer;
 mod read_pool;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
 
+pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
 pub(super) use self::read_pool::ReadPool;
 use super::lifecycle::Lifecycle;
@@ -32,7 +34,8 @@ pub(super) struct StoreContext {
     pub(super) store: Arc<dyn ChunkStore>,
     pub(super) events: Sender<Event>,
     pub(super) read_pool: ReadPool,
-    pub(super) write_pacer: Mutex<Pacer>,
+    pub(super) disk_load: Arc<DiskLoad>,
+    pub(super) checkpoint_rate_mib_s: u64,
 }
 
 /// The chunk store as a state machine sees it. Clones are cancelled together.
@@ -54,7 +57,7 @@ impl ManagedStore {
 
     /// The core never acts on this error: it ignores a superseded job, and the protocol thread
     /// performs no action that follows from an event sent after a stop request.
-    pub(super) fn check_active(&self) -> Result<(), CheckpointError> {
+    fn check_active(&self) -> Result<(), CheckpointError> {
         if self.is_cancelled.load(Ordering::Relaxed) || self.context.lifecycle.is_stopping() {
             return Err(CheckpointError::from_cause("cancelled by a shutdown or a state transfer"));
         }
@@ -94,13 +97,8 @@ impl ChunkStore for ManagedStore {
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        let StoreContext { lifecycle, store, write_pacer, .. } = &*self.context;
-        if !store.contains_chunk(id) {
-            let mut pacer = write_pacer.lock().unwrap_or_else(PoisonError::into_inner);
-            pacer.wait_for_budget(lifecycle, bytes.len());
-        }
         self.check_active()?;
-        store.write_chunk(id, bytes)
+        self.context.store.write_chunk(id, bytes)
     }
 
     fn read_ranges(

@@ -97,3 +97,38 @@ impl Pacer {
         start.saturating_duration_since(now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay of an operation that follows 64 MiB of others.
+    fn schedule_burst(pacer: &mut Pacer, now: Instant) -> Duration {
+        (0..=64).map(|_| pacer.schedule_operation(1 << 20, now)).last().unwrap()
+    }
+
+    #[test]
+    fn rate_follows_the_log_and_idle_time_is_not_saved() {
+        let load = Arc::new(DiskLoad::default());
+        let mut pacer = Pacer::new(64, &load);
+        let start = Instant::now();
+        let mut assert_delay = |start_s, expected_ms| {
+            let delay = schedule_burst(&mut pacer, start + Duration::from_secs(start_s));
+            assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
+        };
+        assert_delay(10, 1000.0);
+        load.set_log_rate(32 << 20);
+        assert_delay(20, 500.0);
+        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
+        assert_delay(30, 125.0);
+    }
+
+    #[test]
+    fn meter_reports_each_window_once() {
+        let start = Instant::now();
+        let mut meter = RateMeter::new(start);
+        assert_eq!(meter.record_bytes(100, start + RATE_WINDOW / 2), None);
+        assert_eq!(meter.record_bytes(900, start + Duration::from_secs(2)), Some(500));
+        assert_eq!(meter.record_bytes(0, start + Duration::from_secs(3)), Some(0));
+    }
+}

@@ -114,3 +114,71 @@ impl ReadPool {
         Ok(output)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use vsrlog_core::types::ReplicaId;
+
+    use super::*;
+
+    fn start_pool(thread_count: usize) -> (ReadPool, ThreadGroup) {
+        let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
+        let mut threads = ThreadGroup::new(&lifecycle);
+        (ReadPool::start_threads(&lifecycle, &mut threads, thread_count).unwrap(), threads)
+    }
+
+    fn create_ranges(count: usize) -> Vec<ChunkRange> {
+        (0..count).map(|index| (ChunkId::default(), index..index + 1)).collect()
+    }
+
+    fn read_offset((_, range): &ChunkRange) -> Result<Bytes, CheckpointError> {
+        Ok(range.start.to_string().into())
+    }
+
+    #[test]
+    fn results_keep_their_order_and_an_error_ends_the_call() {
+        for (thread_count, range_count) in [(0, 500), (4, 0), (4, 1), (4, 500)] {
+            let (pool, _threads) = start_pool(thread_count);
+            let ranges = create_ranges(range_count);
+            let expected = ranges.iter().map(read_offset).collect();
+            assert_eq!(pool.read_ranges(&ranges, read_offset), expected);
+            let result = pool.read_ranges(&create_ranges(500), |range| match range.1.start {
+                250 => Err(CheckpointError::DiskFull),
+                _ => read_offset(range),
+            });
+            assert_eq!(result, Err(CheckpointError::DiskFull));
+        }
+    }
+
+    #[test]
+    fn call_completes_while_another_occupies_every_helper() {
+        let (pool, _threads) = start_pool(3);
+        let barrier = Arc::new(Barrier::new(5));
+        let reader_barrier = Arc::clone(&barrier);
+        let read_slowly = move |range: &ChunkRange| {
+            reader_barrier.wait();
+            reader_barrier.wait();
+            read_offset(range)
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| pool.read_ranges(&create_ranges(4), read_slowly).unwrap());
+            barrier.wait();
+            assert_eq!(pool.read_ranges(&create_ranges(100), read_offset).unwrap().len(), 100);
+            barrier.wait();
+        });
+    }
+
+    #[test]
+    fn panic_in_a_helper_fails_the_call() {
+        let (pool, _threads) = start_pool(1);
+        let (barrier, caller) = (Barrier::new(2), std::thread::current().id());
+        let result = pool.read_ranges(&create_ranges(2), move |range| {
+            barrier.wait();
+            assert_eq!(std::thread::current().id(), caller, "injected panic");
+            read_offset(range)
+        });
+        assert!(matches!(result, Err(CheckpointError::Fatal(_))));
+    }
+}

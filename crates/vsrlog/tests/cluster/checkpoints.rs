@@ -1,0 +1,254 @@
+//! Restarts from checkpoints, state transfer, repair of chunks, and bounded disk use.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use vsrlog::storage::{BLOCK_SIZE, CHUNK_FILE_NAME};
+use vsrlog::{OpNumber, ReplicaId, ReplicaStatus, Standing};
+
+use crate::blob_store::{BLOB_SIZE, BlobClient, BlobStore, CallCounts};
+use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
+
+/// Tests rewrite this key to advance the log without changing the other blobs.
+const FILLER_KEY: u8 = 255;
+
+struct BlobCluster {
+    cluster: Cluster,
+    client: BlobClient,
+}
+
+impl BlobCluster {
+    async fn start(replica_count: u8) -> Self {
+        Self::start_from(Self::create_cluster(replica_count)).await
+    }
+
+    fn create_cluster(replica_count: u8) -> Cluster {
+        let mut cluster = Cluster::create(replica_count);
+        cluster.config.storage.checkpoint_interval_mib = Some(1);
+        cluster.config.storage.log_retention_mib = 1;
+        cluster
+    }
+
+    async fn start_from(mut cluster: Cluster) -> Self {
+        cluster.start_machines(|_| BlobStore::default());
+        Self { client: BlobClient::new(cluster.connect_client().await), cluster }
+    }
+
+    /// Returns the calls to the new state machines.
+    fn start_missing_replicas(&mut self) -> Arc<CallCounts> {
+        let call_counts = Arc::default();
+        self.cluster.start_machines(|_| BlobStore::new(&call_counts));
+        call_counts
+    }
+
+    fn get_status(&self, id: ReplicaId) -> ReplicaStatus {
+        self.cluster.replicas[&id].get_status()
+    }
+
+    fn iter_statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
+        self.cluster.replicas.values().map(|replica| replica.get_status())
+    }
+
+    /// Submits requests until no running replica has any earlier request in its log.
+    async fn trim_logs(&mut self) {
+        self.client.put_blobs([FILLER_KEY]).await;
+        let op = self.client.last_op;
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        while self.iter_statuses().any(|status| status.trimmed_op < op) {
+            assert!(
+                Instant::now() < deadline,
+                "op {op} is not trimmed: {:?}",
+                self.cluster.replicas
+            );
+            self.client.put_blobs([FILLER_KEY]).await;
+        }
+    }
+
+    async fn assert_blobs(&self) {
+        for &id in self.cluster.replicas.keys() {
+            self.client.assert_blobs(id).await;
+        }
+        assert!(self.iter_statuses().all(|status| status.divergence.is_none()));
+    }
+
+    /// Returns the offsets in the chunk file of replica `id` of the blocks of the blob of `key`.
+    fn find_blob_blocks(&self, id: ReplicaId, key: u8) -> Vec<u64> {
+        let file = fs::read(self.cluster.get_data_directory(id).join(CHUNK_FILE_NAME)).unwrap();
+        let pattern = &self.client.blobs[&key][..32];
+        let blocks = (0..).step_by(BLOCK_SIZE).zip(file.chunks(BLOCK_SIZE));
+        let contains_pattern =
+            |block: &[u8]| block[..256].windows(32).any(|bytes| bytes == pattern);
+        blocks.filter(|(_, block)| contains_pattern(block)).map(|(offset, _)| offset).collect()
+    }
+
+    fn damage_blob(&self, id: ReplicaId, key: u8) {
+        let path = self.cluster.get_data_directory(id).join(CHUNK_FILE_NAME);
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        let offsets = self.find_blob_blocks(id, key);
+        assert!(!offsets.is_empty(), "replica {id} has no chunk for key {key}");
+        for offset in offsets {
+            file.write_all_at(&[0xff; BLOCK_SIZE], offset).unwrap();
+        }
+        file.sync_all().unwrap();
+    }
+
+    fn find_backup(&self) -> ReplicaId {
+        let primary = self.cluster.find_primary();
+        *self.cluster.replicas.keys().find(|&&id| id != primary).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn cluster_restarts_from_checkpoints_and_applies_only_the_log_after_them() {
+    for replica_count in [1, 3] {
+        let mut test = BlobCluster::start(replica_count).await;
+        test.client.put_blobs(0..50).await;
+        test.trim_logs().await;
+        let trimmed_request_count = 50;
+        test.cluster.stop_all_replicas();
+
+        let mut log = vsrlog::read_log(test.cluster.get_data_directory(ReplicaId(0))).unwrap();
+        assert!((OpNumber(50)..=log.get_checkpoint().head.op).contains(&log.get_trimmed_op()));
+        assert_eq!(log.next().unwrap().unwrap().get_header().op, log.get_trimmed_op() + 1);
+        drop(log);
+
+        let calls = test.start_missing_replicas();
+        test.assert_blobs().await;
+        let max_apply_count = test.client.request_count - trimmed_request_count;
+        assert!(
+            calls.apply_count.load(Ordering::Relaxed) <= max_apply_count * u64::from(replica_count)
+        );
+        assert!(calls.restore_count.load(Ordering::Relaxed) >= replica_count.into());
+        test.client.put_blobs(25..75).await;
+        test.assert_blobs().await;
+    }
+}
+
+#[tokio::test]
+async fn lagging_and_erased_replicas_fetch_a_checkpoint_under_load() {
+    let mut test = BlobCluster::start(3).await;
+    test.client.put_blobs(0..100).await;
+    for (id, is_erased) in [(0, false), (1, true), (2, false), (0, true)] {
+        let id = ReplicaId(id);
+        test.cluster.stop_replica(id);
+        if is_erased {
+            fs::remove_dir_all(test.cluster.get_data_directory(id)).unwrap();
+        }
+        test.client.put_blobs(50..100).await;
+        test.trim_logs().await;
+        test.start_missing_replicas();
+        test.client.put_blobs(75..125).await;
+        test.assert_blobs().await;
+        wait_until("the replica is verified after a transfer", || {
+            let status = test.get_status(id);
+            status.transfer_count > 0 && status.standing == Standing::Verified
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
+    let mut test = BlobCluster::start(6).await;
+    test.client.put_blobs(0..10).await;
+    test.assert_blobs().await;
+    let primary = test.cluster.find_primary();
+    let stopped_ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
+    stopped_ids.into_iter().for_each(|id| test.cluster.stop_replica(id));
+    test.client.put_blobs(0..100).await;
+    test.trim_logs().await;
+    test.start_missing_replicas();
+    test.assert_blobs().await;
+    let has_transferred = |&id: &ReplicaId| test.get_status(id).transfer_count > 0;
+    wait_until("the transfers are reported", || stopped_ids.iter().all(has_transferred)).await;
+}
+
+#[tokio::test]
+async fn interrupted_transfer_resumes_after_a_restart() {
+    let mut cluster = BlobCluster::create_cluster(3);
+    cluster.config.storage.transfer_rate_mib_s = 16;
+    let mut test = BlobCluster::start_from(cluster).await;
+    test.client.put_blobs(0..10).await;
+    test.assert_blobs().await;
+    let id = test.find_backup();
+    test.cluster.stop_replica(id);
+    test.client.put_blobs(0..250).await;
+    test.trim_logs().await;
+    test.start_missing_replicas();
+    wait_until("the transfer reports progress or has ended", || {
+        let status = test.get_status(id);
+        let Some(progress) = status.transfer else {
+            return status.applied_op >= test.client.last_op;
+        };
+        assert!(progress.total_bytes == 0 || progress.total_bytes > 250 * BLOB_SIZE as u64);
+        progress.total_bytes > 0 && progress.remaining_ms.is_some()
+    })
+    .await;
+    test.cluster.stop_replica(id);
+    test.start_missing_replicas();
+    test.assert_blobs().await;
+}
+
+#[tokio::test]
+async fn different_damaged_chunks_on_every_replica_are_repaired_on_demand() {
+    let mut cluster = BlobCluster::create_cluster(3);
+    cluster.config.protocol.scrub_bytes_per_s = 1;
+    let mut test = BlobCluster::start_from(cluster).await;
+    test.client.put_blobs(0..30).await;
+    test.trim_logs().await;
+    for key in 0..30 {
+        test.damage_blob(ReplicaId(key % 3), key);
+    }
+    // Requests need half of the damaged chunks, and queries need the others.
+    test.client.put_blobs(0..15).await;
+    test.assert_blobs().await;
+    for key in 15..30 {
+        assert!(!test.find_blob_blocks(ReplicaId(key % 3), key).is_empty(), "key {key}");
+    }
+}
+
+#[tokio::test]
+async fn scrubber_repairs_a_chunk_that_nobody_reads() {
+    let mut cluster = BlobCluster::create_cluster(3);
+    cluster.config.protocol.scrub_interval_ms = 10;
+    let mut test = BlobCluster::start_from(cluster).await;
+    test.client.put_blobs(0..5).await;
+    test.trim_logs().await;
+    test.damage_blob(ReplicaId(1), 3);
+    let is_repaired = || !test.find_blob_blocks(ReplicaId(1), 3).is_empty();
+    wait_until("the chunk is repaired", is_repaired).await;
+}
+
+#[tokio::test]
+async fn restore_waits_for_damaged_chunks_instead_of_starting_over() {
+    let mut test = BlobCluster::start(3).await;
+    test.client.put_blobs(0..40).await;
+    test.trim_logs().await;
+    let id = test.find_backup();
+    test.cluster.stop_replica(id);
+    (0..40).for_each(|key| test.damage_blob(id, key));
+    let calls = test.start_missing_replicas();
+    test.assert_blobs().await;
+    // Without the wait, each damaged chunk would cost one attempt. With it, only a timeout does.
+    let restore_count = calls.restore_count.load(Ordering::Relaxed);
+    assert!((1..20).contains(&restore_count), "{restore_count} attempts");
+}
+
+#[tokio::test]
+async fn disk_use_is_bounded_and_a_full_log_forces_a_checkpoint() {
+    let mut cluster = Cluster::create(3);
+    cluster.config.storage.max_log_size_mib = 8;
+    let mut test = BlobCluster::start_from(cluster).await;
+    let request_count = (128 << 20) / BLOB_SIZE;
+    test.client.put_blobs((0..32).cycle().take(request_count)).await;
+    test.assert_blobs().await;
+    for id in test.cluster.config.iter_replica_ids() {
+        test.cluster.stop_replica(id);
+        let files = fs::read_dir(test.cluster.get_data_directory(id)).unwrap();
+        let size: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+        assert!(size < 48 << 20, "replica {id} uses {size} bytes");
+    }
+}
