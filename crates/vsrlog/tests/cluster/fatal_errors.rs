@@ -7,12 +7,13 @@ use std::{fs, io};
 
 use vsrlog::storage::{Block, Disk, FileDisk};
 use vsrlog::{
-    ApplyContext, Execution, Replica, ReplicaError, ReplicaId, ReplicaOptions, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Execution, Replica, ReplicaId, ReplicaOptions,
+    Snapshot, StateMachine,
 };
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
 use crate::fixture::{
-    Cluster, RequestCounter, TEST_TIMEOUT, commit_requests, get_count, wait_until,
+    Cluster, RequestCounter, commit_requests, get_count, wait_for_error, wait_until,
 };
 
 #[derive(Clone, Copy)]
@@ -55,6 +56,10 @@ impl Disk for FaultyDisk {
         }
     }
 
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(name, new_name)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.inner.sync_file(name)
     }
@@ -73,13 +78,6 @@ fn start_with_faulty_disk(replica_count: u8) -> (Cluster, FaultSwitch) {
     cluster.start_replica(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() });
     cluster.start_missing_replicas();
     (cluster, fault)
-}
-
-async fn wait_for_error(replica: &Replica) -> ReplicaError {
-    let error =
-        tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await.unwrap().unwrap_err();
-    assert_eq!(replica.shutdown().unwrap_err().to_string(), error.to_string());
-    error
 }
 
 #[tokio::test]
@@ -149,6 +147,14 @@ impl StateMachine for PanickingMachine {
         assert!(query.is_empty(), "unexpected query");
         Vec::new()
     }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
+    }
 }
 
 #[tokio::test]
@@ -169,15 +175,15 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 }
 
 #[tokio::test]
-async fn panic_in_read_names_the_thread() {
+async fn panic_in_read_names_the_method() {
     let cluster = Cluster::create(1);
     let start = |config| Replica::start(config, ReplicaId(0), Default::default(), PanickingMachine);
     let replica = start(&cluster.config).unwrap();
     let client = cluster.connect_client().await;
-    client.submit("").await.unwrap();
+    let op = client.submit("").await.unwrap().op;
     let call = client.read("query");
     let message = wait_for_error(&replica).await.to_string();
-    assert_eq!(message, "thread vsr0-apply panicked: unexpected query");
+    assert_eq!(message, format!("StateMachine::read panicked at op {op}: unexpected query"));
 
     let _replica = Replica::start(
         &cluster.config,
