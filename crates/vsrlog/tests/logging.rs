@@ -1,0 +1,64 @@
+//! What a replica logs. This is a separate test binary, because the subscriber is global.
+
+#[expect(dead_code, reason = "this binary uses a part of the fixture")]
+#[path = "cluster/fixture.rs"]
+mod fixture;
+
+use std::fs::{self, File};
+
+use fixture::{Cluster, create_directory, wait_until};
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
+
+/// Replies with a value that differs between replicas.
+struct LocalValue(u8);
+
+impl StateMachine for LocalValue {
+    fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.read(request)
+    }
+
+    fn read(&self, _query: &[u8]) -> Vec<u8> {
+        vec![self.0]
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
+    }
+}
+
+#[tokio::test]
+async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
+    let directory = create_directory();
+    let path = directory.path().join("log.txt");
+    tracing_subscriber::fmt().with_ansi(false).with_writer(File::create(&path).unwrap()).init();
+    let count_lines = |parts: &[&str]| {
+        let log = fs::read_to_string(&path).unwrap();
+        log.lines().filter(|line| parts.iter().all(|part| line.contains(part))).count()
+    };
+    let mut cluster = Cluster::create(3);
+    cluster.config.storage.checkpoint_interval_mib = Some(1);
+    cluster.config.storage.log_retention_mib = 0;
+    cluster.start_machines(|id| LocalValue(id.0));
+    let client = cluster.connect_client().await;
+    client.submit("").await.unwrap();
+    let count_errors = || count_lines(&["ERROR", "is not deterministic: replies", "replica=0"]);
+    wait_until("the divergence is logged", || count_errors() > 0).await;
+
+    cluster.stop_replica(ReplicaId(2));
+    while cluster.replicas.values().any(|replica| replica.get_status().trimmed_op.0 < 20) {
+        client.submit(vec![0; 256 << 10]).await.unwrap();
+    }
+    assert_eq!(count_errors(), 1);
+    assert!(count_lines(&["INFO", "wrote a checkpoint", "replica=0", "written_bytes="]) > 0);
+    wait_until("the checkpoint is logged", || count_lines(&["INFO", "saved a checkpoint"]) > 0)
+        .await;
+
+    cluster.start_machines(|id| LocalValue(id.0));
+    for message in ["began a state transfer", "saved a checkpoint"] {
+        wait_until(message, || count_lines(&["INFO", message, "replica=2"]) > 0).await;
+    }
+}
