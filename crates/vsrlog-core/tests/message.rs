@@ -74,7 +74,8 @@ fn create_samples() -> Vec<Message> {
         can_lead: false,
         has_space: true,
         is_lagging: false,
-        reserved: [0; 2],
+        is_checkpoint_captured: true,
+        reserved: [0; 1],
     };
     let vote = DoViewChange {
         boot_id,

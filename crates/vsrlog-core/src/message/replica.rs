@@ -103,8 +103,10 @@ define_wire_struct! {
         has_space: bool,
         /// Whether the sender's disk or state machine stays behind those of its peers.
         is_lagging: bool,
+        /// Whether this boot of the sender captured `checkpoint` from its own state.
+        is_checkpoint_captured: bool,
         /// Zero.
-        reserved: [u8; 2],
+        reserved: [u8; 1],
     }
 }
 

@@ -45,6 +45,8 @@ pub(super) struct Checkpoints {
     is_collecting: bool,
     /// The checkpoints that this boot has captured and saved.
     pub(super) completed_count: u64,
+    /// The latest checkpoint that this boot has captured and written.
+    pub(super) captured: Option<CheckpointDescriptor>,
 }
 
 impl Checkpoints {
@@ -68,6 +70,7 @@ impl Replica {
         }
         self.checkpoints.stage = match event.result {
             Ok((descriptor, manifest)) => {
+                self.checkpoints.captured = Some(descriptor);
                 self.log.save_checkpoint(descriptor, &mut self.actions);
                 Stage::Saving { manifest: Some(manifest) }
             }

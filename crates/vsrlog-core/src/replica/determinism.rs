@@ -135,8 +135,12 @@ impl Replica {
                 .or(first_op.map(|first_op| Divergence::Replies { first_op, last_op: op }));
         }
         let op = heartbeat.checkpoint.head.op;
+        // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
+        // Counting it would form a majority against replicas that are as correct as the source.
+        let is_evidence = heartbeat.is_checkpoint_captured || sender == own_id;
+        let report = is_evidence.then_some((op, heartbeat.checkpoint.manifest));
         let verdict =
-            manifests.record_report(sender, (op, heartbeat.checkpoint.manifest), own_id, majority);
+            report.and_then(|report| manifests.record_report(sender, report, own_id, majority));
         let first_op = checkpoints.record_verdict(op, verdict);
         if let Some(divergence) =
             divergence.or(first_op.map(|first_op| Divergence::Checkpoint { first_op, last_op: op }))

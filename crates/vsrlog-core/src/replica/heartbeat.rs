@@ -37,7 +37,8 @@ impl Replica {
             can_lead: self.can_lead(),
             has_space: self.has_space,
             is_lagging: self.is_lagging(),
-            reserved: [0; 2],
+            is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
+            reserved: [0; 1],
         }
     }
 
