@@ -9,6 +9,7 @@ use quinn_proto::{
     ClientConfig, Connection, ConnectionId, DatagramEvent, Dir, Endpoint, Event, StreamEvent,
     StreamId,
 };
+use quinn_udp::{Transmit, UdpSocketState};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
@@ -27,6 +28,8 @@ struct RawClient {
     socket: UdpSocket,
     endpoint: Endpoint,
     connection: Connection,
+    /// If set, each packet follows one of route 0 in an offloaded batch, which is routed as a unit.
+    offload: Option<UdpSocketState>,
 }
 
 impl RawClient {
@@ -53,7 +56,7 @@ impl RawClient {
         let socket = UdpSocket::bind(ANY_PORT).unwrap();
         socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
 
-        let mut client = Self { socket, endpoint, connection };
+        let mut client = Self { socket, endpoint, connection, offload: None };
         client.run_until(|event| matches!(event, Some(Event::Connected)));
         client.send_stream(Dir::Bi, &[&PROTOCOL_VERSION.to_le_bytes(), &cluster.id.0]);
         client
@@ -72,13 +75,24 @@ impl RawClient {
         stream
     }
 
+    fn send_packet(&self, packet: &[u8], destination: SocketAddr) {
+        let Some(offload) = &self.offload else {
+            self.socket.send_to(packet, destination).unwrap();
+            return;
+        };
+        let contents = &[&vec![0; packet.len()], packet].concat();
+        let segment_size = Some(packet.len());
+        let batch = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+        offload.try_send((&self.socket).into(), &batch).unwrap();
+    }
+
     fn run_until(&mut self, mut is_done: impl FnMut(Option<Event>) -> bool) {
         wait_until(|| {
             let (mut output, mut input) = (Vec::new(), [0; 2048]);
             self.connection.handle_timeout(Instant::now());
             while let Some(transmit) = self.connection.poll_transmit(Instant::now(), 1, &mut output)
             {
-                self.socket.send_to(&output, transmit.destination).unwrap();
+                self.send_packet(&output, transmit.destination);
                 output.clear();
             }
             while let Ok((size, source)) = self.socket.recv_from(&mut input) {
@@ -181,4 +195,19 @@ fn arbitrary_datagrams_do_not_disturb_a_connection() {
     }
     client.transport.send_to_replica(ReplicaId(0), create_request(1, 10));
     assert_eq!(replica.receive_messages(1), [create_request(1, 10)]);
+}
+
+#[test]
+fn packet_on_the_wrong_socket_reaches_its_thread() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(1, &[]);
+    let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+    let offload = UdpSocketState::new((&UdpSocket::bind(ANY_PORT).unwrap()).into()).unwrap();
+    let has_offload = offload.max_gso_segments() > 1 && offload.gro_segments() > 1;
+    client.offload = has_offload.then_some(offload);
+    client
+        .send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &create_request(1, 9).encode(cluster.id)]);
+    client.run_until(|_| replica.events.len() == 2);
+    assert_eq!(replica.receive_messages(1), [create_request(1, 9)]);
+    assert!(replica.transport.get_statistics().forwarded_packet_count > 0 || !has_offload);
 }

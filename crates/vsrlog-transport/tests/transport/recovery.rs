@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::message::Lane;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{ClientEvent, ConnectionError, ReplicaEvent};
+use vsrlog_transport::{ClientEvent, ConnectionError, ReplicaEvent, ReplicaTransport};
 
 use crate::relay::{Conditions, Relay};
 use crate::support::*;
@@ -163,4 +163,34 @@ fn stock_socket_buffers_and_a_small_mtu_deliver_everything() {
     let dialer = start_replica(0, &[acceptor.get_address()], 1452);
     dialer.wait_for_connections(2);
     assert_delivery_on_both_connections(&dialer, &acceptor, 200);
+}
+
+#[test]
+fn stalled_thread_delays_no_other_and_causes_no_reconnection() {
+    let cluster = Cluster::new();
+    // The sink blocks the bulk thread for as long as `resume` is open.
+    let (resume, stall) = crossbeam_channel::bounded::<()>(0);
+    let (sender, lanes) = crossbeam_channel::unbounded();
+    let sink = move |event| {
+        let ReplicaEvent::ReplicaMessages(_, batch) = event else { return };
+        for lane in batch.map(|message| message.payload.get_lane()) {
+            sender.send(lane).unwrap();
+            if lane == Lane::Bulk {
+                let _ = stall.recv_timeout(TIMEOUT);
+            }
+        }
+    };
+    let acceptor = ReplicaTransport::start(cluster.configure_replica(1, &[]), sink).unwrap();
+    let dialer = cluster.start_replica(0, &[acceptor.get_local_address()]);
+    dialer.wait_for_connections(2);
+    let send = |message| dialer.transport.send_to_replica(ReplicaId(1), message);
+    (0..20).for_each(|number| send(create_prepare(Lane::Bulk, number, 1 << 20)));
+    assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Bulk));
+    std::thread::sleep(Duration::from_millis(500));
+    send(create_prepare(Lane::Replication, 0, 1 << 20));
+    assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Replication));
+
+    drop(resume);
+    (1..20).for_each(|_| assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Bulk)));
+    assert_eq!(acceptor.get_statistics().established_connection_count, 2);
 }
