@@ -25,6 +25,7 @@ mod coverage;
 mod disk;
 mod driver;
 mod event_queue;
+pub mod model;
 mod network;
 mod random;
 mod runner;

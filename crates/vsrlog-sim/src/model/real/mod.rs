@@ -1,0 +1,258 @@
+//! An exhaustive check of real [`Replica`](vsrlog_core::Replica)s, for the smallest bounds.
+//!
+//! It has none of the abstract model's reductions, but it fails when the code is wrong and not only
+//! when the rules are. Nodes and messages are interned by their `Debug` output, and each transition
+//! of a node is computed once, so a state of the cluster is a short list of indexes.
+
+mod node;
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Debug;
+use std::sync::{Arc, RwLock};
+
+use stateright::{Model, Property};
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::message::{Message, Payload, RangeUnavailable, Role, Standing};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{Checksum, OpNumber, ReplicaId, View};
+use vsrlog_core::{ProtocolConfig, ReplicaStatus};
+
+use self::node::{Input, Node, create_message};
+use super::options::{InvalidModelOptions, ModelOptions};
+use super::properties::{COMMITS_SURVIVE, ONE_ORDER, VIEW_STARTS_ONCE};
+use super::search::DescribeStep;
+
+/// Fields of a replica that count events and decide nothing here. `random` advances with every
+/// duplicate of a message, which would make the state space infinite.
+const IGNORED_FIELDS: [&str; 4] =
+    ["random: ", "last_heartbeat_at: ", "write_count: ", "attempt_count: "];
+
+/// Values that are equal if their `Debug` output is, each with a small index.
+#[derive(Debug)]
+struct Interner<T> {
+    indexes: HashMap<Checksum, u32>,
+    values: Vec<Arc<T>>,
+}
+
+impl<T: Debug> Interner<T> {
+    fn new() -> RwLock<Self> {
+        RwLock::new(Self { indexes: HashMap::new(), values: Vec::new() })
+    }
+
+    /// `log_head` tells apart ranges of entries, whose `Debug` output is abbreviated.
+    fn intern_value(interner: &RwLock<Self>, value: T, log_head: Option<LogHead>) -> u32 {
+        let text = format!("{value:?}{log_head:?}");
+        let is_relevant = |field: &&str| !IGNORED_FIELDS.iter().any(|name| field.starts_with(name));
+        let key =
+            Checksum::compute(text.split(", ").filter(is_relevant).collect::<String>().as_bytes());
+        let Self { indexes, values } = &mut *interner.write().expect("no thread has panicked");
+        *indexes.entry(key).or_insert_with(|| {
+            values.push(Arc::new(value));
+            values.len() as u32 - 1
+        })
+    }
+
+    fn get_value(interner: &RwLock<Self>, index: u32) -> Arc<T> {
+        Arc::clone(&interner.read().expect("no thread has panicked").values[index as usize])
+    }
+}
+
+#[derive(Debug)]
+struct InternedNode {
+    node: Node,
+    status: ReplicaStatus,
+    checksums: Vec<Checksum>,
+}
+
+#[derive(Debug)]
+struct Transition {
+    node: u32,
+    /// The receiver and the index of each message.
+    messages: Vec<(ReplicaId, u32)>,
+    started_view: Option<View>,
+    is_verified: bool,
+    committed: Vec<Checksum>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Cluster {
+    nodes: Vec<u32>,
+    /// The receiver and the index of every message ever sent, in ascending order.
+    network: Vec<(ReplicaId, u32)>,
+    fault_count: u8,
+    request_count: u8,
+    /// The replica that was rolled back and has not been verified since.
+    rolled_back: Option<ReplicaId>,
+    started_views: BTreeSet<View>,
+    /// The longest log that any replica has committed.
+    committed: Vec<Checksum>,
+    violation: Option<&'static str>,
+}
+
+#[derive(Debug)]
+pub(super) struct RealModel {
+    options: ModelOptions,
+    membership: Membership,
+    nodes: RwLock<Interner<InternedNode>>,
+    messages: RwLock<Interner<Message>>,
+    transitions: RwLock<HashMap<(u32, Input), Arc<Transition>>>,
+}
+
+impl RealModel {
+    pub(super) fn new(options: &ModelOptions) -> Result<Self, InvalidModelOptions> {
+        let membership = options.create_membership()?;
+        let (nodes, messages) = (Interner::new(), Interner::new());
+        let (options, transitions) = (options.clone(), RwLock::default());
+        Ok(Self { options, membership, nodes, messages, transitions })
+    }
+
+    fn intern_node(&self, node: Node) -> u32 {
+        let checksums = node.entries.iter().map(|entry| entry.get_header().checksum).collect();
+        let status = node.replica.get_status();
+        Interner::intern_value(&self.nodes, InternedNode { node, status, checksums }, None)
+    }
+
+    fn intern_message(&self, message: Message) -> (ReplicaId, u32) {
+        let log_head = match &message.payload {
+            Payload::Prepare(_, entries) => Some(entries.get_head()),
+            _ => None,
+        };
+        (message.receiver, Interner::intern_value(&self.messages, message, log_head))
+    }
+
+    fn get_transition(&self, node_index: u32, input: Input) -> Arc<Transition> {
+        let key = (node_index, input);
+        if let Some(transition) = self.transitions.read().expect("no thread has panicked").get(&key)
+        {
+            return Arc::clone(transition);
+        }
+        let mut node = Interner::get_value(&self.nodes, node_index).node.clone();
+        let output =
+            node.apply_input(input, |index| (*Interner::get_value(&self.messages, index)).clone());
+        let node = self.intern_node(node);
+        let InternedNode { status, checksums, .. } = &*Interner::get_value(&self.nodes, node);
+        let transition = Arc::new(Transition {
+            node,
+            messages: output
+                .messages
+                .into_iter()
+                .map(|message| self.intern_message(message))
+                .collect(),
+            started_view: output.started_view,
+            is_verified: status.standing == Standing::Verified,
+            committed: checksums[..status.commit.0 as usize].to_vec(),
+        });
+        self.transitions
+            .write()
+            .expect("no thread has panicked")
+            .insert(key, Arc::clone(&transition));
+        transition
+    }
+
+    /// Returns whether every log that a next view could select holds all committed entries.
+    fn would_next_view_hold_commits(&self, cluster: &Cluster) -> bool {
+        let nodes = cluster.nodes.iter().map(|&index| Interner::get_value(&self.nodes, index));
+        let voters: Vec<_> = nodes.filter(|node| node.status.standing != Standing::Empty).collect();
+        let tolerance = ProtocolConfig::default().rollback_tolerance;
+        voters.iter().filter(|node| !node.checksums.starts_with(&cluster.committed)).all(|holder| {
+            let outranked = (voters.iter().map(|voter| &voter.status))
+                .filter(|voter| voter.head.get_viewstamp() <= holder.status.head.get_viewstamp());
+            let unverified = outranked.clone().filter(|voter| voter.standing != Standing::Verified);
+            outranked.count() < self.membership.get_vote_quorum(unverified.count(), tolerance)
+        })
+    }
+}
+
+impl Model for RealModel {
+    type State = Cluster;
+    type Action = (ReplicaId, Input);
+
+    fn init_states(&self) -> Vec<Cluster> {
+        let mut cluster = Cluster::default();
+        for id in self.membership.iter_replicas() {
+            cluster.nodes.push(self.intern_node(Node::new(&self.membership, id)));
+            // Any message is evidence of its view. This one has no other effect.
+            let failure = RangeUnavailable { transfer_id: 0, op: OpNumber(0) };
+            cluster.network.extend((1..=self.options.max_view).map(|view| {
+                let payload = Payload::RangeUnavailable(failure);
+                self.intern_message(create_message(
+                    &self.membership,
+                    id,
+                    View(view.into()),
+                    payload,
+                ))
+            }));
+        }
+        vec![cluster]
+    }
+
+    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Self::Action>) {
+        steps.extend(cluster.network.iter().map(|&(id, index)| (id, Input::Deliver(index))));
+        for id in self.membership.iter_replicas() {
+            let status = &Interner::get_value(&self.nodes, cluster.nodes[id.to_index()]).status;
+            // The executor loads the sessions only after `ViewStart` has committed.
+            if status.role == Role::Primary
+                && status.commit == status.head.op
+                && cluster.request_count < self.options.max_request_count
+            {
+                steps.push((id, Input::Submit));
+            }
+            if self.options.max_fault_count.is_some_and(|count| cluster.fault_count < count) {
+                steps.extend([(id, Input::Restart), (id, Input::Erase)]);
+                if cluster.rolled_back.is_none_or(|rolled_back| rolled_back == id) {
+                    steps.push((id, Input::RollBack));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, cluster: &Cluster, (id, input): Self::Action) -> Option<Cluster> {
+        let node = cluster.nodes[id.to_index()];
+        let transition = self.get_transition(node, input);
+        let is_known = |message| cluster.network.binary_search(message).is_ok();
+        if transition.node == node && transition.messages.iter().all(is_known) {
+            return None;
+        }
+        let mut next = cluster.clone();
+        next.nodes[id.to_index()] = transition.node;
+        next.network.extend(transition.messages.iter().filter(|message| !is_known(message)));
+        next.network.sort_unstable();
+        next.network.dedup();
+        next.request_count += u8::from(input == Input::Submit);
+        next.fault_count += u8::from(!matches!(input, Input::Deliver(_) | Input::Submit));
+        if input == Input::RollBack {
+            next.rolled_back = Some(id);
+        } else if transition.is_verified || input == Input::Erase {
+            next.rolled_back.take_if(|rolled_back| *rolled_back == id);
+        }
+        if transition.started_view.is_some_and(|view| !next.started_views.insert(view)) {
+            next.violation = Some(VIEW_STARTS_ONCE);
+        }
+        if transition.committed.starts_with(&next.committed) {
+            next.committed.clone_from(&transition.committed);
+        } else if !next.committed.starts_with(&transition.committed) {
+            next.violation = Some(ONE_ORDER);
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(VIEW_STARTS_ONCE, |_, cluster: &Cluster| {
+                cluster.violation != Some(VIEW_STARTS_ONCE)
+            }),
+            Property::always(ONE_ORDER, |_, cluster: &Cluster| {
+                cluster.violation != Some(ONE_ORDER)
+            }),
+            Property::always(COMMITS_SURVIVE, Self::would_next_view_hold_commits),
+        ]
+    }
+}
+
+impl DescribeStep for RealModel {
+    fn describe_step(&self, _: &Cluster, (id, input): Self::Action, _: &Cluster) -> String {
+        let Input::Deliver(index) = input else { return format!("{id:?}: {input:?}") };
+        let Message { view, sender, payload, .. } = &*Interner::get_value(&self.messages, index);
+        format!("{id:?}: receives from {sender:?} in {view:?}: {payload:?}")
+    }
+}

@@ -1,0 +1,163 @@
+//! One real [`Replica`] with a disk that syncs at once and a clock that stands still.
+//!
+//! Without time there are no complaints, retransmissions or repair transfers. The network replaces
+//! them: it never consumes a message, offers evidence of every view, and offers every synced log to
+//! every replica as a `Prepare`.
+
+use vsrlog_core::entry::{Entry, EntryRange};
+use vsrlog_core::message::{CLIENT, Message, Payload, Prepare, Register};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::{StoredState, WriteOperation};
+use vsrlog_core::types::{
+    BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, Timestamp, View,
+};
+use vsrlog_core::{
+    Action, ExecutorEvent, Now, ProtocolConfig, Replica, ReplicaOptions, TraceEvent,
+};
+
+const NOW: Now = Now { monotonic: Instant(0), wall: Timestamp(0) };
+
+/// What happens to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(in crate::model) enum Input {
+    /// The message with this index arrives.
+    Deliver(u32),
+    /// A client registers a session, which is the simplest request.
+    Submit,
+    Restart,
+    Erase,
+    /// The replica restarts with the disk with which the cluster was created.
+    RollBack,
+}
+
+/// What a node does that others can observe.
+#[derive(Debug, Default)]
+pub(super) struct Output {
+    pub(super) messages: Vec<Message>,
+    pub(super) started_view: Option<View>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Node {
+    pub(super) replica: Replica,
+    pub(super) entries: Vec<Entry>,
+    stored: StoredState,
+    options: ReplicaOptions,
+}
+
+/// Returns a message to `receiver` from some other replica.
+pub(super) fn create_message(
+    membership: &Membership,
+    receiver: ReplicaId,
+    view: View,
+    payload: Payload,
+) -> Message {
+    let sender = ReplicaId(u8::from(receiver == ReplicaId(0)));
+    Message { epoch: membership.get_epoch(), view, sender, receiver, payload }
+}
+
+fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
+    let (membership, config) = (membership.clone(), ProtocolConfig::default());
+    ReplicaOptions { id, membership, config, boot_id: BootId(1), trust_disk: false }
+}
+
+/// Returns the first heartbeat of a new `sender`. It reports no links, so it starts no election and
+/// no transfer, but it gives `receiver` the clocks that a primary needs to admit requests.
+fn create_heartbeat(membership: &Membership, sender: ReplicaId, receiver: ReplicaId) -> Message {
+    let mut replica = Replica::new(create_options(membership, sender), StoredState::default(), NOW);
+    replica.handle_time(NOW);
+    let heartbeat = std::iter::from_fn(|| replica.poll_action()).find_map(|action| match action {
+        Action::SendToReplica(_, message) if message.receiver == receiver => Some(message),
+        _ => None,
+    });
+    heartbeat.expect("a replica sends heartbeats at its first tick")
+}
+
+impl Node {
+    pub(super) fn new(membership: &Membership, id: ReplicaId) -> Self {
+        Self::boot_node(create_options(membership, id), StoredState::default(), Vec::new())
+    }
+
+    fn boot_node(options: ReplicaOptions, stored: StoredState, entries: Vec<Entry>) -> Self {
+        let ReplicaOptions { id, ref membership, .. } = options;
+        let mut replica = Replica::new(options.clone(), stored.clone(), NOW);
+        for sender in membership.iter_replicas().filter(|&sender| sender != id) {
+            replica.handle_replica_message(create_heartbeat(membership, sender, id));
+        }
+        let mut node = Self { replica, entries, stored, options };
+        node.drain_actions();
+        node
+    }
+
+    /// Applies `input`. `get_message` resolves the index of a delivered message.
+    pub(super) fn apply_input(
+        &mut self,
+        input: Input,
+        get_message: impl FnOnce(u32) -> Message,
+    ) -> Output {
+        match input {
+            Input::Deliver(index) => self.replica.handle_replica_message(get_message(index)),
+            Input::Submit => self.submit_registration(),
+            Input::Restart | Input::Erase | Input::RollBack => {
+                if input != Input::Restart {
+                    (self.stored, self.entries) = Default::default();
+                    self.stored.durable_state.is_empty = input == Input::Erase;
+                }
+                self.options.boot_id.0 += 1;
+                let Self { options, stored, entries, .. } = self.clone();
+                *self = Self::boot_node(options, stored, entries);
+            }
+        }
+        self.drain_actions()
+    }
+
+    fn submit_registration(&mut self) {
+        let status = self.replica.get_status();
+        let (view, sessions) = (status.view, Vec::new());
+        self.replica.handle_executor_event(ExecutorEvent::SessionsLoaded { view, sessions });
+        let payload = Payload::Register(Register { nonce: u128::from(status.head.op.0).into() });
+        let message = create_message(&self.options.membership, status.id, view, payload);
+        let client = ClientAddress { connection: ConnectionId(1), identity: Default::default() };
+        self.replica.handle_client_message(client, Message { sender: CLIENT, ..message });
+    }
+
+    /// Performs the writes and collects the messages. Nothing is read, applied or replied.
+    fn drain_actions(&mut self) -> Output {
+        let mut output = Output::default();
+        while let Some(action) = self.replica.poll_action() {
+            match action {
+                Action::SendToReplica(_, message) => match message.payload {
+                    Payload::Heartbeat(_) | Payload::Prepare(..) => {}
+                    _ => output.messages.push(message),
+                },
+                Action::Write(command) => {
+                    if let WriteOperation::SaveState(state) = command.operation {
+                        self.stored.durable_state = state;
+                    } else if let WriteOperation::Append { entries, commit } = command.operation {
+                        self.append_entries(&entries, commit, &mut output);
+                    }
+                    self.replica.handle_write_completed(command.id);
+                }
+                Action::Trace(TraceEvent::StartedView) => {
+                    output.started_view = Some(self.replica.get_status().view);
+                }
+                _ => {}
+            }
+        }
+        output
+    }
+
+    fn append_entries(&mut self, entries: &EntryRange, commit: OpNumber, output: &mut Output) {
+        self.entries.truncate(entries.get_first_op().0 as usize - 1);
+        self.entries.extend_from_slice(entries);
+        self.stored.history.record_append(entries);
+        (self.stored.head, self.stored.commit) = (entries.get_head(), commit);
+
+        let membership = &self.options.membership;
+        let log = EntryRange::new(self.entries.clone()).expect("a log is a hash chain");
+        let payload = Payload::Prepare(Prepare { commit: OpNumber(0), transfer_id: 0 }, log);
+        output.messages.extend(membership.iter_replicas().map(|receiver| {
+            create_message(membership, receiver, self.stored.head.view, payload.clone())
+        }));
+    }
+}

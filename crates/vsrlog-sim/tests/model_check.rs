@@ -1,0 +1,176 @@
+//! The model check at small bounds, and a counterexample for each rule that is removed.
+//! `docs/model-check.md` has the commands for larger bounds.
+
+use vsrlog_sim::model::{
+    COMMITS_SURVIVE, Detail, Event, InvalidModelOptions, ModelOptions, READS_ARE_CURRENT, Report,
+    Rule, VIEW_STARTS_ONCE, check_exhaustively, check_random_walks,
+};
+
+const STEPWISE_EVENTS: [Event; 2] = [Event::CountedVoteOfEarlierBoot, Event::SelectedAgain];
+
+/// Returns options for `[replica_count, max_view, max_request_count]`.
+fn create_options(detail: Detail, bounds: [u8; 3], max_fault_count: Option<u8>) -> ModelOptions {
+    let [replica_count, max_view, max_request_count] = bounds;
+    let options = ModelOptions::new(detail, replica_count.into(), max_view, max_request_count);
+    ModelOptions { max_fault_count, ..options }
+}
+
+/// One thread keeps the search strictly breadth-first, and so its result repeatable.
+fn run_check(options: &ModelOptions) -> Report {
+    check_exhaustively(options, 1, None).unwrap()
+}
+
+#[track_caller]
+fn assert_safe(options: &ModelOptions) -> Vec<Event> {
+    let report = run_check(options);
+    println!("{options}: {report}");
+    assert!(report.is_complete, "{options}: {report}");
+    report.unreached_events
+}
+
+#[track_caller]
+fn assert_violation(options: &ModelOptions, report: Report, expected_property: &str) {
+    println!("{options}: {report}");
+    let property = report.counterexample.map(|counterexample| counterexample.property);
+    assert_eq!(property, Some(expected_property), "{options}");
+}
+
+#[test]
+fn real_replicas_are_safe() {
+    assert_safe(&create_options(Detail::Real, [2, 2, 1], Some(1)));
+    assert_safe(&create_options(Detail::Real, [3, 1, 1], Some(1)));
+    assert_safe(&create_options(Detail::Real, [3, 1, 0], Some(2)));
+    assert_safe(&create_options(Detail::Real, [3, 2, 1], Some(0)));
+    assert_safe(&create_options(Detail::Real, [4, 1, 0], Some(1)));
+}
+
+#[test]
+fn stepwise_model_of_three_replicas_is_safe_and_reaches_every_event() {
+    assert_eq!(assert_safe(&create_options(Detail::Stepwise, [3, 2, 1], Some(2))), []);
+}
+
+#[test]
+fn merged_model_of_one_to_three_replicas_is_safe_with_unlimited_faults() {
+    assert_safe(&create_options(Detail::Merged, [1, 3, 1], None));
+    let options = create_options(Detail::Merged, [2, 3, 1], None);
+    assert_safe(&ModelOptions { allows_trusted_restarts: true, ..options });
+    assert_eq!(assert_safe(&create_options(Detail::Merged, [3, 2, 1], None)), STEPWISE_EVENTS);
+}
+
+#[test]
+fn merged_model_of_six_replicas_is_safe() {
+    assert_safe(&create_options(Detail::Merged, [6, 1, 1], Some(3)));
+    assert_safe(&create_options(Detail::Merged, [6, 2, 0], Some(1)));
+}
+
+#[test]
+fn coarse_model_of_four_to_six_replicas_is_safe_with_unlimited_faults() {
+    for bounds in [[4, 2, 1], [5, 2, 0], [6, 2, 0]] {
+        let unreached_events = assert_safe(&create_options(Detail::Coarse, bounds, None));
+        for event in [
+            Event::CommittedAfterLaterViewStarted,
+            Event::TruncatedLog,
+            Event::RolledBackCommittedEntry,
+            Event::RecoveredRolledBackReplica,
+            Event::RecoveredEmptyReplica,
+            Event::VerifiedRolledBackVoter,
+            Event::ReadAtReplacedPrimary,
+        ] {
+            assert!(!unreached_events.contains(&event), "{bounds:?} did not reach {event:?}");
+        }
+    }
+}
+
+#[test]
+fn two_rollbacks_are_safe_with_a_tolerance_of_two() {
+    let options = create_options(Detail::Merged, [6, 1, 1], Some(3));
+    assert_safe(&ModelOptions { rollback_tolerance: 2, ..options });
+}
+
+#[test]
+fn random_walks_of_up_to_nine_replicas_are_safe() {
+    for replica_count in 1..=9 {
+        for detail in [Detail::Stepwise, Detail::Merged] {
+            let options = ModelOptions {
+                allows_trusted_restarts: true,
+                ..create_options(detail, [replica_count, 5, 8], None)
+            };
+            let report = check_random_walks(&options, 0..200).unwrap();
+            assert!(report.is_complete, "{options}: {report}");
+            assert!(!report.unreached_events.contains(&Event::CommittedRequestInLastView));
+        }
+    }
+}
+
+/// Each rule, the property that fails without it, and bounds and a fault count that suffice.
+const REQUIRED_RULES: [(Rule, &str, [u8; 3], u8); 14] = [
+    (Rule::Confirmation, VIEW_STARTS_ONCE, [6, 1, 0], 1),
+    (Rule::OneBoot, VIEW_STARTS_ONCE, [6, 1, 0], 1),
+    (Rule::LargerQuorum, COMMITS_SURVIVE, [6, 1, 0], 1),
+    (Rule::ViewChangeQuorum, COMMITS_SURVIVE, [6, 1, 1], 0),
+    (Rule::ReplicationQuorum, COMMITS_SURVIVE, [6, 1, 1], 0),
+    (Rule::RecoveryQuorum, COMMITS_SURVIVE, [6, 2, 0], 1),
+    (Rule::PrimaryAnswer, COMMITS_SURVIVE, [6, 1, 1], 1),
+    (Rule::EmptyNeverVotes, COMMITS_SURVIVE, [6, 1, 0], 2),
+    (Rule::ListedInStartView, COMMITS_SURVIVE, [6, 1, 1], 1),
+    (Rule::VoteAboveStoredView, VIEW_STARTS_ONCE, [6, 1, 0], 1),
+    (Rule::CommitInOwnView, COMMITS_SURVIVE, [3, 3, 1], 0),
+    (Rule::HighestViewstamp, COMMITS_SURVIVE, [6, 2, 2], 0),
+    (Rule::VerifiedReadQuorum, READS_ARE_CURRENT, [6, 2, 0], 1),
+    (Rule::RollbackLimit, COMMITS_SURVIVE, [6, 1, 0], 2),
+];
+
+#[test]
+fn removing_any_rule_violates_a_property() {
+    for (rule, property, bounds, fault_count) in REQUIRED_RULES {
+        let options = create_options(Detail::Merged, bounds, Some(fault_count));
+        let options = ModelOptions { removed_rule: Some(rule), ..options };
+        assert_violation(&options, run_check(&options), property);
+    }
+}
+
+/// The coarse model must not have abstracted away what the rules protect against.
+#[test]
+fn coarse_model_finds_each_removed_rule() {
+    for (rule, _, bounds, fault_count) in REQUIRED_RULES {
+        let options = create_options(Detail::Coarse, bounds, Some(fault_count));
+        let options = ModelOptions { removed_rule: Some(rule), ..options };
+        assert!(run_check(&options).counterexample.is_some(), "{options}");
+    }
+}
+
+#[test]
+fn keeping_confirmations_across_nonces_loses_a_commit() {
+    let options = create_options(Detail::Stepwise, [3, 2, 0], Some(2));
+    let options = ModelOptions { removed_rule: Some(Rule::NewNonce), ..options };
+    assert_violation(&options, run_check(&options), COMMITS_SURVIVE);
+}
+
+/// The schedule of Michael et al., which needs no rollback: a vote outlives its sender's disk.
+#[test]
+fn unconfirmed_vote_of_an_erased_replica_loses_a_commit() {
+    let options = create_options(Detail::Stepwise, [3, 2, 1], Some(1));
+    let options =
+        ModelOptions { removed_rule: Some(Rule::Confirmation), rollback_tolerance: 0, ..options };
+    assert_violation(&options, run_check(&options), COMMITS_SURVIVE);
+}
+
+#[test]
+fn random_walks_find_a_removed_rule() {
+    let options = create_options(Detail::Stepwise, [6, 5, 8], None);
+    let options = ModelOptions { removed_rule: Some(Rule::PrimaryAnswer), ..options };
+    assert_violation(&options, check_random_walks(&options, 0..10_000).unwrap(), COMMITS_SURVIVE);
+}
+
+#[test]
+fn invalid_options_are_refused() {
+    let get_error = |options| check_exhaustively(&options, 1, None).unwrap_err();
+    assert_eq!(
+        get_error(create_options(Detail::Merged, [10, 1, 0], None)).to_string(),
+        "replica_count is 10, expected 1 to 9"
+    );
+    assert_eq!(
+        get_error(create_options(Detail::Real, [3, 1, 0], None)),
+        InvalidModelOptions::UnsupportedByRealReplicas("unlimited faults")
+    );
+}
