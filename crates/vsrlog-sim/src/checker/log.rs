@@ -247,6 +247,12 @@ impl LogChecker {
         replicas.count_replicas() >= self.replication_quorum
     }
 
+    /// Returns the highest op that has committed in `view` or an earlier one. The log of `view` may
+    /// differ from the committed log above it.
+    pub(crate) fn find_commit_in_view(&self, view: View) -> OpNumber {
+        self.branches.range(..=view).map(|(_, branch)| branch.commit).max().unwrap_or_default()
+    }
+
     /// Checks that `replica` may apply `entry`.
     pub(crate) fn check_applied_entry(&self, replica: ReplicaId, entry: &Entry) {
         let (name, header) = (Node::Replica(replica), entry.get_header());
@@ -265,8 +271,7 @@ impl LogChecker {
         old_head: &LogHead,
         new_head: &LogHead,
     ) {
-        let commit = self.branches.range(..=view).map(|(_, branch)| branch.commit).max();
-        let mut ops = (1..=old_head.op.min(commit.unwrap_or_default()).0).rev().map(OpNumber);
+        let mut ops = (1..=old_head.op.min(self.find_commit_in_view(view)).0).rev().map(OpNumber);
         let op = ops.find(|&op| self.contains_committed(old_head, op)).unwrap_or_default();
         assert!(
             self.contains_committed(new_head, op),

@@ -4,4 +4,5 @@ mod bounds;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;
+mod restart;
 mod timestamps;

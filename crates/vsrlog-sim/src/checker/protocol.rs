@@ -3,17 +3,17 @@
 //! Most rules here are stricter than the guarantees: they fail at the step at which a replica makes
 //! a promise that it could not keep, without waiting for the faults that would turn it into a loss.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::entry::{Entry, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{Message, Payload, Role, Standing, StartView};
+use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, EntryRange, LogHead};
+use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId, View};
+use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 
 use super::bounds::{QueueSizes, check_bound};
 use super::log::LogChecker;
+use super::restart::RestartChecker;
 use super::timestamps::TimestampChecker;
 use crate::network::Node;
 
@@ -35,21 +35,20 @@ struct ReplicaRecord {
 
 pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
+    restarts: RestartChecker,
     timestamps: TimestampChecker,
     config: ProtocolConfig,
     replicas: Vec<ReplicaRecord>,
-    /// The standing with which each boot voted in each view.
-    votes: BTreeMap<(View, BootId), Standing>,
 }
 
 impl ProtocolChecker {
     pub(crate) fn new(zones: &[u8], config: ProtocolConfig) -> Self {
         Self {
+            restarts: RestartChecker::new(zones.len(), config.rollback_tolerance),
             timestamps: TimestampChecker::new(zones.len(), &config),
             replicas: vec![ReplicaRecord::default(); zones.len()],
             log: LogChecker::new(zones),
             config,
-            votes: BTreeMap::new(),
         }
     }
 
@@ -97,6 +96,7 @@ impl ProtocolChecker {
             "{name} has stored commit {}, but its log is not committed up to there",
             stored.commit
         );
+        check_commit_view(&self.log, replica, stored.commit, stored.durable_state.view);
         for op in (stored.commit.0.max(1)..=stored.head.op.0).map(OpNumber) {
             let view = self.log.find_header(stored.head.view, op).map(|header| header.view);
             assert!(stored.history.find_view(op) == view, "{name} has a wrong history at op {op}");
@@ -212,10 +212,12 @@ impl ProtocolChecker {
             assert!(commit > record.commit, "the commit of {name} decreased to {commit}");
             let is_committed = self.log.contains_committed(&status.head, commit);
             assert!(is_committed, "{name} takes op {commit} as committed, which it is not");
+            check_commit_view(&self.log, status.id, commit, view);
         }
         let is_verified = status.standing == Standing::Verified;
         if is_verified && !record.is_verified {
             self.log.check_caught_up(status.id, &record.synced_head, view);
+            self.restarts.check_verification(status);
             record.is_rolled_back = false;
         }
         (record.view, record.commit, record.is_verified) = (view, commit, is_verified);
@@ -241,12 +243,24 @@ impl ProtocolChecker {
                 // Joining the view later in the same batch may have changed the log again.
                 let is_current = vote.head == record.issued_head || status.role != Role::Voter;
                 assert!(is_current, "{name} votes with {:?}, which is not its head", vote.head);
-                self.votes.insert((view, vote.boot_id), vote.standing);
+                self.restarts.record_vote(view, **vote);
+            }
+            Payload::ConfirmVoteOk(confirmation) => {
+                self.restarts.record_confirmation(
+                    view,
+                    status.boot_id,
+                    confirmation.primary_boot_id,
+                );
             }
             Payload::StartView(start, _) if status.role == Role::Primary && status.view == view => {
-                self.check_vote_quorum(status, start);
+                let selected = self.log.find_header(view, start.view_start_op - 1);
+                let selected_head = selected.map(EntryHeader::to_head).unwrap_or_default();
+                self.restarts.check_view_start(status, start, selected_head);
             }
-            Payload::RecoveryResponse(_) => require_verified(status, "a probe"),
+            Payload::RecoveryResponse(response) => {
+                require_verified(status, "a probe");
+                self.restarts.record_probe_answer(status.id, response.boot_id);
+            }
             Payload::ConfirmViewOk(_) => require_verified(status, "a round of reads"),
             _ => {}
         }
@@ -261,24 +275,6 @@ impl ProtocolChecker {
             Node::from(status.id)
         );
         self.log.record_acknowledgement(status.id, &record.synced_head, view, op);
-    }
-
-    /// Checks that the cluster has waited for the votes that the restart rules require.
-    fn check_vote_quorum(&mut self, status: &ReplicaStatus, start: &StartView) {
-        let (view, replica_count) = (status.view, self.replicas.len());
-        self.votes.entry((view, status.boot_id)).or_insert(status.standing);
-        let (mut vote_count, mut unverified_count) = (0, 0);
-        for &boot_id in start.voter_boot_ids.iter().filter(|&&boot_id| boot_id != BootId(0)) {
-            let standing = self.votes.get(&(view, boot_id));
-            let standing = standing.unwrap_or_else(|| panic!("view {view} counts an uncast vote"));
-            vote_count += usize::from(*standing != Standing::Empty);
-            unverified_count += usize::from(*standing == Standing::Unverified);
-        }
-        let quorum = replica_count / 2 + 1 + unverified_count.min(self.config.rollback_tolerance);
-        assert!(
-            vote_count >= quorum.min(replica_count),
-            "view {view} started with {vote_count} votes, {unverified_count} of them unverified"
-        );
     }
 
     fn check_write(&mut self, now: Instant, status: &ReplicaStatus, operation: &WriteOperation) {
@@ -318,6 +314,16 @@ impl ProtocolChecker {
             }
         }
     }
+}
+
+/// A replica that hears a commit number applies its own log up to there. That is right only if the
+/// number comes with a view at least as high as the one in which it committed.
+fn check_commit_view(log: &LogChecker, replica: ReplicaId, commit: OpNumber, view: View) {
+    assert!(
+        commit <= log.find_commit_in_view(view),
+        "{} has commit {commit} in view {view}, but that op committed in a later view",
+        Node::from(replica)
+    );
 }
 
 #[track_caller]

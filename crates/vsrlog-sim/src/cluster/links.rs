@@ -13,6 +13,11 @@ impl Cluster {
         &mut self.network.options
     }
 
+    /// Returns the state of one direction of one link.
+    pub fn get_link(&self, source: impl Into<Node>, destination: impl Into<Node>) -> LinkState {
+        self.network.get_link(source.into(), destination.into())
+    }
+
     /// Sets one direction of one link.
     pub fn set_link(
         &mut self,

@@ -54,10 +54,18 @@ impl Driver {
         self.schedule_end(FaultEnd::RollBack(self.snapshots.len() - 1));
     }
 
-    pub(super) fn restore_latest_snapshot(&mut self, replica: ReplicaId) {
-        if let Some(index) = self.snapshots.iter().rposition(|snapshot| snapshot.replica == replica)
-        {
-            self.restore_snapshot(index);
+    /// Erases the disk, rolls it back, removes its superblock or leaves it as it is.
+    pub(super) fn replace_disk(&mut self, replica: ReplicaId) {
+        let snapshot = self.snapshots.iter().rposition(|snapshot| snapshot.replica == replica);
+        match (self.rng.u8(..6), snapshot) {
+            (0 | 1, _) => self.erase_disk(replica),
+            (2 | 3, Some(index)) => self.restore_snapshot(index),
+            (4, _) if self.reserve_empty_boot(replica) => {
+                self.cluster.trace(Node::from(replica), format_args!("loses its superblock"));
+                let memory = self.cluster.get_disk(replica).get_memory();
+                SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| memory.remove_file(name));
+            }
+            _ => {}
         }
     }
 
@@ -70,8 +78,10 @@ impl Driver {
             self.cluster.restore_disk(replica, &snapshot.image);
             self.schedule_boot(replica);
             // Without its usual peers, the replica has only its old disk and old packets to go by.
-            if self.rng.bool() {
-                self.partition_replicas(replica);
+            match self.rng.u8(..3) {
+                0 => self.partition_replicas(replica),
+                1 => self.invert_links(replica),
+                _ => {}
             }
         }
     }

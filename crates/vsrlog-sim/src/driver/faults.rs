@@ -40,6 +40,14 @@ define_faults! {
     /// One replica loses its inbound links, its outbound links or both.
     Isolation = 3,
     Partition = 4,
+    /// All links heal, and a minority around the replica is cut off until the next such fault.
+    Repartition = 2,
+    /// The primary's next entries reach few replicas, and then it fails.
+    DivergentSuffix = 3,
+    /// A replica restarts on the other side of a partition, perhaps with an empty or old disk.
+    RestartAcrossPartition = 2,
+    /// A replica receives packets of its past again.
+    Replay = 3,
     /// One client loses its links to some replicas.
     ClientPartition = 1,
     /// Packets of some commands are lost on some links.
@@ -75,6 +83,8 @@ pub(super) enum FaultEnd {
     /// Ends the rule, and replays its packets after the duration.
     ScheduleReplay(RuleId, Duration),
     ReplayPackets(RuleId),
+    /// Ends the rule, and fails the primary whose entries it has dropped.
+    FailPrimary(RuleId, ReplicaId),
     /// Restores the snapshot with this index.
     RollBack(usize),
     RepairDevice(ReplicaId),
@@ -110,7 +120,8 @@ impl Driver {
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault, replica: ReplicaId) {
-        if self.active_fault_count >= self.parameters.max_active_faults {
+        let is_harmless = matches!(fault, Fault::Replay | Fault::Calls | Fault::Reads);
+        if !is_harmless && self.active_fault_count >= self.parameters.max_active_faults {
             return;
         }
         self.record_mark(fault.get_mark());
@@ -148,6 +159,10 @@ impl Driver {
             }
             Fault::Isolation => self.isolate_replica(replica),
             Fault::Partition => self.partition_replicas(replica),
+            Fault::Repartition => self.replace_partition(replica),
+            Fault::DivergentSuffix => self.create_divergent_suffix(replica),
+            Fault::RestartAcrossPartition => self.restart_across_partition(replica),
+            Fault::Replay => self.replay_old_packets(replica),
             Fault::ClientPartition => self.partition_client(replica),
             Fault::SelectiveLoss => self.drop_selected_packets(replica),
             Fault::LongDelay => self.delay_selected_packets(replica),
@@ -188,6 +203,16 @@ impl Driver {
                 self.schedule_end_after(delay, FaultEnd::ReplayPackets(rule));
             }
             FaultEnd::ReplayPackets(rule) => self.cluster.replay_packets(rule),
+            FaultEnd::FailPrimary(rule, primary) => {
+                self.cluster.remove_rule(rule);
+                let fault = self.rng.draw_element(&[
+                    Fault::Crash,
+                    Fault::Pause,
+                    Fault::Isolation,
+                    Fault::Repartition,
+                ]);
+                self.schedule_step(Duration::ZERO, Step::StartFault(fault, primary));
+            }
             FaultEnd::RollBack(index) => self.restore_snapshot(index),
             FaultEnd::RepairDevice(replica) => {
                 let disk = self.cluster.get_disk(replica);
@@ -197,11 +222,15 @@ impl Driver {
         }
     }
 
-    /// Gives each replica a small, harmless error of its wall clock.
+    /// Gives each wall clock a small, harmless error. One may be wrong from the start.
     pub(super) fn skew_wall_clocks(&mut self) {
         let max_skew_ms = self.cluster.get_options().protocol.max_clock_offset_ms as i64 / 4;
         for replica in self.cluster.iter_replicas() {
             self.cluster.set_wall_clock_offset(replica, self.rng.i64(-max_skew_ms..=max_skew_ms));
+        }
+        if self.parameters.faults.contains(&Fault::WallClockJump) && self.rng.bool() {
+            let replica = self.draw_replica();
+            self.start_fault(Fault::WallClockJump, replica);
         }
     }
 

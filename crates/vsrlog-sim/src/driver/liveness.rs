@@ -81,6 +81,10 @@ impl Driver {
                 _ => {}
             }
         }
+        self.cluster.heal_links();
+        if let Some(rule) = self.archive {
+            self.cluster.remove_rule(rule);
+        }
         for replica in self.cluster.iter_replicas() {
             // This also cancels a scheduled power loss.
             self.cluster.get_disk(replica).get_memory().restore_power();

@@ -23,6 +23,7 @@ use self::parameters::Parameters;
 use crate::cluster::Cluster;
 use crate::coverage::Coverage;
 use crate::event_queue::EventQueue;
+use crate::network::RuleId;
 use crate::random::RngExt;
 
 /// What the driver prints.
@@ -72,6 +73,8 @@ struct Driver {
     /// Whether the disk has had a fault that may make the next boot empty, by replica.
     may_boot_empty: Vec<bool>,
     snapshots: Vec<Snapshot>,
+    /// The rule that records packets for [`Fault::Replay`], if that is enabled.
+    archive: Option<RuleId>,
 }
 
 /// Runs `seed`. Panics on a violation.
@@ -95,6 +98,7 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
         is_boot_scheduled: vec![false; replica_count],
         may_boot_empty: vec![false; replica_count],
         snapshots: Vec::new(),
+        archive: None,
     };
     driver.run_faults();
     driver.check_liveness();
@@ -114,6 +118,9 @@ impl Driver {
             self.cluster.add_client();
         }
         self.skew_wall_clocks();
+        if self.parameters.faults.contains(&Fault::Replay) {
+            self.start_archive();
+        }
         let first_fault_delay = self.draw_timeouts(0.1, 4.0);
         self.schedule_step(first_fault_delay, Step::StartRandomFault);
         self.schedule_step(Duration::ZERO, Step::StartCalls);
@@ -159,25 +166,24 @@ impl Driver {
     }
 
     fn react_to_milestones(&mut self) {
-        for index in 0..self.cluster.get_milestones().len() {
-            let Some(&(replica, milestone)) = self.cluster.get_milestones().get(index) else {
-                break;
-            };
-            let mut triggers = self.parameters.triggers.iter();
-            let Some(trigger) = triggers.find(|trigger| trigger.milestone == milestone) else {
-                continue;
-            };
-            if !self.rng.draw_chance(trigger.probability) {
-                continue;
+        for (replica, milestone) in self.cluster.get_milestones().to_vec() {
+            for index in 0..self.parameters.triggers.len() {
+                let trigger = self.parameters.triggers[index];
+                if trigger.milestone == milestone && self.rng.draw_chance(trigger.probability) {
+                    let fault = trigger.fault.unwrap_or_else(|| self.draw_fault());
+                    self.schedule_reaction(fault, replica);
+                }
             }
-            let fault = trigger.fault.unwrap_or_else(|| self.draw_fault());
-            let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
-            // Without a delay, the messages that the replica has just sent are still in flight.
-            let max_delay = self.cluster.get_options().network.max_delay;
-            let delay = max_delay * self.rng.draw_element(&[0, 0, 0, 1, 2, 4]);
-            let delay = self.rng.draw_duration(delay / 4, delay);
-            self.schedule_step(delay, Step::StartFault(fault, replica));
         }
+    }
+
+    fn schedule_reaction(&mut self, fault: Fault, replica: ReplicaId) {
+        let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
+        // Without a delay, the messages that the replica has just sent are still in flight.
+        let max_delay = self.cluster.get_options().network.max_delay;
+        let delay = max_delay * self.rng.draw_element(&[0, 0, 0, 1, 2, 4, 16]);
+        let delay = self.rng.draw_duration(delay / 4, delay);
+        self.schedule_step(delay, Step::StartFault(fault, replica));
     }
 
     fn schedule_step(&mut self, delay: Duration, step: Step) {

@@ -4,11 +4,12 @@ use vsrlog_core::message::Payload;
 use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
-use super::faults::{Fault, FaultEnd};
+use super::faults::FaultEnd;
 use crate::network::{LinkState, Node, Packet};
 use crate::random::RngExt;
 
 const COMMAND_CLASS_COUNT: u32 = 11;
+const MAX_REPLAY_COUNT: usize = 256;
 
 /// Groups the commands that a fault affects together.
 fn get_command_class(payload: &Payload) -> u32 {
@@ -28,6 +29,10 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::ReadIndex(_) => 9,
         _ => 10,
     }
+}
+
+fn has_class(packet: &Packet, classes: u32) -> bool {
+    classes >> get_command_class(&packet.message.payload) & 1 == 1
 }
 
 fn list_links(sources: &[ReplicaId], destinations: &[ReplicaId]) -> Vec<(Node, Node)> {
@@ -86,15 +91,20 @@ impl Driver {
         self.schedule_end(FaultEnd::RestoreLinks(links));
     }
 
-    /// Draws a predicate for some commands from or to a group around `replica`.
-    fn draw_packet_filter(&mut self, replica: ReplicaId) -> impl Fn(&Packet) -> bool + use<> {
-        let classes = match self.rng.u8(..4) {
-            // Entries, so that logs diverge and views fail to commit.
-            0 => 1 << 1,
+    /// Draws a bit mask of command classes.
+    fn draw_command_classes(&mut self) -> u32 {
+        match self.rng.u8(..4) {
+            // Heartbeats, entries or acknowledgements.
+            0 => 1 << self.rng.u32(..3),
             1 => 1 << self.rng.u32(..COMMAND_CLASS_COUNT),
             2 => self.rng.u32(..) & self.rng.u32(..),
             _ => self.rng.u32(..),
-        };
+        }
+    }
+
+    /// Draws a predicate for some commands from or to a group around `replica`.
+    fn draw_packet_filter(&mut self, replica: ReplicaId) -> impl Fn(&Packet) -> bool + use<> {
+        let classes = self.draw_command_classes();
         let count = self.rng.draw_scaled(1, self.get_replica_count() as u64) as usize;
         let group: ReplicaSet = self.draw_group(replica, count).into_iter().collect();
         let is_outbound = self.rng.bool();
@@ -103,7 +113,7 @@ impl Driver {
         self.cluster.trace("driver", description);
         move |packet| {
             let node = if is_outbound { packet.source } else { packet.destination };
-            classes >> get_command_class(&packet.message.payload) & 1 == 1
+            has_class(packet, classes)
                 && matches!(node, Node::Replica(replica) if group.contains(replica))
         }
     }
@@ -130,10 +140,72 @@ impl Driver {
             (self.cluster.get_options().network.max_delay, self.draw_timeouts(0.2, 16.0));
         self.crash_replica(replica);
         self.schedule_end_after(window, FaultEnd::ScheduleReplay(rule, delay));
-        match self.rng.draw_element(&[Fault::Crash, Fault::ErasedDisk, Fault::RolledBackDisk]) {
-            Fault::ErasedDisk => self.erase_disk(replica),
-            Fault::RolledBackDisk => self.restore_latest_snapshot(replica),
-            _ => {}
+        self.replace_disk(replica);
+        if self.rng.bool() {
+            self.invert_links(replica);
         }
+    }
+
+    pub(super) fn restart_across_partition(&mut self, replica: ReplicaId) {
+        self.crash_replica(replica);
+        self.replace_disk(replica);
+        self.invert_links(replica);
+    }
+
+    /// If `replica` is cut off from some replicas, links it to exactly those.
+    pub(super) fn invert_links(&mut self, replica: ReplicaId) {
+        let others = self.list_other_replicas(&[replica]).into_iter();
+        let (near, far): (Vec<_>, Vec<_>) =
+            others.partition(|&other| self.cluster.get_link(other, replica) == LinkState::Up);
+        if !far.is_empty() {
+            self.cluster.set_links(&[replica], &far, LinkState::Up);
+            self.cluster.set_links(&far, &[replica], LinkState::Up);
+            self.interrupt_links(list_links(&[replica], &near));
+        }
+    }
+
+    pub(super) fn replace_partition(&mut self, replica: ReplicaId) {
+        let all = self.list_other_replicas(&[]);
+        self.cluster.set_links(&all, &all, LinkState::Up);
+        let count = self.rng.usize(1..=(all.len() / 2).max(1));
+        let group = self.draw_group(replica, count);
+        self.cluster.isolate_replicas(&group);
+    }
+
+    pub(super) fn create_divergent_suffix(&mut self, replica: ReplicaId) {
+        let primary = self.cluster.find_primary().unwrap_or(replica);
+        let count = self.rng.usize(1..=self.cluster.get_membership().get_replication_quorum());
+        let holders: ReplicaSet = self.draw_group(primary, count).into_iter().collect();
+        let rule = self.cluster.drop_packets(move |packet| {
+            matches!(packet.message.payload, Payload::Prepare(..))
+                && matches!(packet.destination, Node::Replica(other) if !holders.contains(other))
+        });
+        self.start_calls();
+        let delay = self.draw_timeouts(0.1, 1.0);
+        self.schedule_end_after(delay, FaultEnd::FailPrimary(rule, primary));
+    }
+
+    /// Starts to record the packets for [`Driver::replay_old_packets`], except most heartbeats.
+    pub(super) fn start_archive(&mut self) {
+        let mut heartbeat_count = 0;
+        let rule = self.cluster.copy_packets(move |packet| {
+            let is_heartbeat = matches!(packet.message.payload, Payload::Heartbeat(_));
+            heartbeat_count += u32::from(is_heartbeat);
+            !is_heartbeat || heartbeat_count.is_multiple_of(7)
+        });
+        self.archive = Some(rule);
+    }
+
+    pub(super) fn replay_old_packets(&mut self, replica: ReplicaId) {
+        let classes = self.draw_command_classes() | self.draw_command_classes();
+        let Some(rule) = self.archive else { return };
+        let packets = self.cluster.get_matched_packets(rule);
+        let first_index = packets.len() - self.rng.draw_scaled(0, packets.len() as u64) as usize;
+        let first_index =
+            if self.rng.bool() { first_index } else { self.rng.usize(..=packets.len()) };
+        let is_selected =
+            |packet: &&Packet| packet.destination == replica && has_class(packet, classes);
+        let selected = packets[first_index..].iter().filter(is_selected).take(MAX_REPLAY_COUNT);
+        self.cluster.inject_packets(selected.cloned().collect::<Vec<_>>());
     }
 }

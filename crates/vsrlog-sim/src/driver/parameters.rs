@@ -68,7 +68,7 @@ pub(super) struct Parameters {
 impl Parameters {
     pub(super) fn draw(rng: &mut Rng, options: &ClusterOptions) -> Self {
         let timeout = Duration::from_millis(options.protocol.suspicion_timeout_ms);
-        let duration = timeout * rng.u32(10..=50);
+        let duration = timeout * rng.u32(10..=70);
         let replica_count = options.zones.len();
 
         let enable_probability = rng.draw_element(&[0.15, 0.3, 0.3, 0.5, 0.9]);
@@ -79,8 +79,20 @@ impl Parameters {
                 faults.extend(std::iter::repeat_n(fault, weight * rng.usize(1..=3)));
             }
         }
-        let trigger_probability = rng.draw_element(&[0.0, 0.15, 0.3, 0.6]);
+        // Half of the seeds fail one primary after another, so that many views overlap.
+        let has_churn = rng.bool();
         let mut triggers = Vec::new();
+        if has_churn {
+            let fault = rng.draw_element(&[
+                Fault::DivergentSuffix,
+                Fault::DivergentSuffix,
+                Fault::Repartition,
+            ]);
+            faults.extend(std::iter::repeat_n(fault, 1 + faults.len() / 2));
+            let milestone = Milestone::Traced(TraceEvent::StartedView);
+            triggers.push(Trigger { milestone, probability: rng.f64(), fault: Some(fault) });
+        }
+        let trigger_probability = rng.draw_element(&[0.0, 0.15, 0.3, 0.6]);
         for &(milestone, max_probability) in TRIGGER_MILESTONES {
             if rng.draw_chance(trigger_probability) {
                 let probability = max_probability * rng.draw_element(&[0.1, 0.3, 1.0]);
@@ -93,11 +105,11 @@ impl Parameters {
             workload: Workload::draw(rng, duration, &options.protocol),
             faults,
             triggers,
-            fault_interval: rng.draw_duration(timeout / 4, timeout * 4),
+            fault_interval: rng.draw_duration(timeout / 4, timeout * if has_churn { 2 } else { 4 }),
             max_fault_timeouts: rng.draw_element(&[2.0, 4.0, 8.0, 16.0]),
             max_downtime_timeouts: rng.draw_element(&[0.1, 1.0, 4.0, 8.0]),
             max_active_faults: rng.draw_element(&[1, 2, 3, 3, 4, 6, 12]),
-            primary_bias: rng.draw_element(&[0.0, 0.3, 0.6]),
+            primary_bias: if has_churn { 0.7 } else { rng.draw_element(&[0.0, 0.3, 0.6]) },
             // Beyond a minority the cluster has to wait for ever, which a few seeds check.
             max_empty_count: if rng.draw_chance(0.05) {
                 replica_count
