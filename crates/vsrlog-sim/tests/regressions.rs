@@ -1,9 +1,11 @@
 //! The bugs that the random driver has found, as scripts. `journal/simulator-findings.md` explains
 //! each.
 
+use std::time::Duration;
+
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::message::Payload;
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, DiskFaults};
+use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, DiskFaults, get_true_wall_time};
 
 fn start_three_replicas(protocol: ProtocolConfig) -> Cluster {
     Cluster::start(ClusterOptions { zones: vec![0, 1, 2], protocol, ..Default::default() })
@@ -61,4 +63,33 @@ fn entries_older_than_the_view_history_are_repaired_from_a_stale_replica() {
 
     assert_eq!(cluster.commit_request(client).state.version, 6);
     cluster.wait_for_convergence();
+}
+
+#[test]
+fn late_heartbeats_do_not_leave_a_wrong_clock_alone() {
+    let mut cluster = start_three_replicas(ProtocolConfig::default());
+    let client = cluster.add_client();
+    let heartbeats = cluster.copy_packets(|packet| {
+        packet.destination == A && matches!(packet.message.payload, Payload::Heartbeat(_))
+    });
+    cluster.run_for(cluster.get_suspicion_timeout());
+    cluster.remove_rule(heartbeats);
+    // A replica accepts any heartbeat of another boot than the one that it heard last.
+    for replica in [B, C] {
+        cluster.restart_replica(replica);
+        cluster.wait_for_convergence();
+    }
+    cluster.run_for(Duration::from_secs(5));
+    cluster.set_wall_clock_offset(A, 86_400_000);
+    cluster.commit_request(client);
+    assert_eq!(cluster.find_primary(), Some(A));
+
+    cluster.drop_packets(|packet| {
+        packet.destination == A && matches!(packet.message.payload, Payload::Heartbeat(_))
+    });
+    cluster.replay_packets(heartbeats);
+    let op = cluster.commit_request(client).op;
+
+    let timestamp = cluster.get_committed_log()[op.0 as usize - 1].timestamp;
+    assert!(timestamp <= get_true_wall_time(cluster.get_time() + Duration::from_secs(1)));
 }

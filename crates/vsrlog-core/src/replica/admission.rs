@@ -354,7 +354,7 @@ impl Replica {
             return self.log.get_head().timestamp;
         }
         let timestamp = self.clock.compute_cluster_time(
-            self.peers.iter_wall_clocks(self.get_now()),
+            self.peers.iter_wall_clocks(&self.clock),
             self.log.get_head().timestamp,
             Duration::from_millis(self.config.max_clock_offset_ms),
         );

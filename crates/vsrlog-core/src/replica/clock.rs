@@ -1,5 +1,6 @@
 //! The three kinds of time that a replica uses.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::quorum::MAX_REPLICA_COUNT;
@@ -52,19 +53,20 @@ impl Clock {
     /// Returns the local wall clock, limited to `max_offset` around the median of all clocks.
     ///
     /// A timestamp in the future would persist, because timestamps never decrease, so the lower of
-    /// two middle clocks is used. Clocks that are behind the log's `head_timestamp` are ignored.
+    /// two middle clocks is used. Clocks that are certainly behind the log's `head_timestamp` are
+    /// ignored. A late heartbeat must not count as that, or a wrong clock could remain alone.
     pub(super) fn compute_cluster_time(
         &self,
-        peer_clocks: impl Iterator<Item = Timestamp>,
+        peer_clocks: impl Iterator<Item = RangeInclusive<Timestamp>>,
         head_timestamp: Timestamp,
         max_offset: Duration,
     ) -> Timestamp {
         let max_offset_ns = max_offset.as_nanos() as u64;
         let mut clocks = [0; MAX_REPLICA_COUNT];
         let mut clock_count = 0;
-        for clock in peer_clocks.chain([self.machine.wall]) {
-            if clock.0 >= head_timestamp.0.saturating_sub(max_offset_ns.saturating_mul(2)) {
-                clocks[clock_count] = clock.0;
+        for clock in peer_clocks.chain([self.machine.wall..=self.machine.wall]) {
+            if clock.end().0 >= head_timestamp.0.saturating_sub(max_offset_ns.saturating_mul(2)) {
+                clocks[clock_count] = clock.start().0;
                 clock_count += 1;
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here affects safety: it decides only whom to ask, and when to give up.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::clock::Clock;
@@ -23,6 +24,8 @@ struct Peer {
     /// The arrival of `heartbeat`, in running time and in machine time.
     heard_at: Instant,
     arrived_at: Instant,
+    /// An upper bound of the time for which `heartbeat` was in transit.
+    max_delay: Duration,
     /// The minimum round trip of the current and of the previous sampling period.
     round_trips: [Option<Duration>; 2],
 }
@@ -105,10 +108,20 @@ impl Peers {
         self.iter_heard().filter(|&(replica, _)| self.linked.contains(replica))
     }
 
-    /// Iterates over the wall clocks of the heard replicas, as they should read now.
-    pub(super) fn iter_wall_clocks(&self, now: Instant) -> impl Iterator<Item = Timestamp> {
-        self.heard.iter().filter_map(|replica| self.find_peer(replica)).map(move |peer| {
-            Timestamp(peer.heartbeat.wall_time.0.saturating_add(now.0 - peer.heard_at.0))
+    /// Iterates over the wall clocks of the heard replicas: each as it should read now, up to what
+    /// it reads if its heartbeat was delayed or this replica was paused.
+    pub(super) fn iter_wall_clocks(
+        &self,
+        clock: &Clock,
+    ) -> impl Iterator<Item = RangeInclusive<Timestamp>> {
+        self.heard.iter().filter_map(|replica| self.find_peer(replica)).map(|peer| {
+            let add_age = |age: Duration| {
+                let age_ns = u64::try_from(age.as_nanos()).unwrap_or(u64::MAX);
+                Timestamp(peer.heartbeat.wall_time.0.saturating_add(age_ns))
+            };
+            let max_age =
+                peer.max_delay.saturating_add(clock.get_machine_time().monotonic - peer.arrived_at);
+            add_age(clock.get_running_time() - peer.heard_at)..=add_age(max_age)
         })
     }
 
@@ -155,11 +168,14 @@ impl Peers {
         }
         let (heard_at, arrived_at) = (clock.get_running_time(), clock.get_machine_time().monotonic);
         let mut round_trips = previous.map_or([None; 2], |peer| peer.round_trips);
+        let mut max_delay = Duration::MAX;
         if heartbeat.echo_boot_id == self.own_boot_id {
-            let sample = (arrived_at - heartbeat.echo).min(self.base_timeout * MAX_TIMEOUT_GROWTH);
+            max_delay = arrived_at - heartbeat.echo;
+            let sample = max_delay.min(self.base_timeout * MAX_TIMEOUT_GROWTH);
             round_trips[0] = Some(round_trips[0].map_or(sample, |minimum| minimum.min(sample)));
         }
-        let peer = Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, round_trips };
+        let peer =
+            Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, max_delay, round_trips };
         match &mut self.peers[sender.to_index()] {
             Some(slot) => **slot = peer,
             slot => *slot = Some(Box::new(peer)),

@@ -3,8 +3,6 @@
 //! Most rules here are stricter than the guarantees: they fail at the step at which a replica makes
 //! a promise that it could not keep, without waiting for the faults that would turn it into a loss.
 
-use std::time::Duration;
-
 use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, EntryRange, LogHead};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
@@ -36,7 +34,7 @@ struct ReplicaRecord {
 pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
     restarts: RestartChecker,
-    timestamps: TimestampChecker,
+    pub(crate) timestamps: TimestampChecker,
     config: ProtocolConfig,
     replicas: Vec<ReplicaRecord>,
 }
@@ -62,14 +60,6 @@ impl ProtocolChecker {
 
     pub(crate) fn is_rolled_back(&self, replica: ReplicaId) -> bool {
         self.replicas[replica.to_index()].is_rolled_back
-    }
-
-    pub(crate) fn find_max_timestamp_error(&self) -> Option<Duration> {
-        self.timestamps.find_max_error()
-    }
-
-    pub(crate) fn record_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
-        self.timestamps.record_clock_offset(replica, offset_ms);
     }
 
     /// Returns whether the guarantees cover a rollback of `replica` now. They cover

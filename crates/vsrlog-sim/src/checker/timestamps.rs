@@ -21,6 +21,7 @@ pub(crate) struct TimestampChecker {
     extrapolation_error_ms: u64,
     /// The replicas whose wall clock has ever been off by more than `max_clock_offset_ms`.
     wrong_clocks: ReplicaSet,
+    has_wrong_monotonic_clock: bool,
 }
 
 impl TimestampChecker {
@@ -30,6 +31,7 @@ impl TimestampChecker {
             max_clock_offset_ms: config.max_clock_offset_ms,
             extrapolation_error_ms: MAX_EXTRAPOLATION_TIMEOUTS * config.suspicion_timeout_ms,
             wrong_clocks: ReplicaSet(0),
+            has_wrong_monotonic_clock: false,
         }
     }
 
@@ -39,10 +41,15 @@ impl TimestampChecker {
         }
     }
 
-    /// Returns how far a timestamp may be from the true time, or `None` if the median clock may
-    /// have been wrong.
+    pub(crate) fn record_wrong_monotonic_clock(&mut self) {
+        self.has_wrong_monotonic_clock = true;
+    }
+
+    /// Returns how far a timestamp may be from the true time, or `None` if a wall clock has
+    /// been wrong and either another clock has been too, or there is no third one to outvote it.
     pub(crate) fn find_max_error(&self) -> Option<Duration> {
-        let max_wrong_count = usize::from(self.replica_count >= 3);
+        let max_wrong_count =
+            usize::from(self.replica_count >= 3 && !self.has_wrong_monotonic_clock);
         (self.wrong_clocks.count_replicas() <= max_wrong_count).then(|| {
             Duration::from_millis(2 * self.max_clock_offset_ms + self.extrapolation_error_ms)
         })

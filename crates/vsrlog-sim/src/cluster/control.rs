@@ -192,13 +192,14 @@ impl Cluster {
     pub fn set_wall_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
         self.trace(Node::from(replica), format_args!("has a wall clock offset of {offset_ms} ms"));
         self.hosts[replica.to_index()].clock.wall_offset_ns = offset_ms * 1_000_000;
-        self.protocol.record_clock_offset(replica, offset_ms);
+        self.protocol.timestamps.record_clock_offset(replica, offset_ms);
     }
 
     /// Makes the monotonic clock of `replica` run at `rate_percent` of the true speed.
     pub fn set_clock_rate(&mut self, replica: ReplicaId, rate_percent: u64) {
         self.trace(Node::from(replica), format_args!("has a clock rate of {rate_percent}%"));
         self.hosts[replica.to_index()].clock.set_rate(self.now, rate_percent);
+        self.protocol.timestamps.record_wrong_monotonic_clock();
     }
 
     /// Moves the monotonic clock of `replica` forward by `duration`.
@@ -206,6 +207,7 @@ impl Cluster {
         self.trace(Node::from(replica), format_args!("sees its clock jump by {duration:?}"));
         let clock = &mut self.hosts[replica.to_index()].clock;
         clock.set_monotonic_time(self.now, clock.get_monotonic_time(self.now) + duration);
+        self.protocol.timestamps.record_wrong_monotonic_clock();
     }
 
     /// Returns the disk of `replica`, to copy, damage or inspect it.

@@ -292,7 +292,8 @@ impl Driver {
         deadline: Instant,
         client: ClientId,
     ) -> Result<(), ReplicaStopped> {
-        let Some(max_error) = self.cluster.get_protocol_checker().find_max_timestamp_error() else {
+        let Some(max_error) = self.cluster.get_protocol_checker().timestamps.find_max_error()
+        else {
             return Ok(());
         };
         let start_time = get_true_wall_time(self.cluster.get_time());

@@ -26,6 +26,9 @@ use crate::event_queue::EventQueue;
 use crate::network::RuleId;
 use crate::random::RngExt;
 
+/// A fault can cause the milestone that starts it, so the number of such starts is limited.
+const MAX_REACTION_COUNT: usize = 200;
+
 /// What the driver prints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verbosity {
@@ -68,6 +71,8 @@ struct Driver {
     steps: EventQueue<Step>,
     /// The number of scheduled [`Step::EndFault`]s that count towards `max_active_faults`.
     active_fault_count: usize,
+    /// The number of faults that milestones have started.
+    reaction_count: usize,
     /// Whether a [`FaultEnd::Boot`] is scheduled, by replica.
     is_boot_scheduled: Vec<bool>,
     /// Whether the disk has had a fault that may make the next boot empty, by replica.
@@ -95,6 +100,7 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
         rng,
         steps: EventQueue::new(),
         active_fault_count: 0,
+        reaction_count: 0,
         is_boot_scheduled: vec![false; replica_count],
         may_boot_empty: vec![false; replica_count],
         snapshots: Vec::new(),
@@ -178,6 +184,10 @@ impl Driver {
     }
 
     fn schedule_reaction(&mut self, fault: Fault, replica: ReplicaId) {
+        if self.reaction_count == MAX_REACTION_COUNT {
+            return;
+        }
+        self.reaction_count += 1;
         let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
         // Without a delay, the messages that the replica has just sent are still in flight.
         let max_delay = self.cluster.get_options().network.max_delay;
