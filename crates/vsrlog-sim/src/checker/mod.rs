@@ -5,4 +5,6 @@ pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;
 mod restart;
+#[cfg(test)]
+mod tests;
 mod timestamps;

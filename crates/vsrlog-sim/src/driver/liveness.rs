@@ -335,3 +335,21 @@ impl Driver {
         if has_stopped(&self.cluster) { Err(ReplicaStopped) } else { Ok(()) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::message::Payload;
+
+    use super::*;
+    use crate::driver::Verbosity;
+
+    #[test]
+    #[should_panic(expected = "no progress")]
+    fn cluster_that_never_answers_is_caught() {
+        let mut driver = Driver::new(1, Verbosity::Silent);
+        driver.cluster.drop_packets(|packet| {
+            matches!(packet.message.payload, Payload::Reply(..) | Payload::Rejection(_))
+        });
+        driver.check_liveness();
+    }
+}

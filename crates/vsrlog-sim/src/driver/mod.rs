@@ -84,28 +84,7 @@ struct Driver {
 
 /// Runs `seed`. Panics on a violation.
 pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
-    // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
-    let mut rng = Rng::with_seed(seed).fork();
-    let mut options = parameters::draw_cluster_options(&mut rng);
-    options.is_tracing = verbosity != Verbosity::Silent;
-    options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
-    let parameters = Parameters::draw(&mut rng, &options);
-    if options.is_tracing {
-        println!("{options:?}\n{parameters:?}");
-    }
-    let replica_count = options.zones.len();
-    let mut driver = Driver {
-        cluster: Cluster::new(options),
-        parameters,
-        rng,
-        steps: EventQueue::new(),
-        active_fault_count: 0,
-        reaction_count: 0,
-        is_boot_scheduled: vec![false; replica_count],
-        may_boot_empty: vec![false; replica_count],
-        snapshots: Vec::new(),
-        archive: None,
-    };
+    let mut driver = Driver::new(seed, verbosity);
     driver.run_faults();
     driver.check_liveness();
     let cluster = driver.cluster;
@@ -119,6 +98,31 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
 }
 
 impl Driver {
+    fn new(seed: u64, verbosity: Verbosity) -> Self {
+        // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
+        let mut rng = Rng::with_seed(seed).fork();
+        let mut options = parameters::draw_cluster_options(&mut rng);
+        options.is_tracing = verbosity != Verbosity::Silent;
+        options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
+        let parameters = Parameters::draw(&mut rng, &options);
+        if options.is_tracing {
+            println!("{options:?}\n{parameters:?}");
+        }
+        let replica_count = options.zones.len();
+        Self {
+            cluster: Cluster::new(options),
+            parameters,
+            rng,
+            steps: EventQueue::new(),
+            active_fault_count: 0,
+            reaction_count: 0,
+            is_boot_scheduled: vec![false; replica_count],
+            may_boot_empty: vec![false; replica_count],
+            snapshots: Vec::new(),
+            archive: None,
+        }
+    }
+
     fn run_faults(&mut self) {
         for _ in 0..self.parameters.workload.client_count {
             self.cluster.add_client();
