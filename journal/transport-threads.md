@@ -41,6 +41,21 @@ quinn exceeds about 2%.
 Not tried: striping a large message over two connections and threads, which is the only way left to
 halve the per-packet time. Jumbo frames (`udp_payload_size`) would too, where a network has them.
 
+## Page faults
+In `mission.toml` (500,000 accounts, 10 s) the transport lost almost no packets and never reduced a
+window, yet one large request in 13 took about 10 ms from its header to its last byte, and none near
+the end of the run. The microbenchmark had hidden this because it frees each body at once; a replica
+retains them, so its heap grows, and the likely cause is the first touch of a huge page. `BodyPool`
+now touches spare buffers on a background thread.
+
+| One run each, load average 35 | Header to last byte: p50, p90, p99 | Commit p99 |
+|---|---|---|
+| Without the pool | 0.75, 1.44, 10.6 ms | 24.9 ms |
+| With it | 0.73, 1.17, 4.9 ms | 16.0 ms |
+
+A second pair was cut short, so this needs repeating on a quiet machine. The pool costs up to a
+quarter more memory per body of 2 KiB to 2 MiB, and up to about 80 MiB of spares.
+
 ## Cost when idle
 10,000 idle client connections cost 5 to 7% of a core and 28 KiB per end, both ends counted,
 because a socket probes one connection per replica and not each. Heartbeats every 5 ms cost 13 to

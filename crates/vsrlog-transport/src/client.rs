@@ -183,6 +183,7 @@ impl PoolState {
             mailbox: mailbox.clone(),
             counters: self.counters.clone(),
             acceptor: None,
+            body_pool: None,
         };
         runtime.spawn(run_driver(Driver::new(socket, config), readiness, wake_signal));
         Ok(SharedSocket(mailbox))

@@ -15,6 +15,7 @@ use quinn_proto::{
 };
 use vsrlog_core::message::Message;
 
+use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
 use crate::connection::{Budget, Connection, Context, Transition};
 use crate::dialer::{DialAction, Dialer};
@@ -57,6 +58,8 @@ pub(crate) struct DriverConfig {
     pub(crate) mailbox: Arc<Mailbox>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) acceptor: Option<Acceptor>,
+    /// Absent for clients, which do not retain what they receive.
+    pub(crate) body_pool: Option<BodyPool>,
 }
 
 /// What the caller of [`Driver::run_turn`] does next.
@@ -106,7 +109,8 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub(crate) fn new(socket: PacketSocket, config: DriverConfig) -> Self {
-        let DriverConfig { profile, options, route, mailbox, counters, acceptor } = config;
+        let DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool } =
+            config;
         let side = if acceptor.is_some() { Side::Server } else { Side::Client };
         let quic_config = profile.build_quic_config(side, options);
         let mut endpoint_config = EndpointConfig::default();
@@ -133,7 +137,7 @@ impl Driver {
         Self {
             socket,
             endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
-            context: Context { profile, counters, inbound_budget },
+            context: Context { profile, counters, inbound_budget, body_pool },
             mailbox,
             acceptor,
             dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),

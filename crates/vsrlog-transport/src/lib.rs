@@ -9,6 +9,7 @@
 //! owned by one thread or task, and other threads reach it only through its mailbox.
 //! `docs/wire-format.md` describes what is sent.
 
+mod body_pool;
 mod certificates;
 mod client;
 mod congestion;

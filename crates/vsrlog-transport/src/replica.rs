@@ -17,6 +17,7 @@ use std::sync::Arc;
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId};
 
+use crate::body_pool::BodyPool;
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
@@ -134,6 +135,7 @@ pub struct ReplicaTransport {
     bulk_dialer: Worker,
     local_address: SocketAddr,
     counters: Arc<Counters>,
+    body_pool: BodyPool,
 }
 
 impl ReplicaTransport {
@@ -155,6 +157,7 @@ impl ReplicaTransport {
             bulk_dialer: Worker::new()?,
             local_address: sockets[0].get_local_address(),
             counters: Arc::default(),
+            body_pool: BodyPool::start()?,
         };
         let bulk_mailbox = transport.bulk_dialer.mailbox.clone();
         let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
@@ -238,6 +241,7 @@ impl ReplicaTransport {
                 route: routing_table.get_route(index),
                 mailbox: worker.mailbox.clone(),
                 counters: self.counters.clone(),
+                body_pool: Some(self.body_pool.clone()),
                 acceptor: Some(Acceptor { owner, admit_peer, routing_table, mailboxes, index }),
             };
             worker.spawn_thread(
@@ -267,9 +271,10 @@ impl ReplicaTransport {
                 }));
             }
             let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
-            let (options, acceptor) = (config.network, None);
+            let (options, acceptor, body_pool) =
+                (config.network, None, Some(self.body_pool.clone()));
             let driver_config =
-                DriverConfig { profile, options, route, mailbox, counters, acceptor };
+                DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool };
             worker.spawn_thread(
                 name,
                 Driver::new(socket, driver_config),

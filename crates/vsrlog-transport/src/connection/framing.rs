@@ -8,7 +8,8 @@ use quinn_proto::{Dir, StreamId, VarInt, WriteError};
 use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, Lane, Message};
 use vsrlog_core::types::ClusterId;
 
-use crate::profile::{Profile, get_lane_limits};
+use super::Context;
+use crate::profile::get_lane_limits;
 
 /// The error code of a stream that failed a check.
 pub(super) const STREAM_REJECTED: VarInt = VarInt::from_u32(1);
@@ -114,7 +115,7 @@ pub(super) struct StreamDecoder {
     header_bytes: [u8; HEADER_SIZE],
     header_size: usize,
     /// A verified header and the part of its body that has arrived. Each body has an allocation
-    /// of its exact size, so retaining a message retains nothing else.
+    /// of its own, so retaining a message retains nothing else.
     partial_message: Option<(Header, Vec<u8>)>,
 }
 
@@ -136,7 +137,7 @@ impl StreamDecoder {
     pub(super) fn decode_bytes(
         &mut self,
         mut bytes: &[u8],
-        profile: Profile,
+        context: &Context,
         cluster_id: ClusterId,
         messages: &mut Vec<Message>,
         message_bytes: &mut usize,
@@ -146,7 +147,7 @@ impl StreamDecoder {
             None => {
                 let Some(&tag) = bytes.split_off_first() else { return Ok(()) };
                 let lane = STREAM_LANES.get(usize::from(tag)).copied();
-                let lane = lane.filter(|&lane| profile.can_receive(lane));
+                let lane = lane.filter(|&lane| context.profile.can_receive(lane));
                 *self.lane.insert(lane.ok_or(FramingError::ForbiddenStream(tag))?)
             }
         };
@@ -162,7 +163,10 @@ impl StreamDecoder {
                     }
                     self.header_size = 0;
                     let header = Header::decode(&self.header_bytes, cluster_id)?;
-                    let body = Vec::with_capacity(header.get_body_size());
+                    let body = match &context.body_pool {
+                        Some(pool) => pool.allocate_buffer(header.get_body_size()),
+                        None => Vec::with_capacity(header.get_body_size()),
+                    };
                     self.partial_message.insert((header, body))
                 }
             };

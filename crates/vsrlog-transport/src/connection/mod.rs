@@ -25,6 +25,7 @@ use rustls::pki_types::CertificateDer;
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::types::ClientIdentity;
 
+use crate::body_pool::BodyPool;
 use crate::certificates::Identity;
 use crate::congestion::get_path_signals;
 use crate::error::ConnectionError;
@@ -50,6 +51,7 @@ pub(crate) struct Context {
     pub(crate) profile: Profile,
     pub(crate) counters: Arc<Counters>,
     pub(crate) inbound_budget: Arc<Budget>,
+    pub(crate) body_pool: Option<BodyPool>,
 }
 
 enum Phase {

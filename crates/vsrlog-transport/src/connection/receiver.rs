@@ -107,9 +107,8 @@ impl Receiver {
                 Ok(None) | Err(ReadError::Reset(_)) => break StreamState::Ended,
             };
             read_bytes += bytes.len();
-            let profile = context.profile;
             if let Err(error) =
-                decoder.decode_bytes(&bytes, profile, cluster_id, &mut messages, &mut message_bytes)
+                decoder.decode_bytes(&bytes, context, cluster_id, &mut messages, &mut message_bytes)
             {
                 break StreamState::Failed(error);
             }
