@@ -10,7 +10,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 
-/// Keeps freed memory mapped. By default mimalloc returns it after one second, and the next 512 KiB
+/// Keeps freed memory mapped. By default mimalloc returns it after one second, and a later 512 KiB
 /// batch then takes page faults on the commit path (`journal/ledger-tables.md`). The resident size stays
 /// at its peak, which the replica's queue limits bound. `MIMALLOC_PURGE_DELAY` overrides this.
 ///

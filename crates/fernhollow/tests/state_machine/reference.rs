@@ -101,10 +101,11 @@ proptest! {
 
     #[test]
     fn results_and_state_match_the_reference_ledger(
+        id_budget in select(vec![50_u32, 250, 400, 40_000_000]),
         steps in vec(generate_step(), 1..40),
     ) {
-        let mut ledger = TestLedger::with_limits(LedgerLimits::default());
-        let mut reference = ReferenceLedger::default();
+        let mut ledger = TestLedger::with_limits(LedgerLimits { id_budget, ..LedgerLimits::default() });
+        let mut reference = ReferenceLedger::with_id_budget(id_budget as usize);
         for step in steps {
             let (batch, actual): (Batch, Vec<u8>) = match step {
                 Step::AdvanceTime(duration_ms) => {
