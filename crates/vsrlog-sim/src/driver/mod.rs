@@ -23,7 +23,11 @@ use self::parameters::Parameters;
 use crate::cluster::Cluster;
 use crate::coverage::Coverage;
 use crate::event_queue::EventQueue;
+use crate::network::RuleId;
 use crate::random::RngExt;
+
+/// A fault can cause the milestone that starts it, so the number of such starts is limited.
+const MAX_REACTION_COUNT: usize = 200;
 
 /// What the driver prints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,35 +71,20 @@ struct Driver {
     steps: EventQueue<Step>,
     /// The number of scheduled [`Step::EndFault`]s that count towards `max_active_faults`.
     active_fault_count: usize,
+    /// The number of faults that milestones have started.
+    reaction_count: usize,
     /// Whether a [`FaultEnd::Boot`] is scheduled, by replica.
     is_boot_scheduled: Vec<bool>,
     /// Whether the disk has had a fault that may make the next boot empty, by replica.
     may_boot_empty: Vec<bool>,
     snapshots: Vec<Snapshot>,
+    /// The rule that records packets for [`Fault::Replay`], if that is enabled.
+    archive: Option<RuleId>,
 }
 
 /// Runs `seed`. Panics on a violation.
 pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
-    // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
-    let mut rng = Rng::with_seed(seed).fork();
-    let mut options = parameters::draw_cluster_options(&mut rng);
-    options.is_tracing = verbosity != Verbosity::Silent;
-    options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
-    let parameters = Parameters::draw(&mut rng, &options);
-    if options.is_tracing {
-        println!("{options:?}\n{parameters:?}");
-    }
-    let replica_count = options.zones.len();
-    let mut driver = Driver {
-        cluster: Cluster::new(options),
-        parameters,
-        rng,
-        steps: EventQueue::new(),
-        active_fault_count: 0,
-        is_boot_scheduled: vec![false; replica_count],
-        may_boot_empty: vec![false; replica_count],
-        snapshots: Vec::new(),
-    };
+    let mut driver = Driver::new(seed, verbosity);
     driver.run_faults();
     driver.check_liveness();
     let cluster = driver.cluster;
@@ -109,11 +98,39 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
 }
 
 impl Driver {
+    fn new(seed: u64, verbosity: Verbosity) -> Self {
+        // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
+        let mut rng = Rng::with_seed(seed).fork();
+        let mut options = parameters::draw_cluster_options(&mut rng);
+        options.is_tracing = verbosity != Verbosity::Silent;
+        options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
+        let parameters = Parameters::draw(&mut rng, &options);
+        if options.is_tracing {
+            println!("{options:?}\n{parameters:?}");
+        }
+        let replica_count = options.zones.len();
+        Self {
+            cluster: Cluster::new(options),
+            parameters,
+            rng,
+            steps: EventQueue::new(),
+            active_fault_count: 0,
+            reaction_count: 0,
+            is_boot_scheduled: vec![false; replica_count],
+            may_boot_empty: vec![false; replica_count],
+            snapshots: Vec::new(),
+            archive: None,
+        }
+    }
+
     fn run_faults(&mut self) {
         for _ in 0..self.parameters.workload.client_count {
             self.cluster.add_client();
         }
         self.skew_wall_clocks();
+        if self.parameters.faults.contains(&Fault::Replay) {
+            self.start_archive();
+        }
         let first_fault_delay = self.draw_timeouts(0.1, 4.0);
         self.schedule_step(first_fault_delay, Step::StartRandomFault);
         self.schedule_step(Duration::ZERO, Step::StartCalls);
@@ -159,25 +176,28 @@ impl Driver {
     }
 
     fn react_to_milestones(&mut self) {
-        for index in 0..self.cluster.get_milestones().len() {
-            let Some(&(replica, milestone)) = self.cluster.get_milestones().get(index) else {
-                break;
-            };
-            let mut triggers = self.parameters.triggers.iter();
-            let Some(trigger) = triggers.find(|trigger| trigger.milestone == milestone) else {
-                continue;
-            };
-            if !self.rng.draw_chance(trigger.probability) {
-                continue;
+        for (replica, milestone) in self.cluster.get_milestones().to_vec() {
+            for index in 0..self.parameters.triggers.len() {
+                let trigger = self.parameters.triggers[index];
+                if trigger.milestone == milestone && self.rng.draw_chance(trigger.probability) {
+                    let fault = trigger.fault.unwrap_or_else(|| self.draw_fault());
+                    self.schedule_reaction(fault, replica);
+                }
             }
-            let fault = trigger.fault.unwrap_or_else(|| self.draw_fault());
-            let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
-            // Without a delay, the messages that the replica has just sent are still in flight.
-            let max_delay = self.cluster.get_options().network.max_delay;
-            let delay = max_delay * self.rng.draw_element(&[0, 0, 0, 1, 2, 4]);
-            let delay = self.rng.draw_duration(delay / 4, delay);
-            self.schedule_step(delay, Step::StartFault(fault, replica));
         }
+    }
+
+    fn schedule_reaction(&mut self, fault: Fault, replica: ReplicaId) {
+        if self.reaction_count == MAX_REACTION_COUNT {
+            return;
+        }
+        self.reaction_count += 1;
+        let replica = if self.rng.draw_chance(0.8) { replica } else { self.draw_replica() };
+        // Without a delay, the messages that the replica has just sent are still in flight.
+        let max_delay = self.cluster.get_options().network.max_delay;
+        let delay = max_delay * self.rng.draw_element(&[0, 0, 0, 1, 2, 4, 16]);
+        let delay = self.rng.draw_duration(delay / 4, delay);
+        self.schedule_step(delay, Step::StartFault(fault, replica));
     }
 
     fn schedule_step(&mut self, delay: Duration, step: Step) {
