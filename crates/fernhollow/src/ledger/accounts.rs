@@ -1,14 +1,16 @@
 //! The account table: two dense columns in creation order, and an index from ids to their rows.
 //!
 //! The columns are the state, and are the same on every replica. Only the totals change, so a
-//! checkpoint can keep the other column. The index depends on the hash key and can be rebuilt.
+//! snapshot can share the other column. The index depends on the hash key, and a restore rebuilds it.
 
-use std::io;
+use std::{io, thread};
 
 use zerocopy::FromZeros;
 
 use crate::records::{Account, AccountState};
-use crate::table::{Column, HashIndex, IdHash, IndexPool, PrefetchQueue};
+use crate::table::{
+    AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
+};
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
@@ -38,7 +40,7 @@ pub(super) struct AccountLookup {
 }
 
 pub(super) struct AccountTable {
-    fields: Column<AccountFields>,
+    fields: AppendOnlyColumn<AccountFields>,
     totals: Column<Totals>,
     index: HashIndex,
     index_pool: IndexPool,
@@ -48,7 +50,7 @@ impl AccountTable {
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
         let mut index_pool = IndexPool::new(capacity, 1)?;
         Ok(Self {
-            fields: Column::new(capacity)?,
+            fields: AppendOnlyColumn::new(capacity)?,
             totals: Column::new(capacity)?,
             index: HashIndex::new(&mut index_pool, capacity),
             index_pool,
@@ -57,6 +59,33 @@ impl AccountTable {
 
     pub(super) fn count_accounts(&self) -> usize {
         self.fields.len()
+    }
+
+    /// Returns the fields of the current accounts, for another thread.
+    pub(super) fn share_fields(&self) -> SharedRows<AccountFields> {
+        self.fields.share_rows()
+    }
+
+    /// Fills an empty table with `account_count` accounts. The two columns are loaded in parallel with
+    /// each other and with the work on the index. After an error, the table must not be used.
+    pub(super) fn load_accounts<E: Send>(
+        &mut self,
+        account_count: usize,
+        hasher: &IdHasher,
+        load_fields: impl FnOnce(&mut [AccountFields]) -> Result<(), E> + Send,
+        load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
+    ) -> Result<(), E> {
+        let Self { fields, totals, index, index_pool } = self;
+        let (fields, totals) =
+            (fields.append_rows(account_count), totals.append_rows(account_count));
+        thread::scope(|scope| {
+            let totals_thread = scope.spawn(|| load_totals(totals));
+            let fields_thread = scope.spawn(|| load_fields(fields).map(|()| fields));
+            index.reserve_entries(index_pool, account_count);
+            let fields = fields_thread.join().expect("load_fields panicked")?;
+            index.insert_rows(index_pool, fields.iter().map(|account| hasher.hash_id(account.id)));
+            totals_thread.join().expect("load_totals panicked")
+        })
     }
 
     /// The first stage of a lookup: starts loading the index bucket.
@@ -113,9 +142,9 @@ impl AccountTable {
     /// Adds an account whose id is not in the table.
     pub(super) fn insert_account(&mut self, account: &Account, hash: IdHash) {
         let &Account { id, ledger, code, flags, .. } = account;
-        let row = self.fields.push_zeroed();
-        self.fields[row] = AccountFields { id, ledger, code, flags };
-        self.totals.push_zeroed();
+        let row = self.count_accounts();
+        self.fields.append_rows(1)[0] = AccountFields { id, ledger, code, flags };
+        self.totals.append_rows(1);
         self.index.insert_row(&mut self.index_pool, hash, row as AccountRow);
     }
 

@@ -35,8 +35,8 @@ impl Ledger {
             return AccountResult::AccountLimitReached;
         }
         self.accounts.insert_account(account, hash);
-        self.balance_digest =
-            self.balance_digest.wrapping_add(digest::compute_account_term(account.id));
+        self.counters.balance_digest =
+            self.counters.balance_digest.wrapping_add(digest::compute_account_term(account.id));
         AccountResult::Ok
     }
 }

@@ -26,9 +26,10 @@ impl Ledger {
         op: OpNumber,
         transfers: &[Unalign<Transfer>],
     ) -> Vec<u8> {
-        self.history.advance_window(self.timestamp_ns / 1_000_000, transfers.len());
-        self.batch_count = self.batch_count.saturating_add(1);
-        self.transfer_count = self.transfer_count.saturating_add(transfers.len() as u64);
+        self.history.advance_window(self.counters.timestamp_ns / 1_000_000, transfers.len());
+        self.counters.batch_count = self.counters.batch_count.saturating_add(1);
+        self.counters.transfer_count =
+            self.counters.transfer_count.saturating_add(transfers.len() as u64);
         let mut reply = begin_reply::<TransferResult>(self.get_time(), transfers.len());
         run_stages(
             TransferBatch { ledger: self, op, transfers, reply: &mut reply },
@@ -45,7 +46,7 @@ impl Ledger {
         transfer: &Transfer,
         lookup: &TransferLookup,
     ) -> TransferResult {
-        if !self.history.is_in_window(transfer.id) {
+        if !self.history.get_window().contains_id(transfer.id) {
             return TransferResult::IdOutOfWindow;
         }
         if let Some(record) = self.history.find_record(transfer.id, lookup.id_hash) {
@@ -123,7 +124,7 @@ impl Ledger {
         }
         let add_amount =
             |total: u128| total.checked_add(transfer.amount.into()).ok_or(TransferResult::Overflow);
-        let total_amount = add_amount(self.total_amount)?;
+        let total_amount = add_amount(self.counters.total_amount)?;
         let debits = add_amount(accounts.get_totals(debit_row).debits)?;
         let credits = add_amount(accounts.get_totals(credit_row).credits)?;
         let is_limited = debit_account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
@@ -133,11 +134,11 @@ impl Ledger {
 
         accounts.get_totals_mut(debit_row).debits = debits;
         accounts.get_totals_mut(credit_row).credits = credits;
-        self.total_amount = total_amount;
-        self.ok_transfer_count = self.ok_transfer_count.saturating_add(1);
+        self.counters.total_amount = total_amount;
+        self.counters.ok_transfer_count = self.counters.ok_transfer_count.saturating_add(1);
         let term =
             digest::compute_transfer_term(debit_account_id, credit_account_id, transfer.amount);
-        self.balance_digest = self.balance_digest.wrapping_add(term);
+        self.counters.balance_digest = self.counters.balance_digest.wrapping_add(term);
         Ok((debit_row, credit_row))
     }
 }

@@ -1,32 +1,43 @@
 //! The id history: what was decided for each transfer id in the id window.
 //!
 //! Ids are partitioned by the time that they contain, in periods of about four seconds. Fresh ids
-//! therefore meet a small index, and a whole partition is forgotten in constant time. A partition's
-//! records are in log order, which is the same on every replica; only its index depends on the hash key.
+//! therefore meet a small index, and a whole period is forgotten in constant time.
 //!
-//! The invariant behind "at most once": an id is forgotten only when it is below `window_start_ms`,
-//! which never decreases.
+//! A record enters its period's *active* partition, and the list of new records that the next
+//! snapshot writes. A capture *freezes* all active partitions but those of the latest periods, and
+//! they are *evicted* once the checkpoint is finished. Only the ids of a period that has had an
+//! eviction are looked up on disk, by `fetch_records`, before the request that needs them.
+//!
+//! The invariants behind "at most once": an id is forgotten only when it is below the window's start,
+//! which never decreases, and is evicted only when the latest checkpoint holds it. Where a record is
+//! differs between replicas, and affects only speed.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::{Arc, Mutex};
 
+use serde::{Deserialize, Serialize};
+use vsrlog::{Checkpoint, CheckpointError};
 use zerocopy::FromZeros;
 
 use super::accounts::AccountRow;
+use super::checkpoint::find_records;
+use super::partition::{Partition, PartitionPool};
 use crate::records::get_id_time_ms;
-use crate::table::{HashIndex, IdHash, IndexPool, PageId, PagePool, PrefetchQueue};
-use crate::wire::MAX_BATCH_SIZE;
+use crate::table::{Column, IdHash, IdHasher, PrefetchQueue};
 
 const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How far an id's time may be ahead of log time.
 const MAX_LEAD_MS: u64 = 60_000;
-const PERIOD_MS: u64 = 4_096;
+pub(super) const PERIOD_MS: u64 = 4_096;
 
-/// Partitions are stored at `period % RING_SIZE`. No two periods of one window share a slot.
-const RING_SIZE: usize = ((WINDOW_MS + MAX_LEAD_MS) / PERIOD_MS + 2).next_power_of_two() as usize;
-const PAGE_RECORDS: usize = 64;
+/// Periods are stored at `period % RING_SIZE`. No two periods of one window share a slot.
+pub(super) const RING_SIZE: usize =
+    ((WINDOW_MS + MAX_LEAD_MS) / PERIOD_MS + 2).next_power_of_two() as usize;
 
-/// The largest budget for which every record has a 32-bit row number.
-pub(super) const MAX_BUDGET: usize = u32::MAX as usize - (RING_SIZE + 1) * PAGE_RECORDS;
+/// The records for which address space is reserved. They would take over 200 GB of memory, and two
+/// checkpoint intervals of 64 GiB.
+const MAX_MEMORY_RECORDS: usize = 1 << 31;
 
 /// A decided transfer. It keeps every field of a successful one, so comparing a retry is exact: the
 /// accounts' rows determine their ids and the ledger, and the flags are zero.
@@ -45,132 +56,232 @@ pub(super) struct TransferRecord {
 
 const _: () = assert!(size_of::<TransferRecord>() == 48);
 
-struct Partition {
-    index: HashIndex,
-    record_pages: Vec<PageId>,
-    record_count: usize,
+/// The part of the history that is the same on every replica, apart from the records.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct IdWindow {
+    pub(super) start_ms: u64,
+    pub(super) end_ms: u64,
+    pub(super) record_count: u64,
+    /// The number of records of the period in each ring slot.
+    period_record_counts: Box<[u64]>,
+}
+
+impl IdWindow {
+    pub(super) fn get_first_period(&self) -> u64 {
+        self.start_ms / PERIOD_MS
+    }
+
+    #[inline]
+    pub(super) fn contains_id(&self, id: u128) -> bool {
+        (self.start_ms..=self.end_ms).contains(&get_id_time_ms(id))
+    }
+}
+
+/// Where the records of one period are.
+#[derive(Default)]
+struct PeriodRecords {
+    active: Option<Box<Partition>>,
+    frozen: Option<Box<Partition>>,
+    has_evicted_records: bool,
 }
 
 pub(super) struct IdHistory {
-    window_start_ms: u64,
-    window_end_ms: u64,
-    budget: usize,
-    record_count: usize,
-    partitions: Box<[Option<Box<Partition>>]>,
-    index_pool: IndexPool,
-    record_pool: PagePool<[TransferRecord; PAGE_RECORDS]>,
+    window: IdWindow,
+    budget: u64,
+    periods: Box<[PeriodRecords]>,
+    active_periods: BTreeSet<u64>,
+    /// The periods that the latest capture froze. Some may have expired since.
+    frozen_periods: BTreeSet<u64>,
+    pool: PartitionPool,
+    /// The records since the latest capture, those of expired periods included.
+    new_records: Column<TransferRecord>,
+    /// The `new_records` of the latest capture. The two buffers alternate, so their memory is reused.
+    captured_records: Arc<Mutex<Column<TransferRecord>>>,
+    /// The evicted records that the current request needs, sorted by id.
+    fetched_records: Vec<TransferRecord>,
 }
 
 #[inline]
-fn get_ring_slot(period: u64) -> usize {
+pub(super) fn get_id_period(id: u128) -> u64 {
+    get_id_time_ms(id) / PERIOD_MS
+}
+
+#[inline]
+pub(super) fn get_ring_slot(period: u64) -> usize {
     (period % RING_SIZE as u64) as usize
-}
-
-#[inline]
-fn get_id_ring_slot(id: u128) -> usize {
-    get_ring_slot(get_id_time_ms(id) / PERIOD_MS)
 }
 
 impl IdHistory {
     /// Creates a history that remembers at most `budget` ids, or one batch if that is larger.
-    pub(super) fn new(budget: usize) -> io::Result<Self> {
-        let capacity = budget.max(MAX_BATCH_SIZE);
+    pub(super) fn new(budget: u64) -> io::Result<Self> {
+        let period_record_counts = vec![0; RING_SIZE].into();
         Ok(Self {
-            window_start_ms: 0,
-            window_end_ms: 0,
+            window: IdWindow { start_ms: 0, end_ms: 0, record_count: 0, period_record_counts },
             budget,
-            record_count: 0,
-            partitions: (0..RING_SIZE).map(|_| None).collect(),
-            index_pool: IndexPool::new(capacity, RING_SIZE)?,
-            record_pool: PagePool::new(capacity / PAGE_RECORDS + RING_SIZE)?,
+            periods: (0..RING_SIZE).map(|_| PeriodRecords::default()).collect(),
+            active_periods: BTreeSet::new(),
+            frozen_periods: BTreeSet::new(),
+            pool: PartitionPool::new(MAX_MEMORY_RECORDS, 2 * RING_SIZE)?,
+            new_records: Column::new(MAX_MEMORY_RECORDS)?,
+            captured_records: Arc::new(Mutex::new(Column::new(MAX_MEMORY_RECORDS)?)),
+            fetched_records: Vec::new(),
         })
     }
 
-    /// Returns the first and the last id time in the window.
-    pub(super) fn get_window_ms(&self) -> (u64, u64) {
-        (self.window_start_ms, self.window_end_ms)
-    }
-
-    pub(super) fn count_records(&self) -> usize {
-        self.record_count
+    /// Gives a new history the `window` of a checkpoint, which holds all of its records.
+    pub(super) fn restore_window(&mut self, window: IdWindow) {
+        for (period, &record_count) in self.periods.iter_mut().zip(&window.period_record_counts) {
+            period.has_evicted_records = record_count > 0;
+        }
+        self.window = window;
     }
 
     #[inline]
-    pub(super) fn is_in_window(&self, id: u128) -> bool {
-        (self.window_start_ms..=self.window_end_ms).contains(&get_id_time_ms(id))
+    pub(super) fn get_window(&self) -> &IdWindow {
+        &self.window
     }
 
     /// Moves the window to the log time `now_ms`, which never decreases, and then shortens it until
     /// `item_count` more ids fit in the budget.
     pub(super) fn advance_window(&mut self, now_ms: u64, item_count: usize) {
-        self.window_end_ms = now_ms + MAX_LEAD_MS;
+        self.window.end_ms = now_ms + MAX_LEAD_MS;
         self.raise_window_start(now_ms.saturating_sub(WINDOW_MS));
-        while self.record_count + item_count > self.budget && self.record_count > 0 {
-            self.raise_window_start((self.window_start_ms / PERIOD_MS + 1) * PERIOD_MS);
+        while self.window.record_count + item_count as u64 > self.budget
+            && self.window.record_count > 0
+        {
+            self.raise_window_start((self.window.get_first_period() + 1) * PERIOD_MS);
         }
     }
 
     fn raise_window_start(&mut self, start_ms: u64) {
-        let expired_periods = self.window_start_ms / PERIOD_MS..start_ms / PERIOD_MS;
-        self.window_start_ms = self.window_start_ms.max(start_ms);
+        let expired_periods = self.window.get_first_period()..start_ms / PERIOD_MS;
+        self.window.start_ms = self.window.start_ms.max(start_ms);
         for period in expired_periods.take(RING_SIZE) {
-            if let Some(partition) = self.partitions[get_ring_slot(period)].take() {
-                self.record_count -= partition.record_count;
-                self.record_pool.release_pages(partition.record_pages);
-                partition.index.release_pages(&mut self.index_pool);
+            let slot = get_ring_slot(period);
+            self.window.record_count -= std::mem::take(&mut self.window.period_record_counts[slot]);
+            let PeriodRecords { active, frozen, .. } = std::mem::take(&mut self.periods[slot]);
+            for partition in active.into_iter().chain(frozen) {
+                partition.release_pages(&mut self.pool);
             }
+            self.active_periods.remove(&period);
         }
+    }
+
+    #[inline]
+    fn get_period_records(&self, id: u128) -> &PeriodRecords {
+        &self.periods[get_ring_slot(get_id_period(id))]
     }
 
     /// Starts loading the index bucket of `id`.
     #[inline]
     pub(super) fn prefetch_bucket(&self, id: u128, hash: IdHash, queue: &mut PrefetchQueue) {
-        if let Some(partition) = &self.partitions[get_id_ring_slot(id)] {
-            partition.index.prefetch_bucket(&self.index_pool, hash, queue);
+        if let Some(partition) = &self.get_period_records(id).active {
+            partition.prefetch_bucket(&self.pool, hash, queue);
         }
     }
 
     /// Reads that bucket, and starts loading the record of `id` or the next bucket.
     #[inline(always)]
     pub(super) fn probe_first_bucket(&self, id: u128, hash: IdHash, queue: &mut PrefetchQueue) {
-        if let Some(partition) = &self.partitions[get_id_ring_slot(id)] {
-            partition.index.probe_first_bucket(&self.index_pool, hash, queue, |row, queue| {
-                queue.push_address(self.get_record(row));
-                queue.push_address(&self.get_record(row).result);
-            });
+        if let Some(partition) = &self.get_period_records(id).active {
+            partition.probe_first_bucket(&self.pool, hash, queue);
         }
     }
 
+    /// Returns the record of `id`, which must have been passed to the latest `fetch_records`.
     #[inline]
     pub(super) fn find_record(&self, id: u128, hash: IdHash) -> Option<&TransferRecord> {
-        let partition = self.partitions[get_id_ring_slot(id)].as_ref()?;
-        let row = partition
-            .index
-            .find_row(&self.index_pool, hash, |row| self.get_record(row).id == id)?;
-        Some(self.get_record(row))
+        let period = self.get_period_records(id);
+        let record =
+            period.active.as_ref().and_then(|active| active.find_record(&self.pool, id, hash));
+        if record.is_some() || (period.frozen.is_none() && !period.has_evicted_records) {
+            return record;
+        }
+        self.find_inactive_record(id, hash)
     }
 
-    #[inline]
-    fn get_record(&self, row: u32) -> &TransferRecord {
-        &self.record_pool[row / PAGE_RECORDS as u32][row as usize % PAGE_RECORDS]
+    #[inline(never)]
+    fn find_inactive_record(&self, id: u128, hash: IdHash) -> Option<&TransferRecord> {
+        if let Ok(index) = self.fetched_records.binary_search_by_key(&id, |record| record.id) {
+            return Some(&self.fetched_records[index]);
+        }
+        self.get_period_records(id).frozen.as_ref()?.find_record(&self.pool, id, hash)
     }
 
     /// Remembers an id that is in the window and not in the history.
     #[inline]
     pub(super) fn insert_record(&mut self, record: TransferRecord, hash: IdHash) {
-        let partition = self.partitions[get_id_ring_slot(record.id)].get_or_insert_with(|| {
-            let index = HashIndex::new(&mut self.index_pool, 0);
-            Box::new(Partition { index, record_pages: Vec::new(), record_count: 0 })
+        let period = get_id_period(record.id);
+        let slot = get_ring_slot(period);
+        let partition = self.periods[slot].active.get_or_insert_with(|| {
+            self.active_periods.insert(period);
+            Box::new(Partition::new(&mut self.pool))
         });
-        let offset = partition.record_count % PAGE_RECORDS;
-        if offset == 0 {
-            partition.record_pages.push(self.record_pool.allocate_page());
+        partition.insert_record(&mut self.pool, record, hash);
+        self.new_records.append_rows(1)[0] = record;
+        self.window.period_record_counts[slot] += 1;
+        self.window.record_count += 1;
+    }
+
+    /// Loads the evicted records of `ids` from the latest `checkpoint`.
+    ///
+    /// The window may move before they are used. That is harmless: an id above the current window has
+    /// no record, because the window's end never decreases.
+    pub(super) fn fetch_records(
+        &mut self,
+        ids: impl Iterator<Item = u128>,
+        hasher: &IdHasher,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.fetched_records.clear();
+        let mut missing_ids: Vec<_> = ids
+            .filter(|&id| self.get_period_records(id).has_evicted_records)
+            .filter(|&id| self.window.contains_id(id))
+            .filter(|&id| self.find_record(id, hasher.hash_id(id)).is_none())
+            .collect();
+        missing_ids.sort_unstable();
+        missing_ids.dedup();
+        let result = find_records(checkpoint, &missing_ids, &mut self.fetched_records);
+        self.fetched_records.sort_unstable_by_key(|record| record.id);
+        result
+    }
+
+    /// Returns the records since the previous capture, and freezes all partitions but those of the
+    /// latest periods that together have at most `cache_size` records.
+    pub(super) fn capture_records(
+        &mut self,
+        cache_size: usize,
+    ) -> Arc<Mutex<Column<TransferRecord>>> {
+        assert!(self.frozen_periods.is_empty(), "the previous checkpoint is not finished");
+        let mut record_count = 0;
+        let last_frozen_period = self.active_periods.iter().copied().rfind(|&period| {
+            let partition = self.periods[get_ring_slot(period)].active.as_ref();
+            record_count += partition.map_or(0, |partition| partition.count_records());
+            record_count > cache_size
+        });
+        if let Some(period) = last_frozen_period {
+            let cached_periods = self.active_periods.split_off(&(period + 1));
+            self.frozen_periods = std::mem::replace(&mut self.active_periods, cached_periods);
         }
-        let page = partition.record_pages[partition.record_count / PAGE_RECORDS];
-        self.record_pool[page][offset] = record;
-        let row = page * PAGE_RECORDS as u32 + offset as u32;
-        partition.index.insert_row(&mut self.index_pool, hash, row);
-        partition.record_count += 1;
-        self.record_count += 1;
+        for &period in &self.frozen_periods {
+            let records = &mut self.periods[get_ring_slot(period)];
+            records.frozen = records.active.take();
+        }
+        let mut captured_records =
+            self.captured_records.lock().expect("the previous snapshot has been written");
+        std::mem::swap(&mut self.new_records, &mut captured_records);
+        self.new_records.clear_rows();
+        Arc::clone(&self.captured_records)
+    }
+
+    /// Evicts the frozen partitions, whose records the latest checkpoint now holds.
+    pub(super) fn evict_frozen_partitions(&mut self) {
+        for period in std::mem::take(&mut self.frozen_periods) {
+            let records = &mut self.periods[get_ring_slot(period)];
+            if let Some(partition) = records.frozen.take() {
+                partition.release_pages(&mut self.pool);
+                records.has_evicted_records = true;
+            }
+        }
     }
 }

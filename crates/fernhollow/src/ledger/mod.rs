@@ -1,48 +1,51 @@
 //! The state machine: an account table, an id history, and one file of rules for each operation.
 //!
 //! Every result is a function of the log and of the [`LedgerLimits`]. The hash key, the addresses of
-//! pages and the progress of the background threads affect only speed.
+//! pages, the progress of the background threads and which ids are in memory affect only speed.
 
 mod accounts;
+mod checkpoint;
 mod create_accounts;
 mod create_transfers;
 mod digest;
 mod history;
+mod partition;
 mod pipeline;
 mod queries;
 
 use std::io;
 
-use vsrlog::{ApplyContext, StateMachine};
+use serde::{Deserialize, Serialize};
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Snapshot, StateMachine};
 
 use self::accounts::AccountTable;
+use self::checkpoint::CaptureMark;
 use self::history::IdHistory;
 use crate::table::IdHasher;
 use crate::wire::{LedgerTime, Query, Write, encode_refusal};
 
-/// The bounds of a ledger. They affect results, so every replica of a cluster must use the same
-/// values for the whole life of its log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Covers the retries of 40 seconds at 150,000 transfers/s.
+const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
+
+/// The bounds of a ledger. They affect results, so every replica of a cluster must start with the same
+/// values. They are part of a checkpoint, and a ledger that restores one adopts them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
     /// The maximum number of accounts. An account takes about 75 bytes of memory.
     pub max_account_count: u32,
-    /// The number of remembered transfer ids at which the id window shortens. An id takes about 66
-    /// bytes of memory.
-    pub id_budget: u32,
+    /// The number of remembered transfer ids at which the id window shortens. An id takes about 28
+    /// bytes of disk space. The default covers a day at 150,000 transfers/s.
+    pub id_budget: u64,
 }
 
 impl Default for LedgerLimits {
     fn default() -> Self {
-        Self { max_account_count: 500_000_000, id_budget: 40_000_000 }
+        Self { max_account_count: 500_000_000, id_budget: 13_000_000_000 }
     }
 }
 
-/// The ledger state machine.
-pub struct Ledger {
-    limits: LedgerLimits,
-    hasher: IdHasher,
-    accounts: AccountTable,
-    history: IdHistory,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counters {
     timestamp_ns: u64,
     /// The sum of the amounts of all successful transfers.
     total_amount: u128,
@@ -52,19 +55,29 @@ pub struct Ledger {
     balance_digest: u64,
 }
 
+/// The ledger state machine.
+///
+/// Once it has finished or restored a checkpoint, each `apply` and `read` must follow its prefetch
+/// method, as it does in a replica.
+pub struct Ledger {
+    limits: LedgerLimits,
+    id_cache_size: usize,
+    hasher: IdHasher,
+    accounts: AccountTable,
+    history: IdHistory,
+    counters: Counters,
+    capture_mark: CaptureMark,
+}
+
 impl Ledger {
     /// Creates an empty ledger with the default limits.
     pub fn new() -> io::Result<Self> {
         Self::with_limits(LedgerLimits::default())
     }
 
-    /// Creates an empty ledger. It reserves address space for `limits` at once, and commits memory as
-    /// it grows, starting with about 20 MiB.
+    /// Creates an empty ledger. It reserves address space at once, and commits memory as it grows,
+    /// starting with about 30 MiB.
     pub fn with_limits(limits: LedgerLimits) -> io::Result<Self> {
-        if limits.id_budget as usize > history::MAX_BUDGET {
-            let message = format!("id_budget {} exceeds {}", limits.id_budget, history::MAX_BUDGET);
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
         let add_context = |error: io::Error| {
             io::Error::new(
                 error.kind(),
@@ -73,21 +86,28 @@ impl Ledger {
         };
         Ok(Self {
             limits,
+            id_cache_size: DEFAULT_ID_CACHE_SIZE,
             hasher: IdHasher::new(),
             accounts: AccountTable::new(limits.max_account_count as usize).map_err(add_context)?,
-            history: IdHistory::new(limits.id_budget as usize).map_err(add_context)?,
-            timestamp_ns: 0,
-            total_amount: 0,
-            batch_count: 0,
-            transfer_count: 0,
-            ok_transfer_count: 0,
-            balance_digest: 0,
+            history: IdHistory::new(limits.id_budget).map_err(add_context)?,
+            counters: Counters::default(),
+            capture_mark: CaptureMark::default(),
         })
     }
 
+    /// Sets how many of the latest transfer ids stay in memory, at about 66 bytes each, although a
+    /// checkpoint holds them. The default is 6 million. It affects no result and no checkpoint.
+    pub fn with_id_cache_size(self, id_cache_size: usize) -> Self {
+        Self { id_cache_size, ..self }
+    }
+
     fn get_time(&self) -> LedgerTime {
-        let (window_start_ms, window_end_ms) = self.history.get_window_ms();
-        LedgerTime { timestamp_ns: self.timestamp_ns, window_start_ms, window_end_ms }
+        let window = self.history.get_window();
+        LedgerTime {
+            timestamp_ns: self.counters.timestamp_ns,
+            window_start_ms: window.start_ms,
+            window_end_ms: window.end_ms,
+        }
     }
 }
 
@@ -98,7 +118,7 @@ impl StateMachine for Ledger {
             Err(refusal) => return encode_refusal(self.get_time(), refusal),
         };
         // Log time never decreases. The id history relies on that, so it is enforced here too.
-        self.timestamp_ns = self.timestamp_ns.max(context.timestamp.0);
+        self.counters.timestamp_ns = self.counters.timestamp_ns.max(context.timestamp.0);
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
             Write::CreateTransfers(transfers) => self.create_transfers(context.op, transfers),
@@ -112,5 +132,37 @@ impl StateMachine for Ledger {
             Ok(Query::GetSummary) => self.encode_summary(),
             Err(refusal) => encode_refusal(self.get_time(), refusal),
         }
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.capture_snapshot()
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        self.restore_state(checkpoint)
+    }
+
+    fn finish_checkpoint(&mut self) {
+        self.history.evict_frozen_partitions();
+    }
+
+    fn prefetch_request(
+        &mut self,
+        _: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { return Ok(()) };
+        let ids = transfers.iter().map(|transfer| transfer.get().id);
+        self.history.fetch_records(ids, &self.hasher, checkpoint)
+    }
+
+    fn prefetch_query(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let Ok(Query::LookupTransfers(ids)) = Query::decode(query) else { return Ok(()) };
+        self.history.fetch_records(ids.iter().map(|id| id.get()), &self.hasher, checkpoint)
     }
 }

@@ -15,14 +15,14 @@ impl Ledger {
     /// Returns the counters and the balance digest, in constant time.
     pub fn get_summary(&self) -> Summary {
         Summary {
-            total_debits: self.total_amount,
-            total_credits: self.total_amount,
+            total_debits: self.counters.total_amount,
+            total_credits: self.counters.total_amount,
             account_count: self.accounts.count_accounts() as u64,
-            batch_count: self.batch_count,
-            transfer_count: self.transfer_count,
-            ok_transfer_count: self.ok_transfer_count,
-            remembered_id_count: self.history.count_records() as u64,
-            balance_digest: self.balance_digest,
+            batch_count: self.counters.batch_count,
+            transfer_count: self.counters.transfer_count,
+            ok_transfer_count: self.counters.ok_transfer_count,
+            remembered_id_count: self.history.get_window().record_count,
+            balance_digest: self.counters.balance_digest,
         }
     }
 

@@ -1,4 +1,4 @@
-//! An append-only array that never moves and does not take page faults as it grows.
+//! An array that never moves and does not take page faults as it grows.
 //!
 //! A column reserves address space for its maximum length and asks for huge pages. Memory is
 //! committed only a little ahead of the length, by a background thread: the first touch of a huge
@@ -72,15 +72,30 @@ impl<T: FromZeros + Copy> Column<T> {
         Ok(column)
     }
 
-    /// Appends a row of zero bytes and returns its index. The caller keeps within the capacity.
+    /// Appends `row_count` rows and returns them. They are zero bytes, unless the column has been
+    /// cleared. The caller keeps within the capacity.
     #[inline]
-    pub(crate) fn push_zeroed(&mut self) -> usize {
-        assert!(self.row_count < self.capacity, "a column of {} rows is full", self.capacity);
-        self.row_count += 1;
+    pub(crate) fn append_rows(&mut self, row_count: usize) -> &mut [T] {
+        let first_row = self.row_count;
+        assert!(
+            row_count <= self.capacity - first_row,
+            "a column of {} rows is full",
+            self.capacity
+        );
+        self.row_count += row_count;
         if self.row_count * size_of::<T>() >= self.next_request_bytes {
             self.request_memory();
         }
-        self.row_count - 1
+        // SAFETY: as in `deref`. The reference covers only the new rows, which no `SharedRows` has.
+        unsafe {
+            let start = self.start.cast::<T>().add(first_row);
+            std::slice::from_raw_parts_mut(start.as_ptr(), row_count)
+        }
+    }
+
+    /// Removes all rows. Their memory stays committed.
+    pub(crate) fn clear_rows(&mut self) {
+        self.row_count = 0;
     }
 
     #[cold]
@@ -110,6 +125,54 @@ impl<T: FromZeros + Copy> DerefMut for Column<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the rows.
         unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.row_count) }
+    }
+}
+
+/// A column whose rows never change once they are appended, so that other threads can read them.
+pub(crate) struct AppendOnlyColumn<T>(Column<T>);
+
+impl<T: FromZeros + Copy> AppendOnlyColumn<T> {
+    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
+        Column::new(capacity).map(Self)
+    }
+
+    /// Appends `row_count` rows of zero bytes and returns them.
+    #[inline]
+    pub(crate) fn append_rows(&mut self, row_count: usize) -> &mut [T] {
+        self.0.append_rows(row_count)
+    }
+
+    /// Returns the current rows, without a copy. They may outlive the column.
+    pub(crate) fn share_rows(&self) -> SharedRows<T> {
+        let mapping = Arc::clone(&self.0.mapping);
+        SharedRows { mapping, row_count: self.0.row_count, row_type: PhantomData }
+    }
+}
+
+impl<T: FromZeros + Copy> Deref for AppendOnlyColumn<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+/// The first rows of an [`AppendOnlyColumn`].
+pub(crate) struct SharedRows<T> {
+    mapping: Arc<MmapRaw>,
+    row_count: usize,
+    /// Can be sent to another thread only if `T` can be shared.
+    row_type: PhantomData<Arc<T>>,
+}
+
+impl<T> Deref for SharedRows<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: `self` keeps the mapping alive, and its first `row_count` rows were valid when they
+        // were shared. An `AppendOnlyColumn` never creates a mutable reference to them again.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.row_count) }
     }
 }
 
@@ -156,11 +219,20 @@ mod tests {
         let row_count = 3 * HUGE_PAGE_BYTES / 8 + 1;
         let mut column = Column::<u64>::new(row_count).unwrap();
         for expected_index in 0..row_count {
-            assert_eq!(column.push_zeroed(), expected_index);
-            assert_eq!(column[expected_index], 0);
+            assert_eq!(column.append_rows(1), [0]);
             column[expected_index] = expected_index as u64;
         }
         assert!(column.iter().copied().eq(0..row_count as u64));
+    }
+
+    #[test]
+    fn shared_rows_exclude_later_rows_and_outlive_the_column() {
+        let mut column = AppendOnlyColumn::<u64>::new(4).unwrap();
+        column.append_rows(2).copy_from_slice(&[1, 2]);
+        let shared_rows = column.share_rows();
+        column.append_rows(2).copy_from_slice(&[3, 4]);
+        drop(column);
+        assert_eq!(*shared_rows, [1, 2]);
     }
 
     #[test]

@@ -211,6 +211,33 @@ impl HashIndex {
         }
     }
 
+    /// Splits pages now, so that the index does not grow until it has `entry_count` entries.
+    pub(crate) fn reserve_entries(&mut self, pool: &mut IndexPool, entry_count: usize) {
+        while entry_count > self.split_threshold {
+            self.split_next_page(pool);
+        }
+    }
+
+    /// Inserts the rows from 0 on under `hashes`, and overlaps their cache misses.
+    pub(crate) fn insert_rows(
+        &mut self,
+        pool: &mut IndexPool,
+        mut hashes: impl ExactSizeIterator<Item = IdHash>,
+    ) {
+        const GROUP_SIZE: usize = 256;
+        let (mut group, mut queue) = (Vec::with_capacity(GROUP_SIZE), PrefetchQueue::new());
+        for first_row in (0..hashes.len()).step_by(GROUP_SIZE) {
+            group.extend(hashes.by_ref().take(GROUP_SIZE));
+            for &hash in &group {
+                self.prefetch_bucket(pool, hash, &mut queue);
+            }
+            queue.issue_prefetches();
+            for (row, hash) in (first_row..).zip(group.drain(..)) {
+                self.insert_row(pool, hash, row as u32);
+            }
+        }
+    }
+
     #[inline]
     fn store_entry(&mut self, pool: &mut IndexPool, hash: IdHash, row: u32) {
         let page = &mut pool.0[self.get_page_id(hash)];

@@ -30,7 +30,8 @@ impl<T: FromZeros + Copy> PagePool<T> {
             }
             self.free_lists.pop();
         }
-        self.pages.push_zeroed() as PageId
+        self.pages.append_rows(1);
+        (self.pages.len() - 1) as PageId
     }
 
     pub(crate) fn release_pages(&mut self, pages: Vec<PageId>) {

@@ -1,11 +1,18 @@
-//! A ledger with typed calls and a clock that the test sets.
+//! A ledger with typed calls and a clock that the test sets. It calls the ledger as a replica does.
+
+use std::sync::Arc;
 
 use fernhollow::wire::{LedgerTime, Operation, decode_reply, encode_request};
 use fernhollow::{
     Account, AccountResult, AccountState, Ledger, LedgerLimits, Transfer, TransferResult,
     TransferState, compose_transfer_id,
 };
-use vsrlog::{ApplyContext, OpNumber, StateMachine, Timestamp};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot,
+    StateMachine, Timestamp,
+};
+
+use crate::store::TestStore;
 
 pub(crate) const PERIOD_MS: u64 = 4_096;
 pub(crate) const DAY_MS: u64 = 86_400_000;
@@ -19,16 +26,54 @@ pub(crate) struct TestLedger {
     pub(crate) op: OpNumber,
     /// The header of the last reply to a batch of transfers.
     pub(crate) time: LedgerTime,
+    pub(crate) store: Arc<TestStore>,
+    /// The latest finished checkpoint.
+    pub(crate) checkpoint: Checkpoint,
 }
 
 impl TestLedger {
     pub(crate) fn with_limits(limits: LedgerLimits) -> Self {
         let ledger = Ledger::with_limits(limits).unwrap();
-        Self { ledger, now_ms: START_MS, op: OpNumber(0), time: LedgerTime::default() }
+        let store = Arc::new(TestStore::default());
+        let checkpoint = Checkpoint::new(store.clone());
+        let time = LedgerTime::default();
+        Self { ledger, now_ms: START_MS, op: OpNumber(0), time, store, checkpoint }
+    }
+
+    pub(crate) fn with_id_cache_size(self, id_cache_size: usize) -> Self {
+        Self { ledger: self.ledger.with_id_cache_size(id_cache_size), ..self }
+    }
+
+    /// Writes `snapshot`, reports that to the ledger, and frees all other chunks. Returns the root of
+    /// the manifest.
+    pub(crate) fn finish_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> ChunkId {
+        let (checkpoint, root) = retry_until_available(|| {
+            let mut writer = CheckpointWriter::new(&self.checkpoint);
+            snapshot.write_to(&mut writer)?;
+            writer.finish_checkpoint()
+        });
+        self.checkpoint = checkpoint;
+        self.ledger.finish_checkpoint();
+        self.store.retain_checkpoint(&self.checkpoint);
+        root
+    }
+
+    pub(crate) fn take_checkpoint(&mut self) -> ChunkId {
+        let snapshot = self.ledger.capture();
+        self.finish_snapshot(snapshot)
+    }
+
+    pub(crate) fn restore_checkpoint(&mut self) {
+        retry_until_available(|| self.ledger.restore(&self.checkpoint));
+    }
+
+    pub(crate) fn read_query(&mut self, query: &[u8]) -> Vec<u8> {
+        retry_until_available(|| self.ledger.prefetch_query(query, &self.checkpoint));
+        self.ledger.read(query)
     }
 
     /// Creates a ledger with the accounts 1 and 2.
-    pub(crate) fn with_id_budget(id_budget: u32) -> Self {
+    pub(crate) fn with_id_budget(id_budget: u64) -> Self {
         let mut ledger = Self::with_limits(LedgerLimits { id_budget, ..LedgerLimits::default() });
         ledger.create_accounts(&[build_account(1), build_account(2)]);
         ledger
@@ -41,7 +86,9 @@ impl TestLedger {
 
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
         self.op.0 += 1;
-        self.ledger.apply(&ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000)), request)
+        let context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
+        retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
+        self.ledger.apply(&context, request)
     }
 
     pub(crate) fn create_accounts(&mut self, accounts: &[Account]) -> Vec<AccountResult> {
@@ -66,8 +113,8 @@ impl TestLedger {
         decode_reply(&reply, ids.len(), Some).unwrap().1
     }
 
-    pub(crate) fn lookup_transfer(&self, id: u128) -> TransferState {
-        let reply = self.ledger.read(&encode_request(Operation::LookupTransfers, &[id]));
+    pub(crate) fn lookup_transfer(&mut self, id: u128) -> TransferState {
+        let reply = self.read_query(&encode_request(Operation::LookupTransfers, &[id]));
         decode_reply(&reply, 1, TransferState::from_bytes).unwrap().1[0]
     }
 
@@ -75,6 +122,15 @@ impl TestLedger {
     pub(crate) fn get_totals(&self, id: u128) -> (u128, u128) {
         let state = self.lookup_accounts(&[id])[0];
         (state.debits, state.credits)
+    }
+}
+
+fn retry_until_available<T>(mut attempt: impl FnMut() -> Result<T, CheckpointError>) -> T {
+    loop {
+        match attempt() {
+            Err(CheckpointError::Unavailable(_) | CheckpointError::DiskFull) => {}
+            result => return result.unwrap(),
+        }
     }
 }
 

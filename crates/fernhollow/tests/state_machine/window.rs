@@ -106,11 +106,3 @@ fn history_at_its_budget_reuses_memory() {
         assert!(ledger.ledger.get_summary().remembered_id_count <= 20_000);
     }
 }
-
-#[test]
-fn budget_beyond_the_row_numbers_is_an_error() {
-    let limits = LedgerLimits { id_budget: u32::MAX, ..LedgerLimits::default() };
-    assert!(
-        Ledger::with_limits(limits).is_err_and(|error| error.to_string().contains("id_budget"))
-    );
-}

@@ -12,7 +12,7 @@ use crate::records::{
 };
 
 const MAX_ACCOUNT_COUNT: usize = 500_000_000;
-const ID_BUDGET: usize = 40_000_000;
+const ID_BUDGET: usize = 13_000_000_000;
 const PERIOD_MS: u64 = 4096;
 const WINDOW_PAST_MS: u64 = 86_400_000;
 const WINDOW_FUTURE_MS: u64 = 60_000;

@@ -1,0 +1,125 @@
+//! The keys of the ledger's chunks, and the policy by which runs are merged.
+//!
+//! Totals and ids are each divided into *groups*: ranges of accounts, and periods of id time. A
+//! checkpoint adds one sorted *run* of chunks to each group that changed, and sometimes merges it with
+//! the group's latest runs. All of this structure is in the keys, so the manifest is the only catalog:
+//!
+//! | Bits | 4 | 15 | 17 | 92 |
+//! |---|---|---|---|---|
+//! | Field | kind | group | run | suffix |
+
+use std::ops::RangeInclusive;
+
+use vsrlog::{Checkpoint, CheckpointWriter};
+
+pub(super) const GROUP_BITS: u32 = 15;
+const RUN_BITS: u32 = 17;
+pub(super) const SUFFIX_BITS: u32 = 92;
+const SUFFIX_MASK: u128 = (1 << SUFFIX_BITS) - 1;
+
+#[derive(Clone, Copy)]
+pub(super) enum ChunkKind {
+    Fields = 1,
+    Totals = 2,
+    Ids = 3,
+}
+
+/// The chunks of one kind and group. Its runs are numbered from 0, oldest first, without gaps.
+#[derive(Clone, Copy)]
+pub(super) struct Group {
+    first_key: u128,
+}
+
+impl Group {
+    pub(super) fn new(kind: ChunkKind, index: usize) -> Self {
+        assert!(index < 1 << GROUP_BITS, "group index {index} exceeds {GROUP_BITS} bits");
+        let prefix = (kind as u128) << GROUP_BITS | index as u128;
+        Self { first_key: prefix << (RUN_BITS + SUFFIX_BITS) }
+    }
+
+    /// Returns the key for the low [`SUFFIX_BITS`] of `suffix`.
+    pub(super) fn compose_key(self, run: usize, suffix: u128) -> u128 {
+        assert!(run < 1 << RUN_BITS, "run number {run} exceeds {RUN_BITS} bits");
+        self.first_key | (run as u128) << SUFFIX_BITS | suffix & SUFFIX_MASK
+    }
+
+    /// Returns the keys of `run` from `first_suffix` on.
+    pub(super) fn get_run_keys(self, run: usize, first_suffix: u128) -> RangeInclusive<u128> {
+        self.compose_key(run, first_suffix)..=self.compose_key(run, SUFFIX_MASK)
+    }
+
+    /// Returns the keys of `first_run` and of all later runs.
+    pub(super) fn get_keys_from(self, first_run: usize) -> RangeInclusive<u128> {
+        self.compose_key(first_run, 0)..=self.compose_key((1 << RUN_BITS) - 1, SUFFIX_MASK)
+    }
+
+    /// Returns the size in bytes of each run.
+    pub(super) fn list_run_sizes(self, checkpoint: &Checkpoint) -> Vec<usize> {
+        let mut sizes = Vec::new();
+        for (key, size) in checkpoint.iter_chunks(self.get_keys_from(0)) {
+            let run = ((key - self.first_key) >> SUFFIX_BITS) as usize;
+            sizes.resize(run + 1, 0);
+            sizes[run] += size;
+        }
+        sizes
+    }
+
+    /// Removes what the previous checkpoint holds of `first_run` and of all later runs.
+    pub(super) fn remove_runs(self, writer: &mut CheckpointWriter<'_>, first_run: usize) {
+        for (key, _) in writer.get_previous().iter_chunks(self.get_keys_from(first_run)) {
+            writer.remove_chunk(key);
+        }
+    }
+}
+
+/// Returns the first of the runs that are merged with a new run, or `run_sizes.len()` for none.
+///
+/// A run is merged once it is at most twice the size of everything after it, unless the result would
+/// exceed `max_size`. Sizes then fall geometrically, so both the number of runs and the number of
+/// times that a byte is rewritten are logarithmic.
+pub(super) fn select_first_merged_run(
+    run_sizes: &[usize],
+    new_size: usize,
+    max_size: usize,
+) -> usize {
+    let (mut first_run, mut later_size) = (run_sizes.len(), new_size);
+    for (run, &size) in run_sizes.iter().enumerate().rev() {
+        if size + later_size > max_size {
+            break;
+        }
+        if size <= 2 * later_size {
+            first_run = run;
+        }
+        later_size += size;
+    }
+    first_run
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_count_and_rewritten_bytes_are_logarithmic() {
+        let patterns: [&[usize]; 3] = [&[1], &[100, 1], &[81, 27, 9, 3, 1]];
+        for pattern in patterns {
+            let (mut sizes, mut written_size, mut total_size) = (Vec::new(), 0, 0_usize);
+            for &new_size in pattern.iter().cycle().take(10_000) {
+                let first_run = select_first_merged_run(&sizes, new_size, usize::MAX);
+                let merged_size = new_size + sizes.drain(first_run..).sum::<usize>();
+                sizes.push(merged_size);
+                written_size += merged_size;
+                total_size += new_size;
+                assert!(sizes.len() <= total_size.ilog2() as usize + 1, "{sizes:?}");
+            }
+            assert!(written_size < 14 * total_size, "{written_size} bytes for {total_size}");
+        }
+    }
+
+    #[test]
+    fn merge_does_not_exceed_max_size() {
+        assert_eq!(select_first_merged_run(&[4, 4, 4], 4, 16), 0);
+        assert_eq!(select_first_merged_run(&[4, 4, 4], 4, 15), 1);
+        assert_eq!(select_first_merged_run(&[4, 4, 4], 4, 7), 3);
+    }
+}

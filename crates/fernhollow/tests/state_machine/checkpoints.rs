@@ -1,0 +1,339 @@
+//! Checkpoints, restores and the ids on disk change no reply, and cost what `docs/ledger.md` says.
+
+use fernhollow::wire::{Operation, encode_request};
+use fernhollow::{
+    AccountResult, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult, TransferState,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use vsrlog::{CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot, StateMachine};
+
+use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_transfer};
+use crate::steps::{ACCOUNT_IDS, Step, generate_step};
+
+const HOUR_MS: u64 = 3_600_000;
+/// Periods this far apart share a slot in the ledger's tables and chunk keys.
+const RING_MS: u64 = 32_768 * PERIOD_MS;
+
+struct LogEntry {
+    time_ms: u64,
+    request: Vec<u8>,
+    /// Compared after the request.
+    queries: Vec<Vec<u8>>,
+    is_followed_by_checkpoint: bool,
+}
+
+/// Returns the reply to the request of `entry`, and the replies to its queries.
+fn apply_entry(ledger: &mut TestLedger, entry: &LogEntry) -> Vec<Vec<u8>> {
+    ledger.now_ms = entry.time_ms;
+    let mut replies = vec![ledger.apply_request(&entry.request)];
+    replies.extend(entry.queries.iter().map(|query| ledger.read_query(query)));
+    replies
+}
+
+/// Applies `log` and compares each reply with `expected`. `seed` decides when checkpoints finish,
+/// when the ledger restores and replays, and which calls to the store fail. Returns the manifests.
+fn run_replica(
+    mut ledger: TestLedger,
+    log: &[LogEntry],
+    expected: &[Vec<Vec<u8>>],
+    seed: u64,
+) -> Vec<(OpNumber, ChunkId)> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut manifests: Vec<(OpNumber, ChunkId)> = Vec::new();
+    let mut pending: Option<(OpNumber, Box<dyn Snapshot>)> = None;
+    let mut remaining_restore_count = 4;
+    while let Some(entry) = log.get(ledger.op.0 as usize) {
+        if rng.random_bool(0.3) {
+            ledger.store.set_failure_mask(1 << rng.random_range(0..12) | rng.random_range(0..4));
+        }
+        if let Some(&(op, _)) = manifests.last()
+            && remaining_restore_count > 0
+            && rng.random_bool(0.15)
+        {
+            remaining_restore_count -= 1;
+            if rng.random() {
+                ledger.ledger = Ledger::new().unwrap().with_id_cache_size(rng.random_range(0..200));
+            }
+            ledger.restore_checkpoint();
+            (ledger.op, pending) = (op, None);
+            continue;
+        }
+        let replies = apply_entry(&mut ledger, entry);
+        assert!(replies == expected[ledger.op.0 as usize - 1], "op {} differs", ledger.op);
+        if (entry.is_followed_by_checkpoint || rng.random_bool(0.4))
+            && let Some((op, snapshot)) = pending.take()
+        {
+            manifests.push((op, ledger.finish_snapshot(snapshot)));
+        }
+        if entry.is_followed_by_checkpoint {
+            pending = Some((ledger.op, ledger.ledger.capture()));
+        }
+    }
+    manifests.extend(pending.map(|(op, snapshot)| (op, ledger.finish_snapshot(snapshot))));
+    manifests
+}
+
+/// Compares two replicas with each other, and with a ledger that never takes a checkpoint.
+fn compare_replicas(limits: LedgerLimits, log: &[LogEntry], replicas: [(usize, u64); 2]) {
+    let mut ledger = TestLedger::with_limits(limits);
+    let expected: Vec<_> = log.iter().map(|entry| apply_entry(&mut ledger, entry)).collect();
+    let [first, second] = replicas.map(|(id_cache_size, seed)| {
+        let ledger = TestLedger::with_limits(limits).with_id_cache_size(id_cache_size);
+        run_replica(ledger, log, &expected, seed)
+    });
+    assert_eq!(first.len(), log.iter().filter(|entry| entry.is_followed_by_checkpoint).count());
+    assert_eq!(first, second);
+}
+
+fn encode_queries(account_ids: &[u128], transfers: &[Transfer]) -> Vec<Vec<u8>> {
+    let transfer_ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+    vec![
+        encode_request::<u8>(Operation::GetSummary, &[]),
+        encode_request(Operation::LookupAccounts, account_ids),
+        encode_request(Operation::LookupTransfers, &transfer_ids),
+    ]
+}
+
+/// Builds transfers with random ids of one time, between the accounts `1..=account_count`.
+fn generate_transfers(
+    rng: &mut SmallRng,
+    time_ms: u64,
+    account_count: u128,
+    transfer_count: usize,
+) -> Vec<Transfer> {
+    let generate_transfer = |_| Transfer {
+        debit_account_id: rng.random_range(1..=account_count),
+        credit_account_id: rng.random_range(1..=account_count),
+        amount: rng.random_range(1..1_000),
+        ..build_transfer(time_ms, rng.random())
+    };
+    (0..transfer_count).map(generate_transfer).collect()
+}
+
+fn create_numbered_accounts(ledger: &mut TestLedger, account_count: u128) {
+    let accounts: Vec<_> = (1..=account_count).map(build_account).collect();
+    accounts.chunks(MAX_BATCH_SIZE).for_each(|batch| _ = ledger.create_accounts(batch));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn replies_and_manifests_do_not_depend_on_restores_failures_or_finish_times(
+        id_budget in select(vec![50, 250, 400, u64::MAX]),
+        steps in vec((generate_step(), any::<bool>()), 1..60),
+        replicas in [(Just(0), any::<u64>()), (select(vec![0, 30, 100, 10_000]), any::<u64>())],
+    ) {
+        let (mut log, mut time_ms, mut sample) = (Vec::new(), START_MS, Vec::new());
+        for (step, is_followed_by_checkpoint) in steps {
+            let request = match step {
+                Step::AdvanceTime(duration_ms) => {
+                    time_ms += duration_ms;
+                    continue;
+                }
+                Step::CreateAccounts(accounts) => encode_request(Operation::CreateAccounts, &accounts),
+                Step::CreateTransfers(transfers) => {
+                    sample.extend(transfers.iter().take(5));
+                    encode_request(Operation::CreateTransfers, &transfers)
+                }
+            };
+            let queries = encode_queries(&ACCOUNT_IDS, &sample);
+            log.push(LogEntry { time_ms, request, queries, is_followed_by_checkpoint });
+        }
+        compare_replicas(LedgerLimits { id_budget, ..LedgerLimits::default() }, &log, replicas);
+    }
+}
+
+/// Its runs have several chunks and its accounts several groups, which the property test's do not.
+#[test]
+fn replicas_agree_on_a_large_state() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let (mut log, mut time_ms, mut account_count) = (Vec::new(), START_MS, 0);
+    let mut sample = vec![build_transfer(START_MS, 0)];
+    for round in 0..120 {
+        let request = if round < 30 || round % 10 == 0 {
+            let ids = account_count + 1..=account_count + MAX_BATCH_SIZE as u128;
+            account_count = *ids.end();
+            encode_request(Operation::CreateAccounts, &ids.map(build_account).collect::<Vec<_>>())
+        } else {
+            time_ms += rng.random_range(0..200);
+            let id_time_ms = if rng.random() { time_ms } else { START_MS };
+            let mut transfers = generate_transfers(rng, id_time_ms, account_count, 7_000);
+            // These amounts make totals exceed 64 bits, and runs of totals exceed one chunk.
+            transfers.iter_mut().for_each(|transfer| transfer.amount = rng.random());
+            sample.extend(&transfers[..200]);
+            transfers.extend(sample.sample(rng, 1_000));
+            encode_request(Operation::CreateTransfers, &transfers)
+        };
+        let account_ids: Vec<_> = (0..2_000).map(|_| rng.random_range(1..=account_count)).collect();
+        let transfers: Vec<_> = sample.sample(rng, 500).copied().collect();
+        let queries = encode_queries(&account_ids, &transfers);
+        log.push(LogEntry { time_ms, request, queries, is_followed_by_checkpoint: round % 4 == 0 });
+    }
+    compare_replicas(LedgerLimits::default(), &log, [(0, 1), (100_000, 2)]);
+}
+
+#[test]
+fn repeated_id_has_one_answer_from_a_millisecond_to_20_hours() {
+    use TransferResult::{
+        AmountMustNotBeZero, Exists, ExistsWithDifferentFields, IdAlreadyFailed, Ok,
+    };
+    let mut ledger = TestLedger::new().with_id_cache_size(1);
+    let succeeded = build_transfer(START_MS, 1);
+    let failed = Transfer { amount: 0, ..build_transfer(START_MS, 2) };
+    assert_eq!(ledger.create_transfers(&[succeeded, failed]), [Ok, AmountMustNotBeZero]);
+    let op = ledger.op;
+    let check_answers = |ledger: &mut TestLedger| {
+        let retries = [succeeded, Transfer { code: 1, ..succeeded }, build_transfer(START_MS, 2)];
+        let expected = [Exists, ExistsWithDifferentFields, IdAlreadyFailed];
+        assert_eq!(ledger.create_transfers(&retries), expected);
+        for (item_index, id, result) in [(0, succeeded.id, Ok), (1, failed.id, AmountMustNotBeZero)]
+        {
+            assert_eq!(ledger.lookup_transfer(id), TransferState::Found { op, item_index, result });
+        }
+        assert_eq!(ledger.get_totals(1), (10, 0));
+    };
+    for age_ms in [1, 60_000, HOUR_MS, 20 * HOUR_MS] {
+        ledger.now_ms = START_MS + age_ms;
+        check_answers(&mut ledger);
+        let snapshot = ledger.ledger.capture();
+        check_answers(&mut ledger);
+        ledger.finish_snapshot(snapshot);
+        ledger.store.take_counters();
+        check_answers(&mut ledger);
+        assert!(ledger.store.take_counters().read_call_count > 0, "the ids are still in memory");
+        ledger.restore_checkpoint();
+        check_answers(&mut ledger);
+    }
+    ledger.now_ms = START_MS + DAY_MS + 1;
+    assert_eq!(ledger.create_transfer(succeeded), TransferResult::IdOutOfWindow);
+}
+
+#[test]
+fn fresh_ids_cost_no_read_and_old_ids_cost_two_calls() {
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let mut ledger = TestLedger::new().with_id_cache_size(20_000);
+    let mut batches = Vec::new();
+    for round in 0..60 {
+        ledger.now_ms += 1_000;
+        // A client's clock may be behind that of another.
+        let id_time_ms = ledger.now_ms - round % 2 * 1_500;
+        batches.push(generate_transfers(rng, id_time_ms, 2, 2_000));
+        ledger.create_transfers(&batches[round as usize]);
+        assert_eq!(ledger.store.take_counters().read_call_count, 0);
+        if round % 5 == 4 {
+            ledger.take_checkpoint();
+            ledger.store.take_counters();
+        }
+    }
+    assert!(ledger.store.count_stored_bytes() < 30 * 120_000);
+
+    ledger.restore_checkpoint();
+    ledger.store.take_counters();
+    ledger.create_transfers(&generate_transfers(rng, ledger.now_ms + 1, 2, 2_000));
+    assert_eq!(ledger.store.take_counters().read_call_count, 0);
+    let summary = ledger.ledger.get_summary();
+    let old_transfers: Vec<_> = batches.concat().sample(rng, MAX_BATCH_SIZE).copied().collect();
+    ledger.create_transfers(&old_transfers);
+    assert_eq!(ledger.store.take_counters().read_call_count, 2);
+    ledger.create_transfer(batches[0][0]);
+    assert!(ledger.store.take_counters().read_bytes < 8_192);
+    assert_eq!(ledger.ledger.get_summary().remembered_id_count, summary.remembered_id_count);
+}
+
+#[test]
+fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    let account_count = 600_000;
+    let mut ledger = TestLedger::new();
+    create_numbered_accounts(&mut ledger, account_count);
+    for _ in 0..50 {
+        ledger.create_transfers(&generate_transfers(rng, START_MS, account_count, MAX_BATCH_SIZE));
+    }
+    ledger.take_checkpoint();
+    assert!(ledger.store.take_counters().written_bytes > 10 << 20);
+    for _ in 0..20 {
+        ledger.now_ms += PERIOD_MS;
+        ledger.create_transfers(&generate_transfers(rng, ledger.now_ms, account_count, 1_000));
+        ledger.take_checkpoint();
+        let written_bytes = ledger.store.take_counters().written_bytes;
+        assert!(written_bytes < 200 << 10, "{written_bytes} bytes");
+    }
+}
+
+#[test]
+fn expired_ids_free_their_chunks_also_when_a_later_period_takes_their_slot() {
+    let rng = &mut SmallRng::seed_from_u64(4);
+    for step_ms in [DAY_MS + PERIOD_MS, RING_MS, 3 * RING_MS] {
+        let mut ledger = TestLedger::new().with_id_cache_size(0);
+        for round in 0..5 {
+            ledger.now_ms += step_ms;
+            let mut transfers = generate_transfers(rng, ledger.now_ms, 2, MAX_BATCH_SIZE);
+            transfers[0] = build_transfer(ledger.now_ms, 0);
+            assert_eq!(ledger.create_transfers(&transfers)[0], TransferResult::Ok, "round {round}");
+            for _ in 0..4 {
+                ledger.create_transfer(build_transfer(ledger.now_ms, rng.random()));
+                ledger.take_checkpoint();
+            }
+            assert_eq!(ledger.create_transfer(transfers[0]), TransferResult::Exists);
+            assert!(ledger.store.count_stored_bytes() < 30 * MAX_BATCH_SIZE);
+        }
+    }
+}
+
+#[test]
+fn restore_adopts_the_limits_of_the_checkpoint() {
+    let mut ledger = TestLedger::with_limits(LedgerLimits { max_account_count: 2, id_budget: 1 });
+    create_numbered_accounts(&mut ledger, 2);
+    ledger.create_transfer(build_transfer(START_MS, 0));
+    ledger.take_checkpoint();
+    ledger.ledger = Ledger::new().unwrap();
+    ledger.restore_checkpoint();
+    assert_eq!(ledger.create_accounts(&[build_account(3)]), [AccountResult::AccountLimitReached]);
+    assert_eq!(ledger.create_transfer(build_transfer(START_MS, 1)), TransferResult::IdOutOfWindow);
+}
+
+#[test]
+fn snapshot_that_outlives_a_restore_does_not_affect_the_ledger() {
+    let mut ledger = TestLedger::new();
+    ledger.take_checkpoint();
+    let mut roots = Vec::new();
+    let mut snapshots = Vec::new();
+    for _ in 0..2 {
+        ledger.restore_checkpoint();
+        ledger.op = OpNumber(1);
+        ledger.create_accounts(&[build_account(3)]);
+        ledger.create_transfer(build_transfer(START_MS, 0));
+        snapshots.push(ledger.ledger.capture());
+    }
+    for mut snapshot in snapshots {
+        let mut writer = CheckpointWriter::new(&ledger.checkpoint);
+        snapshot.write_to(&mut writer).unwrap();
+        roots.push(writer.finish_checkpoint().unwrap().1);
+    }
+    assert_eq!(roots[0], roots[1]);
+}
+
+#[test]
+fn chunk_with_an_invalid_format_is_a_fatal_error() {
+    let mut ledger = TestLedger::new();
+    let transfer = build_transfer(START_MS, 0);
+    ledger.create_transfer(transfer);
+    ledger.take_checkpoint();
+    let query = encode_request(Operation::LookupTransfers, &[transfer.id]);
+    let keys: Vec<_> = ledger.checkpoint.iter_chunks(0..=u128::MAX).collect();
+    assert_eq!(keys.len(), 3, "expected one chunk each of fields, totals and ids");
+    for (key, size) in keys {
+        let mut writer = CheckpointWriter::new(&ledger.checkpoint);
+        writer.write_chunk(key, &vec![0xff; size]).unwrap();
+        let (checkpoint, _) = writer.finish_checkpoint().unwrap();
+        let result = (ledger.ledger.restore(&checkpoint))
+            .and_then(|()| ledger.ledger.prefetch_query(&query, &checkpoint));
+        assert!(matches!(result, Err(CheckpointError::Fatal(_))), "key {key:#x}: {result:?}");
+    }
+}
