@@ -1,7 +1,8 @@
 //! Measures what checkpoints and a state transfer cost clients. Six replicas in this process share
 //! one disk, under an open-loop load of 10 MB/s. Latency counts from the intended send time.
 //!
-//! Usage: `checkpoint_latency [STATE_MIB [CHECKPOINT_RATE_MIB_S [TRANSFER_RATE_MIB_S]]]`
+//! Usage: `checkpoint_latency [STATE_MIB [CHECKPOINT_RATE_MIB_S [TRANSFER_RATE_MIB_S]]]`. The data goes
+//! below the current directory. `RUST_LOG=info` shows the replicas' progress.
 
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
@@ -46,7 +47,9 @@ impl StateMachine for ChunkRewriter {
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         let ranges: Vec<_> = (0..self.chunk_count).map(|key| (key, 0..MAX_CHUNK_SIZE)).collect();
+        let start_time = Instant::now();
         ranges.chunks(64).try_for_each(|ranges| checkpoint.read_ranges(ranges).map(drop))?;
+        tracing::info!(elapsed = ?start_time.elapsed(), "restored a checkpoint");
         self.next_chunk_number = checkpoint.read_value()?;
         Ok(())
     }
@@ -63,7 +66,11 @@ fn measure_phase(name: &str, client: &Client, is_done: impl Fn() -> bool) -> Res
         tasks.push(tokio::spawn(async move {
             let reply = call.await?;
             assert_eq!(reply.body[..], reply.op.0.to_le_bytes());
-            Ok::<_, Error>(send_time.elapsed())
+            let latency = send_time.elapsed();
+            if latency > Duration::from_millis(10) {
+                tracing::info!(op = reply.op.0, ?latency, "slow request");
+            }
+            Ok::<_, Error>(latency)
         }));
     }
     let (elapsed, runtime) = (start_time.elapsed(), tokio::runtime::Handle::current());
@@ -83,6 +90,7 @@ fn measure_phase(name: &str, client: &Client, is_done: impl Fn() -> bool) -> Res
 }
 
 fn main() -> Result<(), Error> {
+    tracing_subscriber::fmt::init();
     let arguments = std::env::args().skip(1).map(|argument| argument.parse());
     let mut arguments = arguments.collect::<Result<Vec<u64>, _>>()?.into_iter();
     let chunk_count = arguments.next().unwrap_or(2048).into();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::UdpSocket;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
@@ -44,14 +44,13 @@ pub(crate) fn get_count(reply: &Reply) -> u64 {
     u64::from_le_bytes(*reply.body.first_chunk().unwrap())
 }
 
-/// Returns a free loopback address below the ephemeral range, so that no client socket takes it
-/// while its replica is stopped.
+/// Returns a free port below the ephemeral range, on a loopback address that only this process uses.
+/// Neither a client socket nor another process then takes it while its replica is stopped.
 pub(crate) fn find_free_address() -> String {
-    static NEXT_OFFSET: AtomicU16 = AtomicU16::new(0);
-    let first_port = 10_000 + (std::process::id() % 80) as u16 * 256;
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(10_000);
+    let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
     loop {
-        let address =
-            format!("127.0.0.1:{}", first_port + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed));
+        let address = format!("{host}:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed));
         if UdpSocket::bind(&address).is_ok() {
             return address;
         }

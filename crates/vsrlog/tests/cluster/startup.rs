@@ -97,9 +97,12 @@ async fn mismatched_configuration_changes_nothing_on_disk() {
 #[tokio::test]
 async fn host_name_and_separate_listen_address_work() {
     let mut cluster = Cluster::create(3);
-    for replica in &mut cluster.config.replicas {
-        replica.listen_address = Some(replica.address.clone());
-        replica.address = replica.address.replace("127.0.0.1", "localhost");
+    // The ports are below the ephemeral range, and are used at once.
+    let sockets = (9_000..10_000).filter_map(|port| UdpSocket::bind(("127.0.0.1", port)).ok());
+    for (replica, socket) in cluster.config.replicas.iter_mut().zip(sockets) {
+        let address = socket.local_addr().unwrap();
+        replica.listen_address = Some(address.to_string());
+        replica.address = format!("localhost:{}", address.port());
     }
     cluster.start_missing_replicas();
     commit_requests(&vsrlog::Client::connect(&cluster.config).await.unwrap(), 0, 1).await;

@@ -16,7 +16,7 @@ use crate::replica::lifecycle::{Lifecycle, ThreadGroup};
 
 /// The size of the reads that one call has in flight. Large reads reach the disk's bandwidth with
 /// few threads, and more would only queue in front of the log's writes.
-const MAX_IN_FLIGHT_BYTES: usize = 2 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 
 type ChunkRange = (ChunkId, Range<usize>);
 type Task = Box<dyn FnOnce() + Send>;
