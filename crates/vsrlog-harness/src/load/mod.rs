@@ -18,6 +18,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::SmallRng;
@@ -53,6 +54,18 @@ const ACCOUNTS_PER_READ: usize = 4;
 
 fn get_unix_time() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    run: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")
+}
+
+/// Passes a panic on, because a thread that ended early would leave requests out of the figures.
+fn join_thread<T>(thread: JoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Returns the batches that create the accounts and then the id history, oldest ids first.
@@ -120,17 +133,23 @@ impl<D: Driver> OpenLoop<D> {
     /// without waiting for their replies. Dropping the future stops the load.
     pub(crate) async fn send_requests(self: &Arc<Self>) -> u64 {
         let stop = StopOnDrop::default();
-        let mut senders = JoinSet::new();
+        let mut threads = JoinSet::new();
         let shard_count = count_shards(&self.scenario);
         for shard in 0..shard_count {
             let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
             let (load, schedule) =
                 (Arc::clone(self), Schedule::new(&self.scenario, shard, shard_count));
-            std::thread::spawn(move || load.generate_batches(schedule, &queue));
+            let generator =
+                spawn_thread("generator", move || load.generate_batches(schedule, &queue));
             let (load, is_stopped) = (Arc::clone(self), Arc::clone(&stop.0));
-            senders.spawn_blocking(move || load.send_batches(&batches, &is_stopped));
+            let sender = spawn_thread("sender", move || load.send_batches(batches, &is_stopped));
+            threads.spawn_blocking(|| {
+                let request_count = join_thread(sender);
+                join_thread(generator);
+                request_count
+            });
         }
-        let (request_counts, ()) = tokio::join!(senders.join_all(), self.send_reads());
+        let (request_counts, ()) = tokio::join!(threads.join_all(), self.send_reads());
         request_counts.into_iter().sum()
     }
 
@@ -153,7 +172,7 @@ impl<D: Driver> OpenLoop<D> {
         }
     }
 
-    fn send_batches(&self, batches: &Receiver<PreparedBatch<D>>, is_stopped: &AtomicBool) -> u64 {
+    fn send_batches(&self, batches: Receiver<PreparedBatch<D>>, is_stopped: &AtomicBool) -> u64 {
         // The default slack lets each sleep end 50 microseconds late.
         let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
         let mut request_count = 0;

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use vsrlog::ReplicaId;
 
 use super::workload::BatchDescription;
+use super::{join_thread, spawn_thread};
 use crate::driver::{Driver, DriverError, WriteReply};
 use crate::metrics::{DurationHistogram, RequestTiming};
 use crate::records::{AccountLookup, Acknowledgement, ClientHistory, Read};
@@ -82,8 +83,9 @@ impl Recorder {
         let (events, receiver) = channel();
         let progress = Arc::default();
         let published = Arc::clone(&progress);
-        let thread =
-            std::thread::spawn(move || record_events(client_count, origin, &receiver, &published));
+        let thread = spawn_thread("recorder", move || {
+            record_events(client_count, origin, &receiver, &published)
+        });
         Self { events, progress, thread }
     }
 
@@ -99,7 +101,7 @@ impl Recorder {
     /// Returns all that was recorded before this call.
     pub(crate) fn finish_recording(self) -> Recording {
         let _ = self.events.send((0, Event::Finish));
-        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        join_thread(self.thread)
     }
 }
 
