@@ -85,6 +85,11 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.write_blocks(name, first_block, blocks)
     }
 
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.delay.wait_for_duration();
+        self.inner.rename_file(name, new_name)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.sync_file(name)
