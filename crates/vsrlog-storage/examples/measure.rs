@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
@@ -26,21 +27,39 @@ struct Workload {
     write_count: usize,
     pause_us: u64,
     has_preparer: bool,
+    /// The writes between checkpoints, which retain no log; zero for no checkpoints.
+    checkpoint_interval: u64,
 }
 
 fn main() -> Result<()> {
     let parent = std::env::args().nth(1).ok_or("usage: measure DIRECTORY")?;
-    for (name, entries_per_write, body_size, write_count, pause_us, has_preparer) in [
-        ("SaveState", 0, 0, 1000, 0, true),
-        ("4 KiB", 1, 64, 20_000, 0, true),
-        ("4 KiB, no preparer", 1, 64, 2000, 0, false),
-        ("512 KiB, paced", 1, 510 << 10, 600, 5000, true),
-        ("512 KiB, paced, no preparer", 1, 510 << 10, 300, 5000, false),
-        ("512 KiB, saturated", 1, 510 << 10, 6200, 0, true),
-        ("512 KiB of 160-byte entries", 3200, 64, 1000, 0, true),
+    for (
+        name,
+        entries_per_write,
+        body_size,
+        write_count,
+        pause_us,
+        has_preparer,
+        checkpoint_interval,
+    ) in [
+        ("SaveState", 0, 0, 1000, 0, true, 0),
+        ("4 KiB", 1, 64, 20_000, 0, true, 0),
+        ("4 KiB, no preparer", 1, 64, 2000, 0, false, 0),
+        ("512 KiB, paced", 1, 510 << 10, 600, 5000, true, 0),
+        ("512 KiB, paced, no preparer", 1, 510 << 10, 300, 5000, false, 0),
+        ("512 KiB, saturated", 1, 510 << 10, 6200, 0, true, 0),
+        ("512 KiB, saturated, trimmed", 1, 510 << 10, 6200, 0, true, 500),
+        ("512 KiB of 160-byte entries", 3200, 64, 1000, 0, true, 0),
     ] {
-        let workload =
-            Workload { name, entries_per_write, body_size, write_count, pause_us, has_preparer };
+        let workload = Workload {
+            name,
+            entries_per_write,
+            body_size,
+            write_count,
+            pause_us,
+            has_preparer,
+            checkpoint_interval,
+        };
         run_workload(tempfile::tempdir_in(&parent)?.path(), &workload)?;
     }
     Ok(())
@@ -50,8 +69,9 @@ fn run_workload(path: &Path, workload: &Workload) -> Result<()> {
     let membership = Membership::new(Epoch(0), vec![0])?;
     let identity = ReplicaIdentity { cluster: 1.into(), replica: ReplicaId(0), membership };
     let disk = Arc::new(FileDisk::open(path)?);
+    let options = StorageOptions { log_retention: 0, ..StorageOptions::default() };
     let Storage { mut writer, mut preparer, .. } =
-        Storage::open(disk.clone(), &identity, &StorageOptions::default())?;
+        Storage::open(disk.clone(), &identity, &options)?;
     while workload.has_preparer && preparer.run_step()? {}
     let is_done = AtomicBool::new(!workload.has_preparer);
     let mut latencies = thread::scope(|scope| {
@@ -101,8 +121,17 @@ fn measure_writes(writer: &mut LogWriter, workload: &Workload) -> Result<Vec<Dur
             Err(_) => WriteOperation::SaveState(DurableState::default()),
         };
         let mut queue = VecDeque::from([WriteCommand { id, operation }]);
+        if (id + 1).is_multiple_of(workload.checkpoint_interval) {
+            let checkpoint = CheckpointDescriptor { head, ..CheckpointDescriptor::default() };
+            queue.push_back(WriteCommand {
+                id,
+                operation: WriteOperation::SaveCheckpoint(checkpoint),
+            });
+        }
         let start = Instant::now();
-        while writer.write_batch(&mut queue)?.is_none() {}
+        while !queue.is_empty() {
+            writer.write_batch(&mut queue)?;
+        }
         latencies.push(start.elapsed());
         thread::sleep(Duration::from_micros(workload.pause_us));
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tempfile::TempDir;
+use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::storage::{DurableState, WriteOperation};
 use vsrlog_core::types::OpNumber;
@@ -82,4 +83,36 @@ fn missing_directory_opens_as_an_empty_replica_but_not_read_only() {
     let path = directory.path().join("missing/replica-2");
     assert!(FileDisk::open_read_only(&path).unwrap_err().to_string().contains("replica-2"));
     assert!(open_storage(&path).stored_state.durable_state.is_empty);
+}
+
+#[test]
+fn recycled_segments_and_chunks_survive_reopening() {
+    let directory = create_directory();
+    let mut log = write_log(directory.path()).to_vec();
+    let count_segments = || {
+        let names = fs::read_dir(directory.path()).unwrap().map(|file| file.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("wal-")).count()
+    };
+    let segment_count = count_segments();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    let options = vsrlog_storage::StorageOptions { log_retention: 0, ..create_options() };
+    let mut storage = Storage::open(disk, &create_identity(), &options).unwrap();
+    let bytes = create_bytes(1, 300_000);
+    let id = ChunkId::compute(&bytes);
+    storage.chunks.write_chunk(id, &bytes).unwrap();
+    storage.chunks.sync_chunks().unwrap();
+    let operation = WriteOperation::SaveCheckpoint(create_checkpoint(&log));
+    write_operation(&mut storage.writer, operation).unwrap();
+    let entries = create_entries(get_head(&log), 1, &[20_000; 61]);
+    log.extend_from_slice(&entries);
+    let operation = WriteOperation::Append { entries, commit: OpNumber(70) };
+    write_operation(&mut storage.writer, operation).unwrap();
+    drop(storage);
+
+    let mut storage = open_storage(directory.path());
+    assert_opened_log(&mut storage, &log);
+    let state = &storage.stored_state;
+    assert!(state.damaged_ranges.is_empty() && !state.has_discarded_tail);
+    assert_eq!((state.trimmed_op, count_segments()), (OpNumber(70), segment_count));
+    assert_eq!(storage.chunks.read_chunk(id).unwrap(), bytes);
 }

@@ -1,9 +1,11 @@
 //! A replica's storage on a `MemoryDisk`, beside the log that it is expected to hold.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{
@@ -12,8 +14,8 @@ use vsrlog_core::storage::{
 use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
-    EntryLocation, LogReader, LogWriter, ReplicaIdentity, Storage, StorageError, StorageOptions,
-    format_directory,
+    Block, Disk, EntryLocation, LogReader, LogWriter, ReplicaIdentity, Storage, StorageError,
+    StorageOptions, format_directory,
 };
 
 pub(crate) fn create_identity() -> ReplicaIdentity {
@@ -37,13 +39,36 @@ pub(crate) fn create_entry(parent: &LogHead, view: u32, body: Vec<u8>) -> Entry 
 /// Returns one entry of `view` per body size. The bodies depend only on the viewstamps.
 pub(crate) fn create_entries(mut parent: LogHead, view: u32, body_sizes: &[usize]) -> EntryRange {
     let entries = body_sizes.iter().map(|&size| {
-        let mut body = vec![0; size];
-        fastrand::Rng::with_seed(u64::from(view) << 32 | parent.op.0).fill(&mut body);
+        let body = create_bytes(u64::from(view) << 32 | parent.op.0, size);
         let entry = create_entry(&parent, view, body);
         parent = entry.get_header().to_head();
         entry
     });
     EntryRange::new(entries.collect()).unwrap()
+}
+
+/// Returns the checkpoint at the last entry of `log`.
+pub(crate) fn create_checkpoint(log: &[Entry]) -> CheckpointDescriptor {
+    let head = get_head(log);
+    let earlier_count = log.partition_point(|entry| entry.get_header().view < head.view);
+    let manifest = ChunkId::compute(&head.checksum.0);
+    CheckpointDescriptor { head, view_start_op: OpNumber(earlier_count as u64 + 1), manifest }
+}
+
+pub(crate) fn create_bytes(seed: u64, size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+/// Calls `run_seed` for 500 seeds, or for those that `STORAGE_SEEDS=first..end` selects.
+pub(crate) fn run_seeds(run_seed: impl Fn(u64) + std::panic::RefUnwindSafe) {
+    let seeds = std::env::var("STORAGE_SEEDS").unwrap_or_else(|_| "0..500".to_owned());
+    let (first_seed, end_seed) = seeds.split_once("..").expect("STORAGE_SEEDS is first..end");
+    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+        let result = std::panic::catch_unwind(|| run_seed(seed));
+        assert!(result.is_ok(), "failed with STORAGE_SEEDS={seed}..{}", seed + 1);
+    }
 }
 
 pub(crate) fn to_op_range(ops: RangeInclusive<u64>) -> RangeInclusive<OpNumber> {
@@ -73,7 +98,17 @@ pub(crate) fn read_from(reader: &mut LogReader, first_op: u64) -> ReadOutcome {
 
 /// Asserts that every readable entry equals that of `log`, and returns the unreadable ops.
 pub(crate) fn compare_entries(reader: &mut LogReader, log: &[Entry]) -> Vec<u64> {
-    let (mut op, mut damaged_ops) = (1, Vec::new());
+    compare_retained_entries(reader, log, OpNumber(0))
+}
+
+/// Like [`compare_entries`], for a log that starts after `trimmed_op`.
+pub(crate) fn compare_retained_entries(
+    reader: &mut LogReader,
+    log: &[Entry],
+    trimmed_op: OpNumber,
+) -> Vec<u64> {
+    assert_eq!(read_from(reader, trimmed_op.0), ReadOutcome::Truncated);
+    let (mut op, mut damaged_ops) = (trimmed_op.0 + 1, Vec::new());
     while op <= log.len() as u64 {
         match read_from(reader, op) {
             ReadOutcome::Entries(entries) => {
@@ -100,6 +135,11 @@ pub(crate) fn assert_opened_log(storage: &mut Storage, log: &[Entry]) {
     assert_eq!(LogHead { timestamp: expected_head.timestamp, ..state.head }, expected_head);
     assert!(state.head.timestamp >= expected_head.timestamp);
     assert!(state.commit <= state.head.op && state.durable_state.view >= state.head.view);
+    let checkpoint_op = state.checkpoint.head.op;
+    assert!(checkpoint_op.max(state.trimmed_op) <= state.commit);
+    if checkpoint_op > OpNumber(0) {
+        assert_eq!(state.checkpoint, create_checkpoint(&log[..checkpoint_op.0 as usize]));
+    }
     for header in log.iter().map(Entry::get_header) {
         let view = state.history.find_view(header.op);
         let is_trimmed = view.is_none() && header.op < state.commit;
@@ -108,7 +148,7 @@ pub(crate) fn assert_opened_log(storage: &mut Storage, log: &[Entry]) {
     assert!(state.history.get_runs().iter().all(|run| run.first_op <= state.head.op));
     let reported_ops: Vec<u64> =
         state.damaged_ranges.iter().flat_map(|ops| ops.start().0..=ops.end().0).collect();
-    assert_eq!(compare_entries(&mut storage.reader, log), reported_ops);
+    assert_eq!(compare_retained_entries(&mut storage.reader, log, state.trimmed_op), reported_ops);
 }
 
 pub(crate) struct Fixture {
@@ -164,6 +204,25 @@ impl Fixture {
         write_operation(&mut self.storage.writer, WriteOperation::SaveState(state)).unwrap();
     }
 
+    pub(crate) fn save_checkpoint(&mut self, op: usize) -> Result<(), StorageError> {
+        let operation = WriteOperation::SaveCheckpoint(create_checkpoint(&self.log[..op]));
+        write_operation(&mut self.storage.writer, operation)
+    }
+
+    /// Resets the log to op `op` of a branch of `view` that starts after op `parent_op`.
+    pub(crate) fn reset_log(
+        &mut self,
+        parent_op: usize,
+        view: u32,
+        op: usize,
+    ) -> Result<(), StorageError> {
+        self.log.truncate(parent_op);
+        let entries = create_entries(get_head(&self.log), view, &vec![1; op - parent_op]);
+        self.log.extend_from_slice(&entries);
+        let operation = WriteOperation::ResetLog(create_checkpoint(&self.log));
+        write_operation(&mut self.storage.writer, operation)
+    }
+
     pub(crate) fn run_idle_steps(&mut self) {
         while self.storage.writer.run_idle_step().unwrap() {}
     }
@@ -196,5 +255,72 @@ impl Fixture {
         let disk = Arc::new(disk);
         let storage = Storage::open(disk.clone(), &create_identity(), &self.options).unwrap();
         Self { disk, options: self.options.clone(), storage, log: self.log.clone() }
+    }
+}
+
+/// A disk that counts reads and writes, and can run a function just before its next read.
+pub(crate) struct ObservedDisk {
+    pub(crate) memory: Arc<MemoryDisk>,
+    pub(crate) before_read: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+    /// The file name and the number of blocks of each read.
+    pub(crate) reads: Mutex<Vec<(String, usize)>>,
+    /// The number of blocks of each write.
+    pub(crate) writes: Mutex<Vec<usize>>,
+}
+
+impl ObservedDisk {
+    /// Opens the directory of `fixture` again, through a new observer.
+    pub(crate) fn attach_to(fixture: &mut Fixture) -> Arc<Self> {
+        let (before_read, reads, writes) = Default::default();
+        let disk = Arc::new(Self { memory: fixture.disk.clone(), before_read, reads, writes });
+        fixture.storage =
+            Storage::open(disk.clone(), &create_identity(), &fixture.options).unwrap();
+        disk
+    }
+
+    pub(crate) fn take_reads(&self) -> Vec<(String, usize)> {
+        std::mem::take(&mut self.reads.lock().unwrap())
+    }
+
+    pub(crate) fn take_writes(&self) -> Vec<usize> {
+        std::mem::take(&mut self.writes.lock().unwrap())
+    }
+}
+
+impl Disk for ObservedDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.memory.list_files()
+    }
+
+    fn get_block_count(&self, name: &str) -> io::Result<u64> {
+        self.memory.get_block_count(name)
+    }
+
+    fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.memory.allocate_file(name, block_count)
+    }
+
+    fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
+        let function = self.before_read.lock().unwrap().take();
+        function.into_iter().for_each(|function| function());
+        self.reads.lock().unwrap().push((name.to_owned(), blocks.len()));
+        self.memory.read_blocks(name, first_block, blocks)
+    }
+
+    fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
+        self.writes.lock().unwrap().push(blocks.len());
+        self.memory.write_blocks(name, first_block, blocks)
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.memory.rename_file(name, new_name)
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.memory.sync_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.memory.sync_directory()
     }
 }

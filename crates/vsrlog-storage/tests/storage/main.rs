@@ -1,5 +1,7 @@
 //! Tests of vsrlog-storage through its public API.
 
+mod chunk_model;
+mod chunks;
 mod crash;
 mod damage;
 mod directory;
@@ -9,3 +11,4 @@ mod memory_disk;
 mod model;
 mod read_write;
 mod space;
+mod trimming;

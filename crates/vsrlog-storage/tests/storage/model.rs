@@ -2,6 +2,7 @@
 //!
 //! The model is a tree of logs, as a cluster produces it: each view is a branch, and the replica
 //! moves between branches, also back to lower views, without ever leaving its committed prefix.
+//! It saves checkpoints of that prefix, and is reset to checkpoints of other branches.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +33,9 @@ struct Snapshot {
     log: Vec<Entry>,
     state: DurableState,
     commit: usize,
+    checkpoint_op: usize,
+    /// The op of the checkpoint, or of a later reset.
+    base_op: usize,
 }
 
 struct Model {
@@ -45,6 +49,9 @@ struct Model {
     next_id: u64,
     /// The highest commit that was ever issued.
     committed_log: Vec<Entry>,
+    has_checkpoints: bool,
+    /// The last value that the writer reported.
+    trimmed_op: OpNumber,
 }
 
 fn count_common_entries(a: &[Entry], b: &[Entry]) -> usize {
@@ -55,14 +62,31 @@ fn count_common_entries(a: &[Entry], b: &[Entry]) -> usize {
 impl Model {
     fn issue_command(&mut self) {
         let mut next = self.snapshots.back().unwrap().clone();
-        let operation = match self.rng.u8(..10) {
+        let checkpoint_ops =
+            next.base_op.max(1)..=count_common_entries(&next.log, &self.committed_log);
+        let operation = match self.rng.u8(..if self.has_checkpoints { 25 } else { 10 }) {
+            20..24 if !checkpoint_ops.is_empty() => {
+                let op = self.rng.usize(checkpoint_ops);
+                (next.checkpoint_op, next.base_op, next.commit) = (op, op, next.commit.max(op));
+                WriteOperation::SaveCheckpoint(create_checkpoint(&next.log[..op]))
+            }
+            24 => {
+                let branch = self.extend_branch();
+                let op =
+                    self.rng.usize(count_common_entries(&next.log, &branch) + 1..=branch.len());
+                (next.log, next.base_op, next.commit) = (branch[..op].to_vec(), op, op);
+                if op > self.committed_log.len() {
+                    self.committed_log = next.log.clone();
+                }
+                WriteOperation::ResetLog(create_checkpoint(&next.log))
+            }
             0 => {
                 next.state.view = View(self.branches.len() as u32).max(next.state.view) + 1;
                 next.state.is_empty = self.rng.u8(..4) == 0;
                 WriteOperation::SaveState(next.state)
             }
-            1 if !next.log.is_empty() => {
-                let start = self.rng.usize(..next.log.len());
+            1 | 10 | 11 if !next.log.is_empty() => {
+                let start = self.rng.usize(next.base_op.saturating_sub(10)..next.log.len());
                 let end = self.rng.usize(start..next.log.len().min(start + 8));
                 WriteOperation::Repair(EntryRange::new(next.log[start..=end].to_vec()).unwrap())
             }
@@ -122,6 +146,8 @@ impl Model {
                 let completed_id = storage.writer.write_batch(&mut self.queue)?;
                 self.snapshots.drain(..completed_id.map_or(0, |id| id + 1 - first_id) as usize);
                 assert_eq!(self.snapshots.len(), self.queue.len() + 1);
+                assert!(storage.writer.get_trimmed_op() >= self.trimmed_op);
+                self.trimmed_op = storage.writer.get_trimmed_op();
             }
             15 => drop(storage.writer.run_idle_step()?),
             16 => drop(storage.preparer.run_step()?),
@@ -136,7 +162,11 @@ impl Model {
             _ if self.queue.is_empty() => {
                 // A read must not consume the scheduled power loss.
                 disk.restore_power();
-                let damaged_ops = compare_entries(&mut storage.reader, &self.snapshots[0].log);
+                // Reads already skip the ops of a trim whose save found the disk full.
+                storage.writer.write_batch(&mut self.queue)?;
+                let (log, trimmed_op) = (&self.snapshots[0].log, storage.writer.get_trimmed_op());
+                assert!(trimmed_op.0 as usize <= self.snapshots[0].base_op);
+                let damaged_ops = compare_retained_entries(&mut storage.reader, log, trimmed_op);
                 assert!(self.faults != Faults::Crashes || damaged_ops.is_empty());
             }
             _ => {}
@@ -155,16 +185,21 @@ impl Model {
         assert_opened_log(storage, &log);
         let commit = stored.commit.0 as usize;
         assert!(count_common_entries(&log, &self.committed_log) >= commit, "{stored:?}");
+        let checkpoint_op = stored.checkpoint.head.op.0 as usize;
+        let base_op = checkpoint_op.max(stored.trimmed_op.0 as usize);
 
         if self.faults != Faults::Arbitrary {
             let completed = &self.snapshots[0];
             let is_between = |before: &Snapshot, after: &Snapshot| {
-                count_common_entries(&log, &after.log) == length
+                (after.checkpoint_op, after.base_op) == (checkpoint_op, base_op)
+                    && count_common_entries(&log, &after.log) == length
                     && length >= count_common_entries(&before.log, &after.log)
             };
             let mut pairs = self.snapshots.iter().zip(self.snapshots.iter().skip(1));
-            assert!(log == completed.log || pairs.any(|(before, after)| is_between(before, after)));
-            assert!(commit >= completed.commit);
+            let is_completed = log == completed.log
+                && (completed.checkpoint_op, completed.base_op) == (checkpoint_op, base_op);
+            assert!(is_completed || pairs.any(|(before, after)| is_between(before, after)));
+            assert!(commit >= completed.commit && stored.trimmed_op >= self.trimmed_op);
             assert!(self.snapshots.iter().any(|snapshot| {
                 snapshot.state.is_empty == stored.durable_state.is_empty
                     && snapshot.state.view <= stored.durable_state.view
@@ -173,7 +208,9 @@ impl Model {
         }
         assert!(self.faults != Faults::Crashes || stored.damaged_ranges.is_empty());
         self.queue.clear();
-        self.snapshots = VecDeque::from([Snapshot { log, state: stored.durable_state, commit }]);
+        self.trimmed_op = stored.trimmed_op;
+        let state = stored.durable_state;
+        self.snapshots = VecDeque::from([Snapshot { log, state, commit, checkpoint_op, base_op }]);
     }
 
     fn damage_disk(&mut self, disk: &MemoryDisk, old_copy: &MemoryDisk) {
@@ -213,6 +250,8 @@ fn run_seed(seed: u64, faults: Faults) {
         segment_size: BLOCK_SIZE as u64 * rng.u64(1..40),
         spare_segment_count: rng.usize(1..3),
         max_history_run_count: rng.choice([0, 2, 128]).unwrap(),
+        log_retention: rng.choice([0, 1, 100_000, u64::MAX]).unwrap(),
+        max_log_size: rng.choice([50_000, 300_000, u64::MAX]).unwrap(),
         ..create_options()
     };
     let Fixture { disk, mut storage, .. } = Fixture::new(options.clone());
@@ -225,6 +264,8 @@ fn run_seed(seed: u64, faults: Faults) {
         queue: VecDeque::new(),
         next_id: 0,
         committed_log: Vec::new(),
+        has_checkpoints: rng.u8(..4) > 0,
+        trimmed_op: OpNumber(0),
     };
     let mut old_copy = MemoryDisk::clone(&disk);
     for _ in 0..8 {
@@ -235,8 +276,12 @@ fn run_seed(seed: u64, faults: Faults) {
                 FaultProbabilities { lost_write, misdirected_write, ..Default::default() };
             disk.set_fault_probabilities(probabilities);
         }
-        let has_failed = (0..50)
-            .any(|_| model.run_step(&mut storage, &disk).is_err_and(|error| !error.is_retryable()));
+        let mut has_error = false;
+        let has_failed = (0..50).any(|_| {
+            let result = model.run_step(&mut storage, &disk);
+            has_error |= result.is_err();
+            result.is_err_and(|error| !error.is_retryable())
+        });
         // Otherwise only the process ends, and unsynced data stays readable.
         if rng.bool() {
             disk.cut_power();
@@ -256,10 +301,15 @@ fn run_seed(seed: u64, faults: Faults) {
         disk.set_fault_probabilities(FaultProbabilities { lost_write, ..Default::default() });
         storage = open_with_crashes(&disk, &options, &mut rng);
         model.check_restart(&mut storage);
+        assert!(faults != Faults::Crashes || has_error || !storage.stored_state.has_discarded_tail);
     }
 }
 
-fn open_with_crashes(disk: &Arc<MemoryDisk>, options: &StorageOptions, rng: &mut Rng) -> Storage {
+pub(crate) fn open_with_crashes(
+    disk: &Arc<MemoryDisk>,
+    options: &StorageOptions,
+    rng: &mut Rng,
+) -> Storage {
     loop {
         if rng.bool() {
             disk.schedule_power_loss(rng.u64(..60));
@@ -275,27 +325,17 @@ fn open_with_crashes(disk: &Arc<MemoryDisk>, options: &StorageOptions, rng: &mut
     }
 }
 
-/// `STORAGE_SEEDS=first..end` selects other seeds than the default ones.
-fn run_seeds(faults: Faults) {
-    let seeds = std::env::var("STORAGE_SEEDS").unwrap_or_else(|_| "0..500".to_owned());
-    let (first_seed, end_seed) = seeds.split_once("..").expect("STORAGE_SEEDS is first..end");
-    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
-        let result = std::panic::catch_unwind(|| run_seed(seed, faults));
-        assert!(result.is_ok(), "{faults:?} failed with STORAGE_SEEDS={seed}..{}", seed + 1);
-    }
-}
-
 #[test]
 fn crashes_lose_no_completed_write() {
-    run_seeds(Faults::Crashes);
+    run_seeds(|seed| run_seed(seed, Faults::Crashes));
 }
 
 #[test]
 fn damage_to_synced_data_keeps_the_head_and_the_history() {
-    run_seeds(Faults::SyncedDamage);
+    run_seeds(|seed| run_seed(seed, Faults::SyncedDamage));
 }
 
 #[test]
 fn arbitrary_faults_never_yield_a_wrong_entry_or_a_failed_open() {
-    run_seeds(Faults::Arbitrary);
+    run_seeds(|seed| run_seed(seed, Faults::Arbitrary));
 }
