@@ -10,6 +10,7 @@ mod block;
 mod index_files;
 mod table;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -21,7 +22,9 @@ use self::block::{PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block};
 pub use self::index_files::CHUNK_INDEX_FILE_NAMES;
 use self::index_files::IndexFiles;
 use self::table::{ChunkTable, Reservation};
-use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
+use crate::disk::{
+    BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks, reserve_blocks,
+};
 use crate::error::StorageError;
 use crate::options::StorageOptions;
 
@@ -38,6 +41,11 @@ const MAX_ADDED_PAGE_COUNT: usize = 64;
 const RETAIN_BATCH_SIZE: usize = 1024;
 
 const POISON_MESSAGE: &str = "a thread panicked in the chunk store";
+
+thread_local! {
+    /// Holds at most one chunk. A new aligned buffer per read would cost a page fault per block.
+    static READ_BUFFER: Cell<Vec<Block>> = const { Cell::new(Vec::new()) };
+}
 
 /// The table as all threads share it. It is never locked during I/O.
 struct SharedTable(RwLock<ChunkTable>);
@@ -162,16 +170,18 @@ impl DiskChunkStore {
         // An empty range reads one block too, so that reading an empty chunk verifies it.
         let last_index = range.end.saturating_sub(1) / PAYLOAD_SIZE;
         let first_index = last_index.min(range.start / PAYLOAD_SIZE);
-        let mut blocks = Block::allocate_zeroed(last_index + 1 - first_index);
+        let mut buffer = READ_BUFFER.take();
+        let blocks = reserve_blocks(&mut buffer, last_index + 1 - first_index);
         let first_block = start + first_index as u64;
-        read_surviving_blocks(&*self.disk, CHUNK_FILE_NAME, first_block, &mut blocks)?;
+        read_surviving_blocks(&*self.disk, CHUNK_FILE_NAME, first_block, blocks)?;
         let mut bytes = Vec::with_capacity(range.len());
-        for (index, block) in (first_index..).zip(&blocks) {
+        for (index, block) in (first_index..).zip(&*blocks) {
             let Some(payload) = decode_block(id, index, block) else { return Ok(None) };
             let offset = index * PAYLOAD_SIZE;
             let end = PAYLOAD_SIZE.min(range.end - offset);
             bytes.extend_from_slice(&payload[range.start.saturating_sub(offset)..end]);
         }
+        READ_BUFFER.set(buffer);
         Ok(Some(bytes.into()))
     }
 
