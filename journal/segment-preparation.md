@@ -27,5 +27,4 @@ writer takes only to switch segments, and the writer takes the next segment in w
 
 The cost is one extra write of each byte, up to the preparer's pace of about 200 MB/s. That matters
 when several replicas saturate one disk. Recycling trimmed segments removes it: a recycled segment
-needs only a new number, because the position is under each header's checksum. Recycling will have to
-change one thing: `open` now takes any nonzero block after the last record as a torn write.
+needs only a new number, because the position is under each header's checksum. See `log-trimming.md`.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, StoredState};
 use vsrlog_core::types::{Checksum, Epoch, ReplicaId};
@@ -121,6 +122,11 @@ fn format_version_1_has_fixed_bytes() {
     fixture.append_entries(1, &[0, 0, 0]);
     fixture.replace_entries(2, 2, &[0], 2).unwrap();
     fixture.repair_entries(to_op_range(1..=1));
+    let content = [7; 5000];
+    fixture.storage.chunks.write_chunk(ChunkId::compute(&content), &content).unwrap();
+    fixture.storage.chunks.sync_chunks().unwrap();
+    fixture.save_checkpoint(2).unwrap();
+    fixture.reset_log(3, 2, 5).unwrap();
     fixture.run_idle_steps();
     let mut bytes = Vec::new();
     for (name, block) in fixture.disk.list_used_blocks() {
@@ -128,5 +134,5 @@ fn format_version_1_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "be134ca06b264a25784a7c80b1f9e5e9");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "b6eeb0c54c55f96bb3e7c736625d20b8");
 }
