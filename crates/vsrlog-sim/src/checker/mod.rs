@@ -4,4 +4,7 @@ mod bounds;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;
+mod restart;
+#[cfg(test)]
+mod tests;
 mod timestamps;

@@ -81,6 +81,10 @@ impl Driver {
                 _ => {}
             }
         }
+        self.cluster.heal_links();
+        if let Some(rule) = self.archive {
+            self.cluster.remove_rule(rule);
+        }
         for replica in self.cluster.iter_replicas() {
             // This also cancels a scheduled power loss.
             self.cluster.get_disk(replica).get_memory().restore_power();
@@ -288,7 +292,8 @@ impl Driver {
         deadline: Instant,
         client: ClientId,
     ) -> Result<(), ReplicaStopped> {
-        let Some(max_error) = self.cluster.get_protocol_checker().find_max_timestamp_error() else {
+        let Some(max_error) = self.cluster.get_protocol_checker().timestamps.find_max_error()
+        else {
             return Ok(());
         };
         let start_time = get_true_wall_time(self.cluster.get_time());
@@ -328,5 +333,23 @@ impl Driver {
             self.cluster
         );
         if has_stopped(&self.cluster) { Err(ReplicaStopped) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::message::Payload;
+
+    use super::*;
+    use crate::driver::Verbosity;
+
+    #[test]
+    #[should_panic(expected = "no progress")]
+    fn cluster_that_never_answers_is_caught() {
+        let mut driver = Driver::new(1, Verbosity::Silent);
+        driver.cluster.drop_packets(|packet| {
+            matches!(packet.message.payload, Payload::Reply(..) | Payload::Rejection(_))
+        });
+        driver.check_liveness();
     }
 }
