@@ -30,6 +30,9 @@ pub struct ProtocolConfig {
     pub rollback_tolerance: usize,
     /// The largest request or query.
     pub max_request_bytes: usize,
+    /// The size from which a request is worth extra messages and work that shorten its latency: every
+    /// replica counts its acknowledgements, previews it and answers it.
+    pub large_request_bytes: usize,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -75,6 +78,7 @@ impl Default for ProtocolConfig {
             max_clock_offset_ms: 500,
             rollback_tolerance: 1,
             max_request_bytes: MIB,
+            large_request_bytes: 32 * KIB,
             max_sessions: 65_536,
             max_requests_in_flight: 256,
             max_retained_reply_bytes: 256 * MIB,
@@ -125,6 +129,7 @@ impl ProtocolConfig {
             max_clock_offset_ms: 0, ONE_DAY_MS;
             rollback_tolerance: 0, crate::quorum::MAX_REPLICA_COUNT;
             max_request_bytes: 1, MAX_PAYLOAD_SIZE;
+            large_request_bytes: 1, u32::MAX;
             max_sessions: 1, u32::MAX;
             max_requests_in_flight: 1, u16::MAX;
             max_retained_reply_bytes: 1, MAX_BYTES;

@@ -55,6 +55,13 @@ pub trait StateMachine {
     /// The time of this call differs between replicas and must not affect any reply or snapshot.
     fn finish_checkpoint(&mut self) {}
 
+    /// Shows a large request while it waits for its commit and the state machine is idle, so that
+    /// lookups can be done ahead. It may change only caches: the request may never be applied, others
+    /// may be applied before it, and other replicas may not preview it.
+    fn preview_request(&mut self, request: &[u8]) {
+        let _ = request;
+    }
+
     /// Loads from the latest `checkpoint` whatever the following [`StateMachine::apply`] of `request`
     /// needs. It may change only caches, and is repeated after an error.
     fn prefetch_request(

@@ -112,6 +112,13 @@ impl Context {
         self.send(self.primary.get_replica(), payload);
     }
 
+    pub(super) fn send_to_backups(&mut self, payload: &Payload) {
+        let primary = self.primary.get_replica();
+        for replica in self.connected.iter().filter(|&replica| replica != primary) {
+            self.send(replica, payload.clone());
+        }
+    }
+
     /// Returns when to resend an unanswered message of `size` bytes.
     pub(super) fn draw_retry_time(&mut self, retry_count: u32, size: usize) -> Instant {
         let size_in_mib = size as f64 / f64::from(1 << 20);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::context::{Call, Context};
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
-    CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
+    AwaitReply, CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
 };
 use crate::types::{Instant, RegistrationNonce, RequestNumber, SessionId};
 
@@ -407,11 +407,16 @@ impl RequestPipeline {
     }
 
     fn transmit_request(&self, context: &mut Context, index: usize) {
-        if let (Some(session), Some(call)) = (self.get_session(), &self.numbered[index].call) {
-            let acknowledged = self.acknowledged;
+        if let (Session::Active { registered, .. }, Some(call)) =
+            (&self.session, &self.numbered[index].call)
+        {
+            let (session, acknowledged) = (registered.session, self.acknowledged);
             let number = acknowledged + (index as u64 + 1);
             let request = Request { session, number, acknowledged };
             context.send_to_primary(Payload::Request(request, call.body.clone()));
+            if call.body.get_bytes().len() >= registered.large_request_bytes as usize {
+                context.send_to_backups(&Payload::AwaitReply(AwaitReply { session, number }));
+            }
         }
     }
 }

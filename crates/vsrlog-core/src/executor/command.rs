@@ -8,7 +8,7 @@ use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Ma
 use crate::entry::EntryRange;
 use crate::message::{Message, ReplyMark};
 use crate::session::SessionSummary;
-use crate::types::{ConnectionId, RequestNumber, SessionId, View};
+use crate::types::{ClientAddress, ConnectionId, RequestNumber, SessionId, View};
 
 /// An instruction from the replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +23,10 @@ pub enum ExecutorCommand {
     /// Repeats the reply to a request, or to the registration if `number` is zero. Does nothing if
     /// it has not been applied yet.
     RepeatReply { session: SessionId, number: RequestNumber },
+    /// Sends the replies to the large requests of `session` up to `number` to `client` too.
+    AwaitReply { session: SessionId, number: RequestNumber, client: ClientAddress },
+    /// Shows the state machine a request that has not committed yet.
+    Preview(Bytes),
     /// Answers `query` from the current state.
     Read { connection: ConnectionId, read_id: u64, query: Bytes },
     /// Captures the state, whose last entry is a `Checkpoint`.
@@ -46,7 +50,7 @@ pub enum ExecutorEvent {
     SessionsLoaded { view: View, sessions: Vec<SessionSummary> },
     /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
     ReadAnswered { query_bytes: usize },
-    /// A [`ExecutorCommand::RouteReplies`] or [`ExecutorCommand::RepeatReply`] was performed.
+    /// A command that names a session was performed.
     SessionCommandDone,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.
     RestoreBegan,

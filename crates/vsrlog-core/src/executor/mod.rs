@@ -22,7 +22,7 @@ use crate::checkpoint::{
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest, Section};
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
-use crate::message::{Payload, ReadReply, RejectionReason, Reply, ReplyMark};
+use crate::message::{Payload, ReadReply, RejectionReason, ReplyMark};
 use crate::session::{Registration, SessionTable, ViewParameters};
 use crate::state_machine::{ApplyContext, StateMachine};
 use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
@@ -136,7 +136,9 @@ impl<S: StateMachine> Executor<S> {
                         emit,
                     );
                 }
-                ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. } => {
+                ExecutorCommand::RouteReplies { .. }
+                | ExecutorCommand::RepeatReply { .. }
+                | ExecutorCommand::AwaitReply { .. } => {
                     self.blocked_commands.push_back(command);
                 }
                 _ => {}
@@ -172,6 +174,11 @@ impl<S: StateMachine> Executor<S> {
                 self.repeat_reply(session, number, emit);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
+            ExecutorCommand::AwaitReply { session, number, client } => {
+                self.await_reply(session, number, client);
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            }
+            ExecutorCommand::Preview(ref request) => self.state_machine.preview_request(request),
             ExecutorCommand::Read { connection, read_id, ref query } => {
                 self.state_machine.prefetch_query(query, &self.checkpoint)?;
                 let (result, op) = (self.state_machine.read(query), self.state.applied.op);
@@ -254,8 +261,7 @@ impl<S: StateMachine> Executor<S> {
         self.state.reply_checksum = u128::from_le_bytes(checksum.0) as u64;
         // A boxed slice has no spare capacity that the reply budget would not count.
         let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
-        let (session, number) = (header.session, header.request_number);
-        self.send_reply(Reply { session, number, op: header.op }, reply.as_ref(), emit);
+        self.send_first_reply(header, reply.as_ref(), emit);
         self.state.sessions.record_reply(header, reply);
         Ok(())
     }
@@ -285,6 +291,7 @@ impl<S: StateMachine> Executor<S> {
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
         self.state_machine.restore(&self.checkpoint)?;
         self.routes.advance_view(state.applied.view);
+        self.routes.forget_awaited();
         self.state = state;
         Ok(())
     }

@@ -5,24 +5,30 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Executor, ExecutorEvent, ExecutorOutput};
-use crate::entry::{Body, LogHead};
+use crate::entry::{Body, EntryHeader, LogHead};
 use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionReason, Reply};
 use crate::session::RequestState;
-use crate::types::{ConnectionId, OpNumber, RequestNumber, SessionId, View};
+use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
-/// The connection of each session. Not replicated: only a primary has routes, so only it replies.
+/// A backup sends a reply only if the request is this many times larger, which bounds the traffic.
+const MIN_REQUEST_TO_REPLY_RATIO: usize = 16;
+
+/// The connections to which replies go. They are not replicated.
 #[derive(Debug, Default)]
 pub(super) struct Routes {
     /// The view whose primary this replica was when it learned the routes.
     view: View,
+    /// At the primary: the connection of each session.
     connections: BTreeMap<SessionId, ConnectionId>,
+    /// At a backup: the live sessions that await replies, and up to which request.
+    awaited: BTreeMap<SessionId, (ConnectionId, RequestNumber)>,
 }
 
 impl Routes {
     /// Forgets the routes of views before `view`, in which a session id may have had another owner.
     pub(super) fn advance_view(&mut self, view: View) {
         if view > self.view {
-            *self = Self { view, connections: BTreeMap::new() };
+            *self = Self { view, ..Self::default() };
         }
     }
 
@@ -40,10 +46,52 @@ impl Routes {
 
     pub(super) fn remove_route(&mut self, session: SessionId) {
         self.connections.remove(&session);
+        self.awaited.remove(&session);
+    }
+
+    pub(super) fn forget_awaited(&mut self) {
+        self.awaited.clear();
     }
 }
 
 impl<S> Executor<S> {
+    pub(super) fn await_reply(
+        &mut self,
+        session: SessionId,
+        number: RequestNumber,
+        client: ClientAddress,
+    ) {
+        if self
+            .state
+            .sessions
+            .find_registration(session)
+            .is_some_and(|it| it.owner == client.identity)
+        {
+            self.routes.awaited.insert(session, (client.connection, number));
+        }
+    }
+
+    /// Sends the reply to the request with `header`, which has just been applied.
+    pub(super) fn send_first_reply(
+        &self,
+        header: &EntryHeader,
+        body: Option<&Bytes>,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        let reply = Reply { session: header.session, number: header.request_number, op: header.op };
+        let request_size = header.body_size as usize;
+        if request_size >= self.config.large_request_bytes
+            && !self.routes.connections.contains_key(&reply.session)
+            && let Some(&(connection, last_number)) = self.routes.awaited.get(&reply.session)
+            && let Some(body) =
+                body.filter(|body| body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO)
+            && reply.number <= last_number
+        {
+            emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
+        }
+        self.send_reply(reply, body, emit);
+    }
+
     pub(super) fn repeat_reply(
         &self,
         session: SessionId,
@@ -77,13 +125,14 @@ impl<S> Executor<S> {
                 session,
                 session_timeout_ms: self.config.session_timeout_ms,
                 max_request_bytes: self.config.max_request_bytes as u32,
+                large_request_bytes: self.config.large_request_bytes as u32,
                 max_requests_in_flight: self.config.max_requests_in_flight.into(),
             };
             emit(self.address_payload(connection, Payload::Registered(registered)));
         }
     }
 
-    pub(super) fn send_reply(
+    fn send_reply(
         &self,
         reply: Reply,
         body: Option<&Bytes>,

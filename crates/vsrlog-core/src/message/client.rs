@@ -24,8 +24,10 @@ define_wire_struct! {
         session_timeout_ms: u64,
         /// The largest request that the primary admits, in bytes.
         max_request_bytes: u32,
+        /// The size from which a request is accompanied by [`AwaitReply`].
+        large_request_bytes: u32,
         /// The largest allowed value of `number - acknowledged` in a [`Request`].
-        max_requests_in_flight: u32,
+        max_requests_in_flight: u64,
     }
 }
 
@@ -51,6 +53,17 @@ define_wire_struct! {
         number: RequestNumber,
         /// The request's position in the log.
         op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Asks a backup to send the [`Reply`] too, if it is much smaller than the request. A backup in
+    /// the client's zone learns of the commit a round trip before the primary's reply can arrive.
+    AwaitReply {
+        /// The session.
+        session: SessionId,
+        /// The last request to answer.
+        number: RequestNumber,
     }
 }
 

@@ -210,6 +210,7 @@ define_commands! {
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
+        AwaitReply = 69,
         Registered = 128,
         Rejection = 131,
         ViewNotice = 132,

@@ -62,6 +62,7 @@ pub enum Payload {
     // From a client.
     Register(Register),
     Request(Request, Body),
+    AwaitReply(AwaitReply),
     CloseSession(CloseSession),
     Read(Read, Body),
     RequestStatus(StatusQuery),
@@ -116,6 +117,7 @@ impl Payload {
             | Self::ReadIndex(_) => Lane::Control,
             Self::Register(_)
             | Self::Request(..)
+            | Self::AwaitReply(_)
             | Self::CloseSession(_)
             | Self::Read(..)
             | Self::RequestStatus(_) => Lane::FromClient,

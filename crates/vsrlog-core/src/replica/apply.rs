@@ -7,7 +7,8 @@ use super::{Phase, Replica};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
-use crate::types::OpNumber;
+use crate::message::{AwaitReply, Standing};
+use crate::types::{ClientAddress, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ApplyFeed {
@@ -16,6 +17,7 @@ pub(super) struct ApplyFeed {
     window: ByteWindow,
     /// Loaded entries after `sent_op`.
     held_entries: Option<EntryRange>,
+    previewed_op: OpNumber,
     /// The size of the entries sent since the last `Checkpoint` entry.
     bytes_since_checkpoint: usize,
     /// The restores that the executor has not seen yet. Until it has, its reports are of a state
@@ -83,6 +85,18 @@ impl Replica {
         self.actions.push_back(Action::Execute(command));
     }
 
+    pub(super) fn handle_await_reply(
+        &mut self,
+        client: ClientAddress,
+        AwaitReply { session, number }: AwaitReply,
+    ) {
+        if self.standing == Standing::Verified
+            && self.apply_feed.session_command_count < self.config.max_pipeline_ops
+        {
+            self.send_session_command(ExecutorCommand::AwaitReply { session, number, client });
+        }
+    }
+
     /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
     pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
         self.apply_feed = ApplyFeed {
@@ -130,6 +144,21 @@ impl Replica {
             if let Some(entries) = entries.slice_ops(next_op, last_op) {
                 self.send_entries(entries);
             }
+        }
+        self.send_preview();
+    }
+
+    /// Uses the executor's idle time for the next large request, while that waits for its commit.
+    fn send_preview(&mut self) {
+        let feed = &mut self.apply_feed;
+        if feed.sent_op == self.log.get_commit()
+            && feed.window.get_bytes() < self.config.large_request_bytes
+            && let Some(entry) = self.log.find_large_request_after(feed.sent_op)
+            && entry.get_header().op > feed.previewed_op
+        {
+            feed.previewed_op = entry.get_header().op;
+            self.actions
+                .push_back(Action::Execute(ExecutorCommand::Preview(entry.get_body().clone())));
         }
     }
 

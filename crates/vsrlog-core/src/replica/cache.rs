@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::entry::{Entry, EntryRange};
+use crate::entry::{Entry, EntryKind, EntryRange};
 use crate::types::OpNumber;
 
 /// Consecutive entries that end at the head of the log.
@@ -10,21 +10,43 @@ use crate::types::OpNumber;
 pub(super) struct EntryCache {
     ranges: VecDeque<EntryRange>,
     total_bytes: usize,
+    /// The requests among `ranges` whose bodies have at least `large_request_bytes`.
+    large_requests: VecDeque<Entry>,
+    large_request_bytes: usize,
 }
 
 impl EntryCache {
+    pub(super) fn new(large_request_bytes: usize) -> Self {
+        Self { large_request_bytes, ..Self::default() }
+    }
+
+    pub(super) fn find_large_request_after(&self, op: OpNumber) -> Option<&Entry> {
+        self.large_requests
+            .get(self.large_requests.partition_point(|entry| entry.get_header().op <= op))
+    }
+
     pub(super) fn get_first_op(&self) -> Option<OpNumber> {
         self.ranges.front().map(EntryRange::get_first_op)
     }
 
     pub(super) fn push_range(&mut self, entries: EntryRange) {
         self.total_bytes += entries.compute_encoded_size();
+        let is_large = |entry: &&Entry| {
+            entry.get_body().len() >= self.large_request_bytes
+                && entry.get_header().kind == EntryKind::Request
+        };
+        self.large_requests.extend(entries.iter().filter(is_large).cloned());
         self.ranges.push_back(entries);
     }
 
     pub(super) fn truncate_after(&mut self, op: OpNumber) {
         while let Some(entries) = self.ranges.pop_back_if(|entries| entries.get_last_op() > op) {
             self.total_bytes -= entries.compute_encoded_size();
+            while self
+                .large_requests
+                .pop_back_if(|entry| entry.get_header().op >= entries.get_first_op())
+                .is_some()
+            {}
             if let Some(prefix) = entries.slice_ops(OpNumber(0), op) {
                 self.push_range(prefix);
             }
@@ -39,6 +61,11 @@ impl EntryCache {
                 self.ranges.pop_front_if(|range| range.get_last_op() <= synced_op)
         {
             self.total_bytes -= entries.compute_encoded_size();
+            while self
+                .large_requests
+                .pop_front_if(|entry| entry.get_header().op <= entries.get_last_op())
+                .is_some()
+            {}
         }
     }
 

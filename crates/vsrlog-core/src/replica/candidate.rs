@@ -263,7 +263,11 @@ impl Replica {
         for (replica, vote) in votes {
             start.voter_boot_ids[replica.to_index()] = vote.fields.boot_id;
         }
-        self.phase = Phase::Primary(Box::new(Primary::new(start, self.get_now())));
+        self.phase = Phase::Primary(Box::new(Primary {
+            start,
+            started_at: self.get_now(),
+            admission: Default::default(),
+        }));
         let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
         self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));

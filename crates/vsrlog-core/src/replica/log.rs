@@ -12,7 +12,7 @@ use super::action::{Action, Actions, TraceEvent};
 use super::cache::EntryCache;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
-use crate::entry::{EntryRange, LogHead};
+use crate::entry::{Entry, EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
@@ -68,6 +68,7 @@ pub(super) struct Log {
     synced_view: View,
     unsynced_bytes: usize,
     cache: EntryCache,
+
     /// The ops that cannot be read from disk.
     damaged_ops: RangeInclusiveSet<u64>,
     /// The subset of `damaged_ops` for which no repair is being written.
@@ -102,7 +103,7 @@ impl Log {
             synced_op: stored.head.op,
             synced_view: stored.durable_state.view,
             unsynced_bytes: 0,
-            cache: EntryCache::default(),
+            cache: EntryCache::new(config.large_request_bytes),
             missing_ops: damaged_ops.clone(),
             damaged_ops,
             pending_writes: VecDeque::new(),
@@ -155,6 +156,11 @@ impl Log {
     pub(super) fn contains_entry(&self, entry: &LogHead) -> bool {
         entry.op <= self.commit
             || entry.op <= self.head.op && self.history.find_view(entry.op) == Some(entry.view)
+    }
+
+    /// Returns the first large request after `op` that is still in memory.
+    pub(super) fn find_large_request_after(&self, op: OpNumber) -> Option<&Entry> {
+        self.cache.find_large_request_after(op)
     }
 
     pub(super) fn get_synced_op(&self) -> OpNumber {
@@ -230,7 +236,7 @@ impl Log {
         let op = checkpoint.head.op;
         assert!(!self.contains_entry(&checkpoint.head));
         self.truncate_after(self.commit);
-        self.cache = EntryCache::default();
+        self.cache.truncate_after(OpNumber(0));
         (self.head, self.commit, self.history) =
             (checkpoint.head, op, checkpoint.get_view_run().into());
         self.record_trimmed(op);

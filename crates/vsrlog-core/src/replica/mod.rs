@@ -60,7 +60,7 @@ use self::clock::Clock;
 use self::determinism::Determinism;
 use self::election::Election;
 use self::log::{Log, Reader};
-use self::normal::{Backup, Primary};
+use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
 use self::range_server::RangeServer;
 use self::reads::Reads;
@@ -119,6 +119,7 @@ pub struct Replica {
     has_space: bool,
     /// The highest op that any replica has reported as committed. The log may not hold it yet.
     known_commit: OpNumber,
+    acknowledgements: Acknowledgements,
     log: Log,
     clock: Clock,
     peers: Peers,
@@ -161,6 +162,7 @@ impl Replica {
             has_discarded_tail: stored.has_discarded_tail,
             has_space: true,
             known_commit: stored.commit,
+            acknowledgements: Acknowledgements::default(),
             log: Log::new(stored, &config),
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
@@ -272,6 +274,7 @@ impl Replica {
                 self.queue_submission(client, Submission::Request(request, body))
             }
             Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
+            Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
             _ => {}
         }

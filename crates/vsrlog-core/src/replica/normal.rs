@@ -3,6 +3,9 @@
 //! The primary sends new entries to the backups while it writes them, once, and keeps no state for
 //! retransmission: a backup that finds a gap fetches it (see `repair`). Backups acknowledge
 //! cumulatively what they have synced.
+//!
+//! After a large request, acknowledgements go to every replica, and each applies the commit rule by
+//! itself. A backup in the client's zone then answers a round trip earlier than the primary could.
 
 use super::admission::Admission;
 use super::target::{TargetLog, find_authentic_prefix};
@@ -18,18 +21,6 @@ pub(super) struct Primary {
     pub(super) start: StartView,
     pub(super) started_at: Instant,
     pub(super) admission: Admission,
-    acknowledged_ops: [OpNumber; MAX_REPLICA_COUNT],
-}
-
-impl Primary {
-    pub(super) fn new(start: StartView, started_at: Instant) -> Self {
-        Self {
-            start,
-            started_at,
-            admission: Admission::default(),
-            acknowledged_ops: Default::default(),
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -38,15 +29,13 @@ pub(super) struct Backup {
     pub(super) target: TargetLog,
     /// When the primary last showed that it leads this view.
     pub(super) primary_heard_at: Instant,
-    last_sent_op: OpNumber,
-    resend_timer: ResendTimer,
 }
 
-impl Backup {
-    pub(super) fn new(start: StartView, target: TargetLog, now: Instant) -> Self {
-        let (last_sent_op, resend_timer) = Default::default();
-        Self { start, target, primary_heard_at: now, last_sent_op, resend_timer }
-    }
+/// The acknowledgements of the current view.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Acknowledgements {
+    ops: [OpNumber; MAX_REPLICA_COUNT],
+    resend_timer: ResendTimer,
 }
 
 impl Phase {
@@ -155,40 +144,42 @@ impl Replica {
         self.log.get_durable_op().min(self.get_matched_op())
     }
 
+    /// Records an acknowledgement that `sender` gave in the current view.
     pub(super) fn handle_prepare_ok(&mut self, sender: ReplicaId, op: OpNumber) {
-        if let Phase::Primary(primary) = &mut self.phase
-            && op <= self.log.get_head().op
-        {
-            let acknowledged_op = &mut primary.acknowledged_ops[sender.to_index()];
-            *acknowledged_op = op.max(*acknowledged_op);
-        }
+        let acknowledged_op = &mut self.acknowledgements.ops[sender.to_index()];
+        *acknowledged_op = op.max(*acknowledged_op);
     }
 
     pub(super) fn advance_normal_operation(&mut self) {
-        let (op, now, primary_id) =
-            (self.get_acknowledged_op(), self.get_now(), self.get_primary());
-        match &mut self.phase {
-            Phase::Primary(primary) => {
-                primary.acknowledged_ops[self.id.to_index()] = op;
-                let replicated_op = self.membership.find_replicated_value(primary.acknowledged_ops);
-                // R copies of an entry from an earlier view do not commit it: a log that ends in a
-                // view between the two would still outrank them. It commits with `ViewStart`.
-                if replicated_op >= primary.start.view_start_op {
-                    self.known_commit = self.known_commit.max(replicated_op);
-                }
-                self.log.advance_commit(self.known_commit.min(self.log.get_head().op));
+        let Some((&StartView { view_start_op, .. }, _)) = self.find_view_start() else { return };
+        self.send_acknowledgement();
+        let replicated_op = self.membership.find_replicated_value(self.acknowledgements.ops);
+        // R copies of an entry from an earlier view do not commit it: a log that ends in a view
+        // between the two would still outrank them. It commits with `ViewStart`.
+        if replicated_op >= view_start_op {
+            self.learn_commit(replicated_op);
+        }
+        self.log.advance_commit(self.known_commit.min(self.get_matched_op()));
+    }
+
+    fn send_acknowledgement(&mut self) {
+        let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
+        let previous_op = self.acknowledgements.ops[self.id.to_index()];
+        self.handle_prepare_ok(self.id, op);
+        let is_for_all = (self.log.find_large_request_after(previous_op))
+            .is_some_and(|entry| entry.get_header().op <= op);
+        // Heartbeats repeat the acknowledgement, but they are not relayed.
+        let needs_resend = op > self.known_commit
+            && !self.peers.get_linked().contains(primary)
+            && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
+        if op > previous_op || needs_resend {
+            let linked = self.peers.get_linked();
+            for replica in self
+                .iter_other_replicas()
+                .filter(|&it| it == primary || is_for_all && linked.contains(it))
+            {
+                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op }));
             }
-            Phase::Backup(backup) => {
-                // Heartbeats repeat the acknowledgement, but they are not relayed.
-                let needs_resend = op > self.known_commit
-                    && !self.peers.get_linked().contains(primary_id)
-                    && backup.resend_timer.poll_due(now, self.peers.get_resend_interval());
-                if op > backup.last_sent_op || needs_resend {
-                    backup.last_sent_op = op;
-                    self.send_to_replica(primary_id, Payload::PrepareOk(PrepareOk { op }));
-                }
-            }
-            Phase::Observer | Phase::Voter(_) => {}
         }
     }
 }

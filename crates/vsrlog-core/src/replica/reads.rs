@@ -171,11 +171,11 @@ impl Replica {
         if self.reads.round.is_none()
             && !self.reads.waiting.is_empty()
             && self.standing == Standing::Verified
-            && let Some((start, _)) = self.find_view_start()
+            && self.find_view_start().is_some()
         {
-            // An earlier primary may have replied for ops that this one does not yet know to be
-            // committed. They all precede `ViewStart`.
-            let op = self.log.get_commit().max(start.view_start_op);
+            // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
+            // that this primary does not yet know to be committed. None of them is beyond its head.
+            let op = self.log.get_head().op;
             let reads = std::mem::take(&mut self.reads.waiting);
             let confirmed = [self.id].into_iter().collect();
             self.reads.round_number += 1;

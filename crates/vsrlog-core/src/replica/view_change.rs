@@ -6,7 +6,7 @@
 
 use super::action::TraceEvent;
 use super::candidate::Candidate;
-use super::normal::Backup;
+use super::normal::{Acknowledgements, Backup};
 use super::recovery::RecoveryProgress;
 use super::target::TargetLog;
 use super::{Phase, Replica, ResendTimer};
@@ -42,6 +42,7 @@ impl Replica {
                 candidate,
             })
         };
+        self.acknowledgements = Acknowledgements::default();
         self.recovery = RecoveryProgress::default();
         self.election.record_new_view(self.get_now());
         self.repair.abandon_extension();
@@ -121,7 +122,8 @@ impl Replica {
         // A restarted primary has forgotten which ops it assigned, so it takes no part in its view.
         if describes_view && self.find_view_start().is_none() && self.get_primary() != self.id {
             let target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
-            self.phase = Phase::Backup(Box::new(Backup::new(start, target, self.get_now())));
+            self.phase =
+                Phase::Backup(Box::new(Backup { start, target, primary_heard_at: self.get_now() }));
             self.is_heartbeat_due = true;
         }
     }

@@ -69,6 +69,12 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::finish_checkpoint", None, call);
     }
 
+    fn preview_request(&mut self, request: &[u8]) {
+        self.tracker.track_call("StateMachine::preview_request", None, || {
+            self.inner.preview_request(request)
+        });
+    }
+
     fn prefetch_request(
         &mut self,
         context: &ApplyContext,
