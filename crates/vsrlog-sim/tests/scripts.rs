@@ -80,3 +80,40 @@ fn damaged_entry_is_repaired_from_a_peer() {
     assert_eq!(cluster.list_damaged_ops(D), []);
     assert_eq!(cluster.get_coverage().count_event(TraceEvent::RepairedDamage), 1);
 }
+
+/// Random seeds almost never have one replica lead twice with such an acknowledgement in flight.
+#[test]
+fn acknowledgement_of_an_earlier_view_does_not_count() {
+    let zones = vec![0, 1, 2, 3, 4];
+    let mut cluster = Cluster::start(ClusterOptions { zones, ..Default::default() });
+    let [first_client, second_client] = [cluster.add_client(), cluster.add_client()];
+    cluster.commit_request(first_client);
+    cluster.commit_request(second_client);
+    // B acknowledges ten ops that the next view discards.
+    cluster.isolate_replicas(&[A, B]);
+    let acknowledgements = cluster.copy_packets(|packet| {
+        packet.source == B && matches!(packet.message.payload, Payload::PrepareOk(_))
+    });
+    let old_op = cluster.get_commit() + 10;
+    (0..10).for_each(|_| _ = cluster.submit_request(first_client));
+    cluster.run_for(cluster.get_suspicion_timeout() / 2);
+    assert_eq!(cluster.get_status(B).synced_op, old_op);
+    cluster.remove_rule(acknowledgements);
+    cluster.restart_client(first_client);
+    cluster.wait_for_primary_after(View(1));
+    // A leads again, and only C receives its new entries.
+    cluster.heal_links();
+    cluster.wait_for_convergence();
+    cluster.cut_links(&[B, C, D, E], &[B, C, D, E]);
+    cluster.wait_until(|cluster| cluster.find_primary() == Some(A));
+    let commit = cluster.commit_request(second_client).op;
+    cluster.isolate_replicas(&[A, C]);
+    (0..10).for_each(|_| _ = cluster.submit_request(second_client));
+    cluster.wait_until(|cluster| cluster.get_status(C).synced_op >= old_op);
+
+    cluster.replay_packets(acknowledgements);
+    cluster.run_for(cluster.get_suspicion_timeout() / 2);
+
+    assert!(commit < old_op);
+    assert_eq!(cluster.get_status(A).commit, commit);
+}
