@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::Serialize;
-use vsrlog::{Client, ClientError, Config, ReplicaId, ReplicaStatus, Role, WaitReason};
+use vsrlog::{
+    Client, ClientError, Config, ReplicaId, ReplicaStatus, Role, TransferProgress, WaitReason,
+};
 
 use super::{ConfigArguments, create_connector, format_table, run_async};
 
@@ -99,7 +101,8 @@ impl ClusterStatus {
 
     /// Formats the table, and the explanation unless the caller reports it as an error.
     pub(super) fn format_report(&self) -> String {
-        let header = "REPLICA ADDRESS ZONE ROLE STANDING VIEW HEAD COMMIT APPLIED".split(' ');
+        let header =
+            "REPLICA ADDRESS ZONE ROLE STANDING VIEW HEAD COMMIT APPLIED CHECKPOINT".split(' ');
         let mut rows = vec![header.map(str::to_owned).collect()];
         let mut notes = String::new();
         for ReplicaReport { id, address, zone, status, error } in &self.replicas {
@@ -112,6 +115,7 @@ impl ClusterStatus {
                     status.head.op.to_string(),
                     status.commit.to_string(),
                     status.applied_op.to_string(),
+                    status.checkpoint.head.op.to_string(),
                 ]),
                 None => row.push("unreachable".to_owned()),
             }
@@ -123,12 +127,45 @@ impl ClusterStatus {
             {
                 notes += &format!("replica {id}: {note}\n");
             }
+            for note in status.iter().flat_map(list_checkpoint_notes) {
+                notes += &format!("replica {id}: {note}\n");
+            }
         }
         if self.is_serving {
             notes += &format!("{}\n", self.explanation);
         }
         format_table(&rows) + &notes
     }
+}
+
+/// Describes a replica's state transfer, its problems with checkpoints, and any divergence.
+fn list_checkpoint_notes(status: &ReplicaStatus) -> impl Iterator<Item = String> {
+    let damaged_chunk_count = status.damaged_chunk_count;
+    let notes = [
+        status.transfer.map(|transfer| {
+            let TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. } = transfer;
+            let progress = format_progress(total_bytes, remaining_bytes, remaining_ms);
+            format!("fetching the checkpoint at op {op}: {progress}")
+        }),
+        (status.is_waiting_for_checkpoint)
+            .then(|| "applying waits until the previous checkpoint is written".to_owned()),
+        (damaged_chunk_count > 0)
+            .then(|| format!("damaged chunks that await repair: {damaged_chunk_count}")),
+        status.divergence.map(|divergence| format!("warning: {divergence}")),
+    ];
+    notes.into_iter().flatten()
+}
+
+fn format_progress(total_bytes: u64, remaining_bytes: u64, remaining_ms: Option<u64>) -> String {
+    let stored_bytes = total_bytes.saturating_sub(remaining_bytes);
+    let Some(percentage) = (stored_bytes * 100).checked_div(total_bytes) else {
+        return "waiting for its manifest".to_owned();
+    };
+    let [stored_mib, total_mib] = [stored_bytes, total_bytes].map(|size| size as f64 / 1_048_576.0);
+    let remaining_time = remaining_ms.map_or("remaining time unknown".to_owned(), |remaining_ms| {
+        format!("about {} s remaining", remaining_ms.div_ceil(1_000))
+    });
+    format!("{stored_mib:.1} of {total_mib:.1} MiB ({percentage}%), {remaining_time}")
 }
 
 /// Returns whether the cluster can commit, and a sentence that says so or says what it waits for.
@@ -170,4 +207,22 @@ fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool,
             (None, None) => "no replica answers; check that the cluster is running".to_owned(),
         };
     (false, explanation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfer_progress_shows_size_and_remaining_time() {
+        assert_eq!(format_progress(0, 100, None), "waiting for its manifest");
+        assert_eq!(
+            format_progress(8 << 20, 8 << 20, None),
+            "0.0 of 8.0 MiB (0%), remaining time unknown"
+        );
+        assert_eq!(
+            format_progress(8 << 20, 2 << 20, Some(2_100)),
+            "6.0 of 8.0 MiB (75%), about 3 s remaining"
+        );
+    }
 }

@@ -127,7 +127,8 @@ proptest! {
     fn replies_and_manifests_do_not_depend_on_restores_failures_or_finish_times(
         id_budget in select(vec![50, 250, 400, u64::MAX]),
         steps in vec((generate_step(), any::<bool>()), 1..60),
-        replicas in [(Just(0), any::<u64>()), (select(vec![0, 30, 100, 10_000]), any::<u64>())],
+        id_cache_size in select(vec![0, 30, 100, 10_000]),
+        seeds in any::<[u64; 2]>(),
     ) {
         let (mut log, mut time_ms, mut sample) = (Vec::new(), START_MS, Vec::new());
         for (step, is_followed_by_checkpoint) in steps {
@@ -145,6 +146,7 @@ proptest! {
             let queries = encode_queries(&ACCOUNT_IDS, &sample);
             log.push(LogEntry { time_ms, request, queries, is_followed_by_checkpoint });
         }
+        let replicas = [(0, seeds[0]), (id_cache_size, seeds[1])];
         compare_replicas(LedgerLimits { id_budget, ..LedgerLimits::default() }, &log, replicas);
     }
 }

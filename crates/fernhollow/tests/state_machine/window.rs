@@ -1,7 +1,7 @@
 //! The id window: its edges, its budget, and the reuse of forgotten partitions.
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
-use fernhollow::{Ledger, LedgerLimits, Transfer, TransferState};
+use fernhollow::{LedgerLimits, Transfer, TransferState};
 
 use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_transfer};
 

@@ -32,7 +32,7 @@ impl<const N: usize> Layout<N> {
     /// Splits the start of a chunk into its layout and the bytes that follow.
     pub(super) fn split_chunk(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (layout, remainder) = Self::read_from_prefix(bytes).ok()?;
-        layout.widths.iter().all(|&width| width <= 16).then_some((layout, remainder))
+        { layout.widths }.iter().all(|&width| width <= 16).then_some((layout, remainder))
     }
 
     pub(super) fn count_rows(&self) -> usize {
@@ -41,7 +41,7 @@ impl<const N: usize> Layout<N> {
 
     #[inline]
     pub(super) fn get_row_size(&self) -> usize {
-        self.widths.iter().map(|&width| usize::from(width)).sum()
+        { self.widths }.iter().map(|&width| usize::from(width)).sum()
     }
 
     /// Appends `rows`, which are those that the layout was fitted to.
