@@ -143,6 +143,7 @@ impl StateMachine for Ledger {
     }
 
     fn finish_checkpoint(&mut self) {
+        self.accounts.shadow = None;
         self.history.evict_frozen_partitions();
     }
 
