@@ -7,7 +7,6 @@ use std::{io, thread};
 
 use zerocopy::FromZeros;
 
-use super::checkpoint::shadow::{PAGE_ROWS, Shadow};
 use crate::records::{Account, AccountState};
 use crate::table::{
     AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
@@ -45,9 +44,6 @@ pub(super) struct AccountTable {
     totals: Column<Totals>,
     index: HashIndex,
     index_pool: IndexPool,
-    mode: Option<String>,
-    copy: Column<Totals>,
-    pub(super) shadow: Option<std::sync::Arc<Shadow>>,
 }
 
 impl AccountTable {
@@ -58,9 +54,6 @@ impl AccountTable {
             totals: Column::new(capacity)?,
             index: HashIndex::new(&mut index_pool, capacity),
             index_pool,
-            mode: std::env::var("LEDGER_CAPTURE").ok(),
-            copy: Column::new(capacity)?,
-            shadow: None,
         })
     }
 
@@ -82,7 +75,7 @@ impl AccountTable {
         load_fields: impl FnOnce(&mut [AccountFields]) -> Result<(), E> + Send,
         load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
     ) -> Result<(), E> {
-        let Self { fields, totals, index, index_pool, .. } = self;
+        let Self { fields, totals, index, index_pool } = self;
         let (fields, totals) =
             (fields.append_rows(account_count), totals.append_rows(account_count));
         thread::scope(|scope| {
@@ -152,9 +145,6 @@ impl AccountTable {
         let row = self.count_accounts();
         self.fields.append_rows(1)[0] = AccountFields { id, ledger, code, flags };
         self.totals.append_rows(1);
-        if self.mode.is_some() {
-            self.copy.append_rows(1);
-        }
         self.index.insert_row(&mut self.index_pool, hash, row as AccountRow);
     }
 
@@ -170,24 +160,7 @@ impl AccountTable {
 
     #[inline]
     pub(super) fn get_totals_mut(&mut self, row: AccountRow) -> &mut Totals {
-        if let Some(shadow) = &self.shadow {
-            shadow.preserve_page(row as usize / PAGE_ROWS);
-        }
         &mut self.totals[row as usize]
-    }
-
-    pub(super) fn capture_shadow(&mut self) -> Option<std::sync::Arc<Shadow>> {
-        let is_copy = self.mode.as_ref()? == "copy";
-        if is_copy {
-            self.copy.copy_from_slice(&self.totals);
-        }
-        let row_count = self.totals.len();
-        let states =
-            (0..row_count.div_ceil(PAGE_ROWS)).map(|_| (2 * u8::from(is_copy)).into()).collect();
-        let (source, target) = (self.totals.as_ptr() as usize, self.copy.as_mut_ptr() as usize);
-        let shadow = std::sync::Arc::new(Shadow { states, source, target, row_count });
-        self.shadow = (!is_copy).then(|| shadow.clone());
-        Some(shadow)
     }
 
     pub(super) fn get_account(&self, row: AccountRow) -> Account {

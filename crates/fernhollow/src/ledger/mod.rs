@@ -143,7 +143,6 @@ impl StateMachine for Ledger {
     }
 
     fn finish_checkpoint(&mut self) {
-        self.accounts.shadow = None;
         self.history.evict_frozen_partitions();
     }
 

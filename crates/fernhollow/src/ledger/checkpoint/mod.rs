@@ -11,7 +11,6 @@ mod field_chunks;
 mod id_chunks;
 mod packing;
 mod runs;
-pub(super) mod shadow;
 mod total_chunks;
 
 use std::num::NonZero;
@@ -63,7 +62,6 @@ impl Header {
 struct LedgerSnapshot {
     header: Header,
     previous: CaptureMark,
-    shadow: Option<Arc<shadow::Shadow>>,
     fields: SharedRows<AccountFields>,
     new_records: Arc<Mutex<Column<TransferRecord>>>,
 }
@@ -73,10 +71,7 @@ impl Snapshot for LedgerSnapshot {
         let mut records = self.new_records.lock().map_err(CheckpointError::from_cause)?;
         writer.write_value(&self.header)?;
         field_chunks::write_fields(writer, &self.fields, self.previous.account_count)?;
-        match &self.shadow {
-            Some(shadow) => total_chunks::write_shadow(writer, shadow)?,
-            None => total_chunks::write_totals(writer, &records, self.header.checkpoint_count)?,
-        }
+        total_chunks::write_totals(writer, &records, self.header.checkpoint_count)?;
         let expired_periods = self.previous.first_period..self.header.window.get_first_period();
         id_chunks::write_records(writer, &mut records, expired_periods)
     }
@@ -95,8 +90,7 @@ impl Ledger {
         };
         let previous = std::mem::replace(&mut self.capture_mark, header.get_mark());
         let new_records = self.history.capture_records(self.id_cache_size);
-        let shadow = self.accounts.capture_shadow();
-        Box::new(LedgerSnapshot { shadow, header, previous, fields, new_records })
+        Box::new(LedgerSnapshot { header, previous, fields, new_records })
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {

@@ -144,25 +144,3 @@ fn add_stored_runs(
     }
     Ok(())
 }
-
-pub(super) fn write_shadow(
-    writer: &mut CheckpointWriter<'_>,
-    shadow: &super::shadow::Shadow,
-) -> Result<(), CheckpointError> {
-    use super::shadow::PAGE_ROWS;
-    let mut totals = Vec::new();
-    for (index, first_row) in (0..shadow.row_count).step_by(GROUP_ACCOUNTS).enumerate() {
-        totals.resize(GROUP_ACCOUNTS.min(shadow.row_count - first_row), Totals::new_zeroed());
-        for (page, rows) in (first_row / PAGE_ROWS..).zip(totals.chunks_mut(PAGE_ROWS)) {
-            shadow.read_page(page, rows);
-        }
-        let rows = totals.iter().copied().enumerate();
-        let bytes = encode_run(rows.filter(|(_, totals)| totals.debits | totals.credits > 0));
-        let group = Group::new(ChunkKind::Totals, index);
-        group.remove_runs(writer, 0);
-        for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-            writer.write_chunk(group.compose_key(0, suffix), chunk)?;
-        }
-    }
-    Ok(())
-}
