@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p fernhollow --example apply_benchmark`
 
+#[path = "../../src/allocator.rs"]
+mod allocator;
 mod driver;
 mod store;
 
@@ -18,9 +20,6 @@ use rand_distr::Zipf;
 use vsrlog::StateMachine;
 
 use crate::driver::{CheckpointCost, LedgerDriver};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
 const BATCH_SIZE: u64 = MAX_BATCH_SIZE as u64;
@@ -287,6 +286,7 @@ fn format_peak_memory() -> String {
 }
 
 fn main() -> anyhow::Result<()> {
+    allocator::retain_freed_memory();
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let interval_bytes = (arguments.checkpoint_interval_mib as usize) << 20;

@@ -189,7 +189,7 @@ impl IdHistory {
     }
 
     /// Returns the record of `id`, which must have been passed to the latest `fetch_records`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_record(&self, id: u128, hash: IdHash) -> Option<&TransferRecord> {
         let period = self.get_period_records(id);
         let record =
@@ -255,9 +255,9 @@ impl IdHistory {
         assert!(self.frozen_periods.is_empty(), "the previous checkpoint is not finished");
         let mut record_count = 0;
         let last_frozen_period = self.active_periods.iter().copied().rfind(|&period| {
-            let partition = self.periods[get_ring_slot(period)].active.as_ref();
-            record_count += partition.map_or(0, |partition| partition.count_records());
-            record_count > cache_size
+            // This also counts evicted records, but saves a cache miss for each of up to 21,000 periods.
+            record_count += self.window.period_record_counts[get_ring_slot(period)];
+            record_count > cache_size as u64
         });
         if let Some(period) = last_frozen_period {
             let cached_periods = self.active_periods.split_off(&(period + 1));

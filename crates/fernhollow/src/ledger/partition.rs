@@ -45,10 +45,6 @@ impl Partition {
         self.index.release_pages(&mut pool.indexes);
     }
 
-    pub(super) fn count_records(&self) -> usize {
-        self.record_count
-    }
-
     /// Starts loading the index bucket of `hash`.
     #[inline]
     pub(super) fn prefetch_bucket(
