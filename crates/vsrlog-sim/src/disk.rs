@@ -1,8 +1,9 @@
 //! A [`MemoryDisk`] that observes what storage writes and what the simulator damages.
 //!
-//! The observations serve two checks. An entry counts as synced only if its bytes were in a write
+//! The observations serve three checks. An entry counts as synced only if its bytes were in a write
 //! that the device completed. And a restart may silently lose synced data only after a fault that
-//! no storage could detect; see [`SimulatedDisk::take_undetectable_fault`].
+//! no storage could detect; see [`SimulatedDisk::take_undetectable_fault`]. A chunk of the
+//! saved checkpoint may be missing only after a fault that can have affected it.
 
 use std::io;
 use std::ops::Range;
@@ -12,7 +13,10 @@ use fastrand::Rng;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
-use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator, SUPERBLOCK_FILE_NAMES};
+use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator};
+use vsrlog_storage::{
+    CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, ReplicaIdentity, Storage, StorageOptions,
+};
 use zerocopy::IntoBytes;
 
 use crate::random::RngExt;
@@ -34,7 +38,10 @@ pub struct DiskFaults {
 
 /// A copy of a disk at one moment.
 #[derive(Clone)]
-pub struct DiskImage(MemoryDisk);
+pub struct DiskImage {
+    memory: MemoryDisk,
+    may_have_lost_chunks: bool,
+}
 
 struct Observations {
     rng: Rng,
@@ -49,7 +56,26 @@ struct Observations {
     is_last_record_damaged: bool,
     /// Whether any file may be an old version of itself.
     may_be_stale: bool,
+    may_have_lost_chunks: bool,
     read_error_count: u64,
+    /// The number of calls that failed in a way that stops a replica.
+    failure_count: u64,
+}
+
+pub(crate) fn is_log_file(name: &str) -> bool {
+    name.starts_with("wal-")
+}
+
+pub(crate) fn is_chunk_file(name: &str) -> bool {
+    name == CHUNK_FILE_NAME || CHUNK_INDEX_FILE_NAMES.contains(&name)
+}
+
+impl Observations {
+    fn count_failure<T>(&mut self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| {
+            self.failure_count += u64::from(error.kind() == io::ErrorKind::Other)
+        })
+    }
 }
 
 /// The disk of one replica.
@@ -68,7 +94,9 @@ impl SimulatedDisk {
             last_record: Default::default(),
             is_last_record_damaged: false,
             may_be_stale: false,
+            may_have_lost_chunks: false,
             read_error_count: 0,
+            failure_count: 0,
         };
         Self { memory: MemoryDisk::new(seed), observations: Mutex::new(observations) }
     }
@@ -97,28 +125,54 @@ impl SimulatedDisk {
         let copy = self.memory.clone();
         copy.restore_power();
         copy.set_fault_probabilities(FaultProbabilities::default());
-        DiskImage(copy)
+        DiskImage { memory: copy, may_have_lost_chunks: self.may_have_lost_chunks() }
+    }
+
+    /// Opens a copy of the disk, as a restart without faults would.
+    pub(crate) fn open_copy(
+        &self,
+        identity: &ReplicaIdentity,
+        options: &StorageOptions,
+    ) -> Storage {
+        let memory = self.copy_image().memory;
+        memory.set_capacity(u64::MAX);
+        Storage::open(Arc::new(memory), identity, options).expect("an image has no faults")
+    }
+
+    /// Removes the file `name`, if it exists.
+    pub fn remove_file(&self, name: &str) {
+        self.memory.remove_file(name);
+        self.lock_observations().may_have_lost_chunks |= is_chunk_file(name);
+    }
+
+    /// Shortens the file `name` to at most `block_count` blocks.
+    pub fn truncate_file(&self, name: &str, block_count: u64) {
+        self.memory.truncate_file(name, block_count);
+        self.lock_observations().may_have_lost_chunks |= is_chunk_file(name);
     }
 
     /// Replaces the file `name` with its version in `image`, or removes it if `image` lacks it.
     pub fn restore_file(&self, name: &str, image: &DiskImage) {
-        match image.0.get_block_count(name) {
-            Ok(_) => self.memory.restore_file(name, &image.0),
+        match image.memory.get_block_count(name) {
+            Ok(_) => self.memory.restore_file(name, &image.memory),
             Err(_) => self.memory.remove_file(name),
         }
-        self.lock_observations().may_be_stale = true;
+        let mut observations = self.lock_observations();
+        observations.may_be_stale = true;
+        observations.may_have_lost_chunks |= !is_log_file(name);
     }
 
     pub(crate) fn restore_image(&self, image: &DiskImage) {
         self.memory.erase_files();
-        for name in image.0.list_files().expect("an image has no faults") {
+        for name in image.memory.list_files().expect("an image has no faults") {
             self.restore_file(&name, image);
         }
+        self.lock_observations().may_have_lost_chunks = image.may_have_lost_chunks;
     }
 
     /// Scans a copy of the disk as a restart would. Returns `None` if it has no files.
     pub fn scan_log(&self) -> Option<LogIterator> {
-        LogIterator::open(Arc::new(self.copy_image().0)).ok()
+        LogIterator::open(Arc::new(self.copy_image().memory)).ok()
     }
 
     /// Returns where the entry at `op` is stored, unless it is missing or its header is damaged.
@@ -146,6 +200,7 @@ impl SimulatedDisk {
 
     fn record_damage(&self, name: &str, block_index: u64) {
         let mut observations = self.lock_observations();
+        observations.may_have_lost_chunks |= is_chunk_file(name);
         let (last_name, last_blocks) = &observations.last_record;
         observations.is_last_record_damaged |=
             name == last_name && last_blocks.contains(&block_index);
@@ -157,6 +212,25 @@ impl SimulatedDisk {
         let observations = &mut *self.lock_observations();
         std::mem::take(&mut observations.is_last_record_damaged)
             | std::mem::take(&mut observations.may_be_stale)
+    }
+
+    /// Returns whether a fault has ever hit the chunk files, or has left an old superblock whose
+    /// chunks may be freed.
+    pub(crate) fn may_have_lost_chunks(&self) -> bool {
+        self.lock_observations().may_have_lost_chunks
+    }
+
+    pub(crate) fn get_failure_count(&self) -> u64 {
+        self.lock_observations().failure_count
+    }
+
+    /// Returns the total size of the WAL's files, and the size of the largest.
+    pub(crate) fn measure_log_files(&self) -> (u64, u64) {
+        let memory = self.copy_image().memory;
+        let names = memory.list_files().expect("an image has no faults");
+        let sizes = (names.iter().filter(|name| is_log_file(name)))
+            .map(|name| memory.get_block_count(name).expect("the file exists") * BLOCK_SIZE as u64);
+        sizes.fold((0, 0), |(total, max), size| (total + size, max.max(size)))
     }
 
     pub(crate) fn get_read_error_count(&self) -> u64 {
@@ -179,6 +253,10 @@ impl SimulatedDisk {
         observations.written_bytes.clear();
     }
 
+    fn count_failure<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        self.lock_observations().count_failure(result)
+    }
+
     fn lock_observations(&self) -> MutexGuard<'_, Observations> {
         self.observations.lock().expect("a violation ends the simulation")
     }
@@ -186,31 +264,31 @@ impl SimulatedDisk {
 
 impl Disk for SimulatedDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        self.memory.list_files()
+        self.count_failure(self.memory.list_files())
     }
 
     fn get_block_count(&self, name: &str) -> io::Result<u64> {
-        self.memory.get_block_count(name)
+        self.count_failure(self.memory.get_block_count(name))
     }
 
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
-        self.memory.allocate_file(name, block_count)
+        self.count_failure(self.memory.allocate_file(name, block_count))
     }
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         let observations = &mut *self.lock_observations();
         if observations.rng.draw_chance(observations.faults.read_error) {
             observations.read_error_count += 1;
+            observations.may_have_lost_chunks |= !is_log_file(name);
             return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated medium error"));
         }
-        self.memory.read_blocks(name, first_block, blocks)
+        observations.count_failure(self.memory.read_blocks(name, first_block, blocks))
     }
 
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let observations = &mut *self.lock_observations();
         let Observations { rng, faults, next_record_fault, .. } = observations;
-        let is_superblock = SUPERBLOCK_FILE_NAMES.contains(&name);
-        let is_record = !is_superblock && blocks.first().is_some_and(|block| !block.is_zero());
+        let is_record = is_log_file(name) && blocks.first().is_some_and(|block| !block.is_zero());
         let fault = (next_record_fault.take_if(|_| is_record))
             .or_else(|| rng.draw_chance(faults.lost_write).then_some(WriteFault::Lost))
             .or_else(|| {
@@ -223,23 +301,30 @@ impl Disk for SimulatedDisk {
         let result = self.memory.write_blocks(name, first_block, blocks);
         let is_silent_fault = matches!(fault, Some(WriteFault::Lost | WriteFault::Misdirected));
         if !is_record {
-            observations.may_be_stale |= is_silent_fault;
+            observations.may_be_stale |= is_silent_fault && !is_chunk_file(name);
+            observations.may_have_lost_chunks |= is_silent_fault && !is_log_file(name);
         } else if result.is_ok() {
             observations.written_bytes.extend_from_slice(blocks.as_bytes());
             observations.last_record.0.replace_range(.., name);
-            observations.last_record.1 = first_block..first_block + blocks.len() as u64;
+            // The block of zeros after a record is not part of it.
+            let block_count = blocks.iter().take_while(|block| !block.is_zero()).count();
+            observations.last_record.1 = first_block..first_block + block_count as u64;
             observations.is_last_record_damaged = is_silent_fault;
         } else {
             observations.is_last_record_damaged |= is_silent_fault;
         }
-        result
+        observations.count_failure(result)
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.count_failure(self.memory.rename_file(name, new_name))
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
-        self.memory.sync_file(name)
+        self.count_failure(self.memory.sync_file(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.memory.sync_directory()
+        self.count_failure(self.memory.sync_directory())
     }
 }

@@ -1,14 +1,23 @@
-//! The application that the simulator replicates: a counter and a hash of all requests.
+//! The application that the simulator replicates: a counter, a hash of all requests, and a few
+//! cells that live in the chunks of the checkpoint.
 //!
 //! Every reply names the exact state that produced it, so linearizability is checked in constant
-//! time per call instead of by a search.
+//! time per call instead of by a search. Each request hashes one cell, which it reads on demand,
+//! and replaces or removes another. A wrong chunk therefore changes every later reply.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber, Timestamp};
+
+const CELL_COUNT: u64 = 12;
+/// The key of the chunk that only a nondeterministic state machine writes, and its first bytes.
+const DEVIATION_KEY: u128 = u128::MAX;
+pub(crate) const DEVIATION_MARKER: &[u8] = b"deviation";
 
 /// The size of the smallest request, query and reply, in bytes.
 pub const MIN_PAYLOAD_SIZE: usize = 24;
@@ -35,25 +44,87 @@ pub(crate) struct Execution {
     pub(crate) state: State,
 }
 
+/// A way in which the state machine of one replica differs from the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nondeterminism {
+    /// The next request leaves an error in the state, which shows in the padding of every reply.
+    /// Checkpoints carry it to whoever restores them.
+    Replies,
+    /// Every snapshot has an additional chunk, which a restore ignores.
+    Snapshots,
+}
+
+/// The nondeterminism of a host, with a nonzero value that no other host has.
+pub(crate) type Deviation = Rc<Cell<Option<(Nondeterminism, u64)>>>;
+
+/// The values of changed cells by key. `None` is a removal.
+type Changes = BTreeMap<u128, Option<u64>>;
+
 /// The state machine of one boot. It records its executions for the checker.
 #[derive(Default)]
 pub(crate) struct HashChain {
     state: State,
+    /// Nonzero after [`Nondeterminism::Replies`].
+    error: u64,
+    /// The changes since the last capture, and those of the snapshot that is being written.
+    changes: Changes,
+    captured_changes: Changes,
+    prefetched_cell: Option<u64>,
+    deviation: Deviation,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
 }
 
 impl HashChain {
+    pub(crate) fn new(deviation: Deviation) -> Self {
+        Self { deviation, ..Self::default() }
+    }
+
+    pub(crate) fn get_state(&self) -> State {
+        self.state
+    }
+
+    pub(crate) fn is_deviant(&self) -> bool {
+        self.error != 0
+    }
+
+    fn find_deviation(&self, kind: Nondeterminism) -> Option<u64> {
+        self.deviation.get().filter(|&(other, _)| other == kind).map(|(_, value)| value)
+    }
+
     fn encode_reply(&self, request: &[u8]) -> Vec<u8> {
         let words = [get_word(request, 0), self.state.version, self.state.digest];
-        encode_words(words, get_word(request, 1) as usize)
+        let mut reply = encode_words(words, get_word(request, 1) as usize);
+        if self.is_deviant() {
+            reply.put_u64_le(self.error);
+        }
+        reply
+    }
+
+    /// Reads the cell that `request` selects.
+    fn read_cell(
+        &self,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<u64>, CheckpointError> {
+        let key = u128::from(get_word(request, 0) % CELL_COUNT);
+        if let Some(&value) = self.changes.get(&key).or(self.captured_changes.get(&key)) {
+            return Ok(value);
+        }
+        let Some((_, size)) = checkpoint.iter_chunks(key..=key).next() else { return Ok(None) };
+        Ok(Some(get_word(&checkpoint.read_ranges(&[(key, size - 8..size)])?[0], 0)))
     }
 }
 
 impl StateMachine for HashChain {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let salt = self.state.digest ^ context.op.0.rotate_left(32) ^ context.timestamp.0;
+        let salt = salt.wrapping_add(self.prefetched_cell.take().unwrap_or(0));
         let digest = get_word(&Checksum::compute_salted(salt, request).0, 0);
         self.state = State { version: self.state.version + 1, digest };
+        // Values repeat, so that keys share chunks and freed chunks are written again.
+        let value = (digest >> 32) % 32;
+        self.changes.insert(u128::from(digest % CELL_COUNT), (value >= 6).then_some(value));
+        self.error = self.find_deviation(Nondeterminism::Replies).unwrap_or(self.error);
         self.executions.borrow_mut().push(Execution {
             call: CallId(get_word(request, 0) as usize),
             op: context.op,
@@ -66,6 +137,74 @@ impl StateMachine for HashChain {
     fn read(&self, query: &[u8]) -> Vec<u8> {
         self.encode_reply(query)
     }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        assert!(self.captured_changes.is_empty(), "capture before the last snapshot is written");
+        self.captured_changes = std::mem::take(&mut self.changes);
+        let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
+        let error = self.error;
+        let deviation = self.find_deviation(Nondeterminism::Snapshots).unwrap_or(error);
+        Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            for (&key, value) in &changes {
+                match *value {
+                    Some(value) => writer.write_chunk(key, &encode_cell(value))?,
+                    None => writer.remove_chunk(key),
+                }
+            }
+            // A snapshot that merges changes reads the previous checkpoint.
+            let previous = writer.get_previous();
+            if let Some((key, _)) = previous.iter_chunks(0..=u128::from(digest % 2)).next() {
+                previous.read_chunk(key)?;
+            }
+            writer.remove_chunk(DEVIATION_KEY);
+            if deviation != 0 {
+                let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
+                writer.write_chunk(DEVIATION_KEY, &bytes)?;
+            }
+            writer.write_value(&[version, digest, error])
+        })
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        // A failed restore may leave any state behind, so this one leaves a wrong one.
+        (self.state, self.changes, self.captured_changes) = Default::default();
+        let [version, digest, error] = checkpoint.read_value()?;
+        (self.state, self.error) = (State { version, digest }, error);
+        Ok(())
+    }
+
+    fn preview_request(&mut self, request: &[u8]) {
+        assert!(request.len() >= MIN_PAYLOAD_SIZE, "the previewed entry is not a request");
+        // A preview between a prefetch and its request would change the next reply.
+        self.prefetched_cell = None;
+    }
+
+    fn finish_checkpoint(&mut self) {
+        self.captured_changes.clear();
+    }
+
+    fn prefetch_request(
+        &mut self,
+        _: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.prefetched_cell = self.read_cell(request, checkpoint)?;
+        Ok(())
+    }
+
+    fn prefetch_query(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.read_cell(query, checkpoint).map(drop)
+    }
+}
+
+/// Returns the chunk of a cell: its value, repeated. A few chunks span several disk blocks.
+fn encode_cell(value: u64) -> Vec<u8> {
+    value.to_le_bytes().repeat(if value >= 30 { 1100 } else { value as usize })
 }
 
 /// Encodes a request or query of `request_size` bytes whose reply has `reply_size` bytes.

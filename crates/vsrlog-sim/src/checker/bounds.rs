@@ -2,6 +2,8 @@
 //!
 //! Each limit may be exceeded by the one item that reaches it.
 
+use std::collections::VecDeque;
+
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
 use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
@@ -17,7 +19,9 @@ const MAX_READ_COUNT: usize = 4 + 3 * (MAX_REPLICA_COUNT - 1);
 pub(crate) struct QueueSizes {
     append_bytes: usize,
     read_count: usize,
+    /// The queued entries after the last `Restore`, and those before each queued one.
     apply_bytes: usize,
+    superseded_apply_bytes: VecDeque<usize>,
     query_bytes: usize,
     session_command_count: usize,
 }
@@ -50,13 +54,18 @@ impl QueueSizes {
                     config.max_queue_bytes + max_range_bytes,
                 );
             }
+            Action::Execute(ExecutorCommand::Restore(_)) => {
+                self.superseded_apply_bytes.push_back(std::mem::take(&mut self.apply_bytes));
+            }
             Action::Execute(ExecutorCommand::Read { query, .. }) => {
                 self.query_bytes += HEADER_SIZE + query.len();
                 let limit = config.max_queue_bytes + HEADER_SIZE + max_body_bytes;
                 check_bound("the query queue", self.query_bytes, limit);
             }
             Action::Execute(
-                ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. },
+                ExecutorCommand::RouteReplies { .. }
+                | ExecutorCommand::RepeatReply { .. }
+                | ExecutorCommand::AwaitReply { .. },
             ) => {
                 // One submission yields at most one of each.
                 self.session_command_count += 1;
@@ -81,9 +90,15 @@ impl QueueSizes {
 
     pub(crate) fn remove_command(&mut self, command: &ExecutorCommand) {
         match command {
-            ExecutorCommand::Apply(entries) => self.apply_bytes -= entries.compute_encoded_size(),
+            ExecutorCommand::Apply(entries) => {
+                *self.superseded_apply_bytes.front_mut().unwrap_or(&mut self.apply_bytes) -=
+                    entries.compute_encoded_size();
+            }
+            ExecutorCommand::Restore(_) => drop(self.superseded_apply_bytes.pop_front()),
             ExecutorCommand::Read { query, .. } => self.query_bytes -= HEADER_SIZE + query.len(),
-            ExecutorCommand::RouteReplies { .. } | ExecutorCommand::RepeatReply { .. } => {
+            ExecutorCommand::RouteReplies { .. }
+            | ExecutorCommand::RepeatReply { .. }
+            | ExecutorCommand::AwaitReply { .. } => {
                 self.session_command_count -= 1;
             }
             _ => {}
@@ -91,16 +106,19 @@ impl QueueSizes {
     }
 }
 
-/// `ViewStart` entries are exempt from the limits.
+pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
+    matches!(kind, EntryKind::ViewStart | EntryKind::Checkpoint)
+}
+
 fn count_limited_bytes(command: &WriteCommand) -> usize {
     let count_bytes = |entries: &EntryRange| {
         let limited =
-            entries.iter().filter(|entry| entry.get_header().kind != EntryKind::ViewStart);
+            entries.iter().filter(|entry| !is_exempt_from_limits(entry.get_header().kind));
         limited.map(|entry| entry.get_encoded_size()).sum()
     };
     match &command.operation {
         WriteOperation::Append { entries, .. } => count_bytes(entries),
-        WriteOperation::SaveState(_) | WriteOperation::Repair(_) => 0,
+        _ => 0,
     }
 }
 

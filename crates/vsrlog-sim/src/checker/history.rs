@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use vsrlog_core::client::{CallError, Execution as Effect, Reply};
+use vsrlog_core::types::OpNumber;
 
 use crate::network::{ClientId, MAX_CLIENT_COUNT};
 use crate::state_machine::{CallId, Execution, State, decode_reply};
@@ -98,11 +99,7 @@ impl HistoryChecker {
             CallKind::Request => record
                 .execution
                 .is_some_and(|actual| (actual.op, actual.state) == (reply.op, state)),
-            CallKind::Read => {
-                let applied_count = self.executions.partition_point(|other| other.op <= reply.op);
-                let last_execution = self.executions[..applied_count].last();
-                state == last_execution.map_or(State::default(), |execution| execution.state)
-            }
+            CallKind::Read => state == self.find_state(reply.op),
         };
         assert!(
             is_correct,
@@ -110,6 +107,16 @@ impl HistoryChecker {
             reply.op
         );
         self.returned_version = self.returned_version.max(state.version);
+    }
+
+    fn find_state(&self, op: OpNumber) -> State {
+        let applied_count = self.executions.partition_point(|other| other.op <= op);
+        self.executions[..applied_count].last().map_or(State::default(), |last| last.state)
+    }
+
+    /// Checks the `state` that a replica has restored from a checkpoint and applied up to `op`.
+    pub(crate) fn check_restored_state(&self, op: OpNumber, state: State) {
+        assert!(state == self.find_state(op), "the restored {state:?} is not the state at op {op}");
     }
 
     fn check_error(&mut self, call: CallId) {

@@ -262,6 +262,13 @@ impl LogChecker {
         assert!(committed == header, "{name} applies {entry:?}, but {committed:?} is committed");
     }
 
+    /// Returns the last entry up to `max_op` that is committed and in the log that ends at `head`.
+    pub(crate) fn find_committed_prefix(&self, head: &LogHead, max_op: OpNumber) -> LogHead {
+        let mut headers = self.committed.iter().take(head.op.min(max_op).0 as usize);
+        let last = headers.rfind(|header| self.contains_committed(head, header.op));
+        last.map(EntryHeader::to_head).unwrap_or_default()
+    }
+
     /// Checks that a replica in `view` keeps the committed entries when its log changes from
     /// `old_head` to `new_head`. Commits of later views are exempt: it need not know of them.
     pub(crate) fn check_truncation(
@@ -271,8 +278,7 @@ impl LogChecker {
         old_head: &LogHead,
         new_head: &LogHead,
     ) {
-        let mut ops = (1..=old_head.op.min(self.find_commit_in_view(view)).0).rev().map(OpNumber);
-        let op = ops.find(|&op| self.contains_committed(old_head, op)).unwrap_or_default();
+        let op = self.find_committed_prefix(old_head, self.find_commit_in_view(view)).op;
         assert!(
             self.contains_committed(new_head, op),
             "{} truncates the committed op {op} in view {view}",

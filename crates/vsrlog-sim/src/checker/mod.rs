@@ -1,6 +1,7 @@
 //! The checkers. Each is incremental, sees every step, and panics on a violation.
 
-mod bounds;
+pub(crate) mod bounds;
+mod checkpoints;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;

@@ -3,13 +3,15 @@
 //! Most rules here are stricter than the guarantees: they fail at the step at which a replica makes
 //! a promise that it could not keep, without waiting for the faults that would turn it into a loss.
 
-use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, EntryRange, LogHead};
+use vsrlog_core::checkpoint::CheckpointDescriptor;
+use vsrlog_core::entry::{Entry, EntryHeader, EntryRange, LogHead};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 
-use super::bounds::{QueueSizes, check_bound};
+use super::bounds::{QueueSizes, check_bound, is_exempt_from_limits};
+use super::checkpoints::CheckpointChecker;
 use super::log::LogChecker;
 use super::restart::RestartChecker;
 use super::timestamps::TimestampChecker;
@@ -20,6 +22,11 @@ struct ReplicaRecord {
     /// What the disk must hold at the next boot: the effect of all completed writes.
     synced_head: LogHead,
     synced_state: DurableState,
+    saved_checkpoint: CheckpointDescriptor,
+    /// The log may lack the ops up to this one, by a checkpoint or a reset that has begun.
+    trimmable_op: OpNumber,
+    /// The op of the last reset. Below it, only a saved checkpoint is a copy of the log.
+    reset_op: OpNumber,
     /// Whether the replica booted from a disk that had silently lost synced data, and has not been
     /// verified since.
     is_rolled_back: bool,
@@ -28,11 +35,21 @@ struct ReplicaRecord {
     view: View,
     commit: OpNumber,
     is_verified: bool,
+    /// Whether its state or a checkpoint that it saved has differed from the correct one.
+    has_deviated: bool,
     queues: QueueSizes,
+}
+
+impl ReplicaRecord {
+    /// Returns whether the checkpoint and the log on disk together hold every op.
+    fn is_complete(&self) -> bool {
+        self.reset_op <= self.saved_checkpoint.head.op
+    }
 }
 
 pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
+    pub(crate) checkpoints: CheckpointChecker,
     restarts: RestartChecker,
     pub(crate) timestamps: TimestampChecker,
     config: ProtocolConfig,
@@ -46,12 +63,31 @@ impl ProtocolChecker {
             timestamps: TimestampChecker::new(zones.len(), &config),
             replicas: vec![ReplicaRecord::default(); zones.len()],
             log: LogChecker::new(zones),
+            checkpoints: CheckpointChecker::default(),
             config,
         }
     }
 
     pub(crate) fn get_synced_head(&self, replica: ReplicaId) -> LogHead {
         self.replicas[replica.to_index()].synced_head
+    }
+
+    pub(crate) fn get_saved_checkpoint(&self, replica: ReplicaId) -> CheckpointDescriptor {
+        self.replicas[replica.to_index()].saved_checkpoint
+    }
+
+    pub(crate) fn has_deviated(&self, replica: ReplicaId) -> bool {
+        self.replicas[replica.to_index()].has_deviated
+    }
+
+    pub(crate) fn record_deviant_state(&mut self, replica: ReplicaId) {
+        self.replicas[replica.to_index()].has_deviated = true;
+    }
+
+    /// Checks that storage trims only what a checkpoint or a reset has made obsolete.
+    pub(crate) fn check_trimmed_op(&self, replica: ReplicaId, op: OpNumber) {
+        let is_allowed = op <= self.replicas[replica.to_index()].trimmable_op;
+        assert!(is_allowed, "{} trims op {op}, which no checkpoint covers", Node::from(replica));
     }
 
     pub(crate) fn is_marked_empty(&self, replica: ReplicaId) -> bool {
@@ -96,6 +132,8 @@ impl ProtocolChecker {
         }
         let has_lost_data = state.is_empty
             || stored.durable_state.view < state.view
+            || stored.checkpoint.head.op < record.saved_checkpoint.head.op
+            || stored.trimmed_op > record.trimmable_op
             || !self.log.contains_entry(&stored.head, head.view, head.op);
         assert!(
             !has_lost_data || has_undetectable_fault,
@@ -111,9 +149,14 @@ impl ProtocolChecker {
         is_rolled_back: bool,
     ) {
         self.log.record_synced(replica, &stored.head);
+        self.checkpoints.check_descriptor(&self.log, replica, &stored.checkpoint);
         self.replicas[replica.to_index()] = ReplicaRecord {
             synced_head: stored.head,
             synced_state: stored.durable_state,
+            saved_checkpoint: stored.checkpoint,
+            trimmable_op: stored.trimmed_op.max(stored.checkpoint.head.op),
+            reset_op: stored.trimmed_op,
+            has_deviated: self.checkpoints.is_deviant(&stored.checkpoint),
             is_rolled_back,
             issued_head: stored.head,
             view: stored.durable_state.view,
@@ -124,7 +167,7 @@ impl ProtocolChecker {
     }
 
     /// Records that a group commit starts with `command`. From now on, a crash may leave its
-    /// truncation or its removal of the empty mark.
+    /// truncation, its trimming or its removal of the empty mark.
     pub(crate) fn record_write_start(&mut self, replica: ReplicaId, command: &WriteCommand) {
         let record = &mut self.replicas[replica.to_index()];
         match &command.operation {
@@ -136,6 +179,12 @@ impl ProtocolChecker {
                 record.synced_head = parent.map(|header| header.to_head()).unwrap_or_default();
             }
             WriteOperation::SaveState(state) => record.synced_state.is_empty &= state.is_empty,
+            WriteOperation::SaveCheckpoint(checkpoint) => record.trimmable_op = checkpoint.head.op,
+            WriteOperation::ResetLog(checkpoint) => {
+                let op = checkpoint.head.op;
+                (record.trimmable_op, record.reset_op) = (op, op);
+                record.synced_head = self.log.find_committed_prefix(&record.synced_head, op);
+            }
             WriteOperation::Append { .. } | WriteOperation::Repair(_) => {}
         }
     }
@@ -151,19 +200,23 @@ impl ProtocolChecker {
     ) {
         let record = &mut self.replicas[status.id.to_index()];
         record.queues.set_writes(unwritten);
+        let mut new_head = last_entry.map(|entry| entry.get_header().to_head());
         for command in completed {
-            if let WriteOperation::SaveState(state) = command.operation {
-                record.synced_state = state;
+            match command.operation {
+                WriteOperation::SaveState(state) => record.synced_state = state,
+                WriteOperation::SaveCheckpoint(checkpoint) => record.saved_checkpoint = checkpoint,
+                WriteOperation::ResetLog(checkpoint) => new_head = Some(checkpoint.head),
+                WriteOperation::Append { .. } | WriteOperation::Repair(_) => {}
             }
         }
-        if let Some(entry) = last_entry {
-            let head = entry.get_header().to_head();
+        if let Some(head) = new_head {
             record.synced_head = head;
             self.log.record_synced(status.id, &head);
-            // The primary acknowledges to itself, without a message.
-            if status.role == Role::Primary && status.view == head.view {
-                self.log.record_acknowledgement(status.id, &head, head.view, head.op);
-            }
+        }
+        // The primary acknowledges to itself, without a message.
+        let head = record.synced_head;
+        if status.role == Role::Primary && status.view == head.view && record.is_complete() {
+            self.log.record_acknowledgement(status.id, &head, head.view, head.op);
         }
     }
 
@@ -206,6 +259,7 @@ impl ProtocolChecker {
         }
         let is_verified = status.standing == Standing::Verified;
         if is_verified && !record.is_verified {
+            require_complete(status.id, record, "becomes verified");
             self.log.check_caught_up(status.id, &record.synced_head, view);
             self.restarts.check_verification(status);
             record.is_rolled_back = false;
@@ -264,12 +318,29 @@ impl ProtocolChecker {
             "{} acknowledges in the old view {view}",
             Node::from(status.id)
         );
+        require_complete(status.id, record, "acknowledges");
         self.log.record_acknowledgement(status.id, &record.synced_head, view, op);
     }
 
     fn check_write(&mut self, now: Instant, status: &ReplicaStatus, operation: &WriteOperation) {
         match operation {
             WriteOperation::SaveState(_) => {}
+            WriteOperation::SaveCheckpoint(checkpoint) => {
+                self.checkpoints.check_descriptor(&self.log, status.id, checkpoint);
+                self.replicas[status.id.to_index()].has_deviated |=
+                    self.checkpoints.is_deviant(checkpoint);
+            }
+            WriteOperation::ResetLog(checkpoint) => {
+                self.checkpoints.check_descriptor(&self.log, status.id, checkpoint);
+                let record = &mut self.replicas[status.id.to_index()];
+                let old_head = std::mem::replace(&mut record.issued_head, checkpoint.head);
+                assert!(
+                    !self.log.contains_committed(&old_head, checkpoint.head.op),
+                    "{} discards a log that contains the checkpoint at op {}",
+                    Node::from(status.id),
+                    checkpoint.head.op
+                );
+            }
             WriteOperation::Append { entries, .. } => {
                 self.observe_entries(now, status, entries);
                 let record = &mut self.replicas[status.id.to_index()];
@@ -298,7 +369,7 @@ impl ProtocolChecker {
             }
             let header = entry.get_header();
             self.timestamps.check_new_entry(now, header);
-            if header.kind != EntryKind::ViewStart {
+            if !is_exempt_from_limits(header.kind) {
                 let op_count = header.op.count_since(status.synced_op.min(status.applied_op));
                 check_bound("the pipeline", op_count as usize, self.config.max_pipeline_ops);
             }
@@ -314,6 +385,11 @@ fn check_commit_view(log: &LogChecker, replica: ReplicaId, commit: OpNumber, vie
         "{} has commit {commit} in view {view}, but that op committed in a later view",
         Node::from(replica)
     );
+}
+
+fn require_complete(replica: ReplicaId, record: &ReplicaRecord, action: &str) {
+    let (name, op) = (Node::from(replica), record.reset_op);
+    assert!(record.is_complete(), "{name} {action} without a copy of the ops up to {op}");
 }
 
 #[track_caller]

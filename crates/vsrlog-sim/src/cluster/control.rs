@@ -1,5 +1,6 @@
 //! The faults of one machine: its process, threads, clocks and disk.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use vsrlog_core::{Executor, Replica, ReplicaOptions};
 use vsrlog_storage::{Storage, StorageOptions};
 
 use super::Cluster;
+use super::checkpoints::Workers;
 use super::host::{Process, Task, check_storage_error};
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::network::Node;
@@ -24,6 +26,10 @@ pub enum Stage {
     Read,
     /// The executor.
     Apply,
+    /// The checkpointer. A stalled job has written no chunk.
+    Checkpoint,
+    /// The chunk worker, which serves, stores, scrubs and frees chunks.
+    Chunk,
 }
 
 /// Why a replica did not boot.
@@ -43,15 +49,39 @@ impl Cluster {
         self.get_disk(replica).get_memory().cut_power();
     }
 
-    /// Cuts the power of `replica` at a random point of its next group commit, which is torn or
-    /// survives unreported. Without a pending write, this is [`Cluster::crash_replica`].
+    /// Cuts the power of `replica` at a random point of its next group commit, checkpoint or chunk
+    /// command, which is torn or survives unreported. Without one, this is [`Cluster::crash_replica`].
     pub fn crash_during_write(&mut self, replica: ReplicaId) {
-        if self.is_running(replica) && !self.get_process(replica).writes.is_empty() {
-            let operation_count = self.rng.draw_element(&[0, 0, 0, 1, 1, 2, 3, 4]);
+        let Some(process) = &self.hosts[replica.to_index()].process else {
+            return self.crash_replica(replica);
+        };
+        let mut stages = vec![
+            (Stage::Write, process.writes.len(), 4),
+            (Stage::Checkpoint, process.workers.jobs.len(), 16),
+            (Stage::Chunk, process.workers.chunk_commands.len(), 4),
+        ];
+        stages.retain(|&(_, queued_count, _)| queued_count > 0);
+        if let Some((stage, _, max_operation_count)) = self.rng.choice(stages) {
+            let operation_count = self.rng.draw_scaled(0, max_operation_count);
             self.get_disk(replica).get_memory().schedule_power_loss(operation_count);
-            if let Err(error) = self.write_group(replica) {
-                check_storage_error(replica, &error);
-                self.coverage.record_mark("host: InterruptedWrite");
+            let mark = match stage {
+                Stage::Checkpoint => {
+                    self.write_checkpoint(replica);
+                    "host: InterruptedCheckpoint"
+                }
+                Stage::Chunk => {
+                    self.perform_chunk_command(replica);
+                    "host: InterruptedChunkCommand"
+                }
+                _ => {
+                    if let Err(error) = self.write_group(replica) {
+                        check_storage_error(replica, &error);
+                    }
+                    "host: InterruptedWrite"
+                }
+            };
+            if !self.get_disk(replica).get_memory().has_power() {
+                self.coverage.record_mark(mark);
             }
         }
         self.crash_replica(replica);
@@ -105,6 +135,7 @@ impl Cluster {
             (stored.durable_state.is_empty, "boot: Empty"),
             (stored.has_discarded_tail, "boot: DiscardedTail"),
             (!stored.damaged_ranges.is_empty(), "boot: DamagedEntries"),
+            (stored.trimmed_op > stored.checkpoint.head.op, "boot: DuringStateTransfer"),
             (trust_disk, "boot: Trusted"),
         ] {
             if is_reached {
@@ -115,10 +146,18 @@ impl Cluster {
         host.boot_count += 1;
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (self.membership.clone(), self.options.protocol.clone());
-        let executor = Executor::new(id, &config, HashChain::default());
+        let store = self.protocol.checkpoints.observe_store(&storage.chunks);
+        let executor = Executor::new(
+            id,
+            &config,
+            HashChain::new(Rc::clone(&host.deviation)),
+            Arc::clone(&store),
+        );
         let options = ReplicaOptions { id, membership, config, boot_id, trust_disk };
         let replica = Replica::new(options, stored, host.read_clocks(self.now));
-        host.process = Some(Box::new(Process::new(replica, storage, executor)));
+        let process = Process::new(replica, storage, executor, Workers::new(store), &host.disk);
+        (host.process, host.fatal_error) = (Some(Box::new(process)), None);
+        self.check_stored_chunks(id);
         self.schedule_task(id, Duration::ZERO, Task::HandleInputs);
         self.schedule_task(id, self.options.delays.idle, Task::BackgroundWork);
         self.iter_clients().for_each(|client| self.reset_connection(client, id));
@@ -245,11 +284,12 @@ impl Cluster {
         disk.flip_bit(&location.file_name, location.byte_range.end - 1);
     }
 
-    /// Returns the synced ops that the storage of the running `replica` cannot read now.
+    /// Returns the retained ops that the storage of the running `replica` cannot read now.
     pub fn list_damaged_ops(&mut self, replica: ReplicaId) -> Vec<OpNumber> {
         let last_op = self.protocol.get_synced_head(replica).op;
-        let mut reader = self.get_process(replica).storage.reader.clone();
-        let (mut damaged_ops, mut first_op) = (Vec::new(), OpNumber(1));
+        let Storage { reader, writer, .. } = &self.get_process(replica).storage;
+        let mut reader = reader.clone();
+        let (mut damaged_ops, mut first_op) = (Vec::new(), writer.get_trimmed_op() + 1);
         while first_op <= last_op {
             let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
             if let Ok(ReadOutcome::Entries(entries)) = reader.read_entries(&command) {

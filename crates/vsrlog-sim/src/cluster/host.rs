@@ -10,22 +10,25 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vsrlog_core::entry::Entry;
+use vsrlog_core::checkpoint::{CheckpointError, CheckpointerEvent, ChunkEvent};
+use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::message::{Message, Payload};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
-use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, ReplicaId};
+use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Now};
-use vsrlog_core::{Replica, ReplicaStatus, TraceEvent};
+use vsrlog_core::{FatalError, Replica, ReplicaStatus, TraceEvent};
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
 
+use super::checkpoints::Workers;
 use super::control::Stage;
 use super::{Cluster, Event, describe_status};
+use crate::checker::bounds::check_bound;
 use crate::clock::Clock;
 use crate::disk::SimulatedDisk;
 use crate::network::Node;
 use crate::random::RngExt;
-use crate::state_machine::{Execution, HashChain};
+use crate::state_machine::{Deviation, Execution, HashChain};
 
 /// The storage scrubber runs in one of this many rounds of background work.
 const SCRUB_PERIOD: u8 = 16;
@@ -38,7 +41,10 @@ pub(super) enum Input {
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
     LogSpace(bool),
+    LogTrimmed(OpNumber),
     Executor(ExecutorEvent),
+    Checkpointer(CheckpointerEvent),
+    Chunk(ChunkEvent),
 }
 
 pub(super) enum Task {
@@ -49,6 +55,8 @@ pub(super) enum Task {
     Read(ReadCommand),
     CompleteRead(u64, Box<ReadOutcome>),
     Apply,
+    WriteCheckpoint,
+    PerformChunkCommand,
 }
 
 impl Task {
@@ -58,6 +66,8 @@ impl Task {
             Self::Write | Self::BackgroundWork => Some(Stage::Write),
             Self::CompleteRead(..) => Some(Stage::Read),
             Self::Apply => Some(Stage::Apply),
+            Self::WriteCheckpoint => Some(Stage::Checkpoint),
+            Self::PerformChunkCommand => Some(Stage::Chunk),
         }
     }
 }
@@ -71,6 +81,11 @@ pub(crate) enum Milestone {
     ConfirmedVote,
     AnsweredProbe,
     Replied,
+    Captured,
+    WroteCheckpoint,
+    ServedChunk,
+    StoredChunk,
+    CollectedChunks,
     Traced(TraceEvent),
 }
 
@@ -83,8 +98,12 @@ pub(super) struct Host {
     /// Whether a fault since the last boot explains a silent loss of synced data.
     pub(super) has_undetectable_fault: bool,
     /// By [`Stage`].
-    pub(super) is_stalled: [bool; 3],
-    pub(super) slowdown_factors: [u32; 3],
+    pub(super) is_stalled: [bool; 5],
+    pub(super) slowdown_factors: [u32; 5],
+    pub(super) deviation: Deviation,
+    pub(super) fatal_error: Option<FatalError>,
+    /// The largest size that the retained log has had.
+    max_log_size: u64,
     pub(super) process: Option<Box<Process>>,
 }
 
@@ -104,10 +123,18 @@ impl Host {
             clock: Clock::default(),
             boot_count: 0,
             has_undetectable_fault: false,
-            is_stalled: [false; 3],
-            slowdown_factors: [1; 3],
+            is_stalled: [false; 5],
+            slowdown_factors: [1; 5],
+            deviation: Deviation::default(),
+            fatal_error: None,
+            max_log_size: 0,
             process: None,
         }
+    }
+
+    #[track_caller]
+    pub(super) fn get_process(&self) -> &Process {
+        self.process.as_ref().expect("the replica is not running")
     }
 
     pub(super) fn read_clocks(&self, now: Instant) -> Now {
@@ -120,7 +147,10 @@ pub(super) struct Process {
     replica: Replica,
     pub(super) status: ReplicaStatus,
     pub(super) storage: Storage,
-    executor: Executor<HashChain>,
+    pub(super) executor: Executor<HashChain>,
+    pub(super) workers: Workers,
+    /// The number of failed disk calls before this boot.
+    pub(super) initial_failure_count: u64,
     executions: Rc<RefCell<Vec<Execution>>>,
     inputs: Vec<Input>,
     pub(super) writes: VecDeque<WriteCommand>,
@@ -128,6 +158,7 @@ pub(super) struct Process {
     /// The time of the earliest scheduled [`Task::Tick`].
     tick_time: Option<Instant>,
     has_space: bool,
+    trimmed_op: OpNumber,
     has_written_recently: bool,
     pub(super) is_paused: bool,
     /// Tasks that became due during a pause or a stall.
@@ -135,12 +166,21 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(replica: Replica, storage: Storage, executor: Executor<HashChain>) -> Self {
+    pub(super) fn new(
+        replica: Replica,
+        storage: Storage,
+        executor: Executor<HashChain>,
+        workers: Workers,
+        disk: &SimulatedDisk,
+    ) -> Self {
         Self {
             status: replica.get_status(),
             executions: Rc::clone(&executor.get_state_machine().executions),
+            initial_failure_count: disk.get_failure_count(),
+            trimmed_op: storage.writer.get_trimmed_op(),
             replica,
             storage,
+            workers,
             executor,
             inputs: Vec::new(),
             writes: VecDeque::new(),
@@ -165,9 +205,11 @@ impl Cluster {
         self.schedule_event(self.now + delay, Event::Task(replica, boot_count, task));
     }
 
-    fn schedule_work(&mut self, replica: ReplicaId, stage: Stage, task: Task) {
+    pub(super) fn schedule_work(&mut self, replica: ReplicaId, stage: Stage, task: Task) {
         let delays = &self.options.delays;
-        let range = [&delays.write, &delays.read, &delays.apply][stage as usize].clone();
+        let range = [&delays.write, &delays.read, &delays.apply, &delays.checkpoint, &delays.chunk]
+            [stage as usize]
+            .clone();
         let factor = self.hosts[replica.to_index()].slowdown_factors[stage as usize];
         let delay = self.draw_delay(range) * factor;
         self.schedule_task(replica, delay, task);
@@ -227,11 +269,25 @@ impl Cluster {
                 self.run_executor(replica);
                 Ok(())
             }
+            Task::WriteCheckpoint => {
+                self.write_checkpoint(replica)
+                    .into_iter()
+                    .for_each(|input| self.push_input(replica, input));
+                Ok(())
+            }
+            Task::PerformChunkCommand => {
+                self.perform_chunk_command(replica)
+                    .into_iter()
+                    .for_each(|input| self.push_input(replica, input));
+                Ok(())
+            }
         };
         if let Err(error) = result {
             check_storage_error(replica, &error);
             self.trace(Node::from(replica), format_args!("stops: {error}"));
             self.coverage.record_mark("host: StoppedByStorageError");
+            self.kill_replica(replica);
+        } else if !self.get_disk(replica).get_memory().has_power() {
             self.kill_replica(replica);
         }
     }
@@ -252,6 +308,9 @@ impl Cluster {
                 Input::ReadCompleted(id, outcome) => replica.handle_read_completed(id, outcome),
                 Input::LogSpace(has_space) => replica.handle_log_space(has_space),
                 Input::Executor(event) => replica.handle_executor_event(event),
+                Input::LogTrimmed(op) => replica.handle_log_trimmed(op),
+                Input::Checkpointer(event) => replica.handle_checkpointer_event(event),
+                Input::Chunk(event) => replica.handle_chunk_event(event),
             }
         }
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
@@ -261,7 +320,12 @@ impl Cluster {
         }
         self.protocol.check_step(self.now, &status, &actions);
         self.get_process(id).status = status;
-        actions.into_iter().for_each(|action| self.perform_action(id, action));
+        for action in actions {
+            self.perform_action(id, action);
+            if !self.is_running(id) {
+                return;
+            }
+        }
 
         let tick_time = self.hosts[id.to_index()].clock.find_true_time(deadline).max(self.now);
         let process = self.get_process(id);
@@ -308,7 +372,13 @@ impl Cluster {
                 self.trace(Node::from(replica), format_args!("issues {command:?}"));
                 self.schedule_work(replica, Stage::Read, Task::Read(command));
             }
+            Action::Chunk(command) => self.queue_chunk_command(replica, command),
+            Action::ResumeCheckpointer => self.queue_job(replica, None),
+            Action::Stop(error) => self.stop_replica(replica, error),
             Action::Execute(command) => {
+                if matches!(command, ExecutorCommand::Capture { .. }) {
+                    self.check_chunk_count(replica);
+                }
                 let commands = &mut self.get_process(replica).commands;
                 commands.push_back(command);
                 if commands.len() == 1 {
@@ -342,7 +412,25 @@ impl Cluster {
         let completed = commands.iter().take_while(|command| Some(command.id) <= completed_id);
         let (last_entry, unwritten) = (iter_written().last(), process.writes.iter());
         self.protocol.record_write_end(&process.status, completed, last_entry, unwritten);
+        host.max_log_size = host.max_log_size.max(process.storage.writer.get_log_size());
+        if matches!(commands[0].operation, WriteOperation::SaveCheckpoint(_)) {
+            self.check_stored_chunks(replica);
+            self.check_log_size(replica);
+        }
         Ok(completed_id)
+    }
+
+    /// Checks, after a checkpoint, that the log is trimmed and that its segments are recycled.
+    fn check_log_size(&self, replica: ReplicaId) {
+        let (host, options) = (&self.hosts[replica.to_index()], &self.options.storage);
+        let (total_size, max_file_size) = host.disk.measure_log_files();
+        let limit = host.max_log_size + (options.spare_segment_count as u64 + 3) * max_file_size;
+        check_bound("the WAL on disk", total_size as usize, limit as usize);
+        let trimmed_op = host.get_process().storage.writer.get_trimmed_op();
+        let checkpoint_op = self.protocol.get_saved_checkpoint(replica).head.op;
+        let retained_size = checkpoint_op.count_since(trimmed_op) as usize * ENTRY_HEADER_SIZE;
+        let limit = options.log_retention + 2 * max_file_size;
+        check_bound("the log before the checkpoint", retained_size, limit as usize);
     }
 
     fn run_writer(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
@@ -388,9 +476,16 @@ impl Cluster {
     }
 
     fn report_log_space(&mut self, replica: ReplicaId) {
-        let process = self.get_process(replica);
-        let has_space = process.storage.writer.has_space();
-        if std::mem::replace(&mut process.has_space, has_space) != has_space {
+        // The replica may have stopped on the completion of a write.
+        let Some(process) = &mut self.hosts[replica.to_index()].process else { return };
+        let writer = &process.storage.writer;
+        let (has_space, trimmed_op) = (writer.has_space(), writer.get_trimmed_op());
+        let has_space_changed = std::mem::replace(&mut process.has_space, has_space) != has_space;
+        if std::mem::replace(&mut process.trimmed_op, trimmed_op) != trimmed_op {
+            self.protocol.check_trimmed_op(replica, trimmed_op);
+            self.push_input(replica, Input::LogTrimmed(trimmed_op));
+        }
+        if has_space_changed {
             self.push_input(replica, Input::LogSpace(has_space));
         }
     }
@@ -405,18 +500,44 @@ impl Cluster {
         for execution in process.executions.borrow_mut().drain(..) {
             self.history.record_execution(execution);
         }
+        let state_machine = process.executor.get_state_machine();
+        if state_machine.is_deviant() {
+            self.protocol.record_deviant_state(replica);
+        }
+        let (op, state) = (process.executor.get_applied_head().op, state_machine.get_state());
         if !process.commands.is_empty() {
             self.schedule_work(replica, Stage::Apply, Task::Apply);
         }
         for output in outputs {
             match output {
+                _ if !self.is_running(replica) => {}
+                ExecutorOutput::WriteCheckpoint(job) => {
+                    self.milestones.push((replica, Milestone::Captured));
+                    self.queue_job(replica, Some(job));
+                }
                 ExecutorOutput::SendToClient(connection, message) => {
                     if matches!(message.payload, Payload::Reply(..)) {
                         self.milestones.push((replica, Milestone::Replied));
+                        if self.membership.get_primary(message.view) != replica {
+                            self.coverage.record_mark("host: BackupReplied");
+                        }
                     }
                     self.send_to_client(replica, connection, message);
                 }
-                ExecutorOutput::Event(event) => self.push_input(replica, Input::Executor(event)),
+                ExecutorOutput::Event(event) => {
+                    match &event {
+                        ExecutorEvent::Applied { .. } => {
+                            self.history.check_restored_state(op, state)
+                        }
+                        ExecutorEvent::Blocked(CheckpointError::Unavailable(id)) => assert!(
+                            self.get_disk(replica).may_have_lost_chunks(),
+                            "the executor of {} lacks chunk {id}, without a disk fault",
+                            Node::from(replica)
+                        ),
+                        _ => {}
+                    }
+                    self.push_input(replica, Input::Executor(event));
+                }
             }
         }
     }
@@ -425,7 +546,7 @@ impl Cluster {
 fn iter_appends(commands: &VecDeque<WriteCommand>) -> impl Iterator<Item = &Entry> {
     commands.iter().flat_map(|command| match &command.operation {
         WriteOperation::Append { entries, .. } => &entries[..],
-        WriteOperation::SaveState(_) | WriteOperation::Repair(_) => &[],
+        _ => &[],
     })
 }
 

@@ -7,10 +7,12 @@
 //! | File | Job |
 //! |---|---|
 //! | `host` | The threads around one replica: protocol, writer, readers and executor |
+//! | `checkpoints` | The checkpointer and the chunk worker; damage to chunks; nondeterminism |
 //! | `control` | Crashes, restarts, pauses, stalls, clocks and disks |
 //! | `links` | Cuts, and rules that drop, hold and copy packets |
 //! | `client` | Calls and connections |
 
+mod checkpoints;
 mod client;
 mod control;
 mod host;
@@ -21,11 +23,11 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::ReplicaStatus;
 use vsrlog_core::entry::EntryHeader;
 use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{Epoch, Instant, OpNumber, ReplicaId, View};
+use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use self::client::ClientHost;
 pub use self::client::{Answer, CallOptions};
@@ -166,8 +168,9 @@ impl Cluster {
         find_primary(self).expect("the wait has ended")
     }
 
-    /// Returns whether `replicas` are running and verified in one started view, know of no damage,
-    /// and have synced and applied the committed log and nothing else.
+    /// Returns whether `replicas` are running and verified in one started view, have synced and
+    /// applied the committed log and nothing else, have saved its last checkpoint, and know of no
+    /// damage to that checkpoint or the log after it.
     pub fn has_converged(&self, replicas: &[ReplicaId]) -> bool {
         let commit = self.get_commit();
         replicas.iter().all(|&replica| {
@@ -176,7 +179,12 @@ impl Cluster {
                     && status.standing == Standing::Verified
                     && matches!(status.role, Role::Primary | Role::Backup)
                     && status.view == status.head.view
-                    && status.damaged_op_count == 0
+                    && !matches!(status.wait_reason, Some(WaitReason::DamagedEntry { .. }))
+                    && (status.damaged_op_count == 0
+                        || status.checkpoint.head.op > status.trimmed_op)
+                    && status.damaged_chunk_count == 0
+                    && status.transfer.is_none()
+                    && status.checkpoint.head.op == self.get_checkpoint_op()
             })
         })
     }
@@ -361,7 +369,15 @@ fn describe_status(status: &ReplicaStatus) -> String {
         status.linked_replicas.iter().map(|&id| Node::from(id).to_string()).collect();
     format!(
         "view {view} {role:?} {standing:?}, head {}.{}, synced {synced_op}, commit {commit}, \
-         applied {applied_op}, damaged {}, linked [{linked}], waiting {:?}",
-        head.view, head.op, status.damaged_op_count, status.wait_reason
+         applied {applied_op}, checkpoint {}, trimmed {}, transfer {:?}, \
+         damaged {} ops and {} chunks, linked [{linked}], waiting {:?}",
+        head.view,
+        head.op,
+        status.checkpoint.head.op,
+        status.trimmed_op,
+        status.transfer.map(|transfer| transfer.op.0),
+        status.damaged_op_count,
+        status.damaged_chunk_count,
+        status.wait_reason
     )
 }

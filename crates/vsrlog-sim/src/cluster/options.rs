@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::client::ClientConfig;
+use vsrlog_core::entry::ENTRY_HEADER_SIZE;
 use vsrlog_storage::StorageOptions;
 
 use crate::network::NetworkOptions;
+use crate::state_machine::MIN_PAYLOAD_SIZE;
 
 /// The settings of a [`Cluster`](super::Cluster). The default is six replicas in the zones AB, CD
 /// and EF, with the production timeouts and no faults.
@@ -54,6 +56,16 @@ impl Default for ClusterOptions {
     }
 }
 
+impl ClusterOptions {
+    /// Sets a checkpoint about every five small requests, and trims the log up to each checkpoint.
+    /// A replica that misses a checkpoint's entry then needs a state transfer.
+    pub fn with_checkpoints(mut self) -> Self {
+        self.protocol.checkpoint_interval_bytes = 5 * (ENTRY_HEADER_SIZE + MIN_PAYLOAD_SIZE);
+        (self.storage.log_retention, self.storage.segment_size) = (0, 32 << 10);
+        self
+    }
+}
+
 /// How long the work of a replica's threads takes.
 #[derive(Clone, Debug)]
 pub struct HostDelays {
@@ -66,6 +78,10 @@ pub struct HostDelays {
     pub read: RangeInclusive<Duration>,
     /// One command of the executor.
     pub apply: RangeInclusive<Duration>,
+    /// One attempt to write a checkpoint.
+    pub checkpoint: RangeInclusive<Duration>,
+    /// One command of the chunk worker.
+    pub chunk: RangeInclusive<Duration>,
     /// The time without writes after which the log is sealed, and the period of other background work.
     pub idle: Duration,
 }
@@ -79,6 +95,8 @@ impl Default for HostDelays {
             write: to_range(200, 400),
             read: to_range(50, 100),
             apply: to_range(1, 10),
+            checkpoint: to_range(500, 1000),
+            chunk: to_range(100, 300),
             idle: Duration::from_millis(10),
         }
     }

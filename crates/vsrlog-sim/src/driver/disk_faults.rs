@@ -9,7 +9,7 @@ use vsrlog_storage::{BLOCK_SIZE, Disk, SUPERBLOCK_FILE_NAMES};
 
 use super::Driver;
 use super::faults::FaultEnd;
-use crate::disk::{DiskFaults, DiskImage};
+use crate::disk::{DiskFaults, DiskImage, is_chunk_file};
 use crate::network::{Node, RuleId};
 use crate::random::RngExt;
 
@@ -35,8 +35,16 @@ impl Driver {
     }
 
     /// Returns whether to damage entries. With one copy, the cluster could then only wait.
-    fn draw_damage_permission(&mut self) -> bool {
+    pub(super) fn draw_damage_permission(&mut self) -> bool {
         self.get_replica_count() > 1 || self.rng.draw_chance(0.1)
+    }
+
+    /// Draws the replicas that get the same damage: mostly only `replica`.
+    pub(super) fn draw_damaged_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
+        let all_but_one = (self.get_replica_count() - 1).max(1);
+        let max_count = if self.rng.draw_chance(0.2) { all_but_one } else { 1 };
+        let count = self.rng.usize(1..=max_count);
+        self.draw_group(replica, count)
     }
 
     pub(super) fn erase_disk(&mut self, replica: ReplicaId) {
@@ -103,10 +111,7 @@ impl Driver {
             return;
         }
         let op = head_op - self.rng.draw_scaled(0, head_op.0 - 1);
-        let max_count =
-            if self.rng.draw_chance(0.2) { self.get_replica_count().div_ceil(2) } else { 1 };
-        let count = self.rng.usize(1..=max_count);
-        for replica in self.draw_group(replica, count) {
+        for replica in self.draw_damaged_group(replica) {
             let disk = self.cluster.get_disk(replica);
             let Some(location) = disk.locate_entry(op) else { continue };
             disk.flip_bit(&location.file_name, self.rng.usize(location.byte_range));
@@ -117,7 +122,7 @@ impl Driver {
         }
     }
 
-    /// Damages random used blocks, of the superblock or of the log.
+    /// Damages random used blocks, of the superblock, of the log or of the chunk store.
     pub(super) fn damage_block(&mut self, replica: ReplicaId) {
         let is_superblock = self.rng.draw_chance(0.3);
         let is_allowed = match is_superblock {
@@ -127,6 +132,10 @@ impl Driver {
         let disk = self.cluster.get_disk(replica);
         let mut blocks = disk.get_memory().list_used_blocks();
         blocks.retain(|(name, _)| SUPERBLOCK_FILE_NAMES.contains(&name.as_str()) == is_superblock);
+        if !is_superblock {
+            let is_in_chunks = self.rng.draw_chance(0.3);
+            blocks.retain(|(name, _)| is_chunk_file(name) == is_in_chunks);
+        }
         let count = if is_allowed { self.rng.draw_scaled(1, 4) as usize } else { 0 };
         for _ in 0..count.min(blocks.len()) {
             let distance = self.rng.draw_scaled(1, blocks.len() as u64) as usize;
@@ -160,8 +169,8 @@ impl Driver {
         for name in names.into_iter().take(self.rng.draw_scaled(1, 4) as usize) {
             self.cluster.trace(Node::from(replica), format_args!("gets a damaged {name}"));
             match (self.rng.u8(..3), snapshot) {
-                (0, _) => memory.remove_file(&name),
-                (1, _) | (_, None) => memory.truncate_file(&name, self.rng.draw_scaled(0, 16)),
+                (0, _) => disk.remove_file(&name),
+                (1, _) | (_, None) => disk.truncate_file(&name, self.rng.draw_scaled(0, 16)),
                 (_, Some(snapshot)) => disk.restore_file(&name, &snapshot.image),
             }
         }

@@ -59,6 +59,10 @@ define_faults! {
     ErasedDisk = 2,
     RolledBackDisk = 3,
     DamagedEntry = 2,
+    DamagedChunk = 3,
+    /// A minority is cut off until the others have trimmed what it lacks.
+    Lag = 3,
+    Nondeterminism = 3,
     DamagedBlock = 1,
     /// A file is missing, short or an old version.
     DamagedFile = 1,
@@ -78,6 +82,7 @@ pub(super) enum FaultEnd {
     Resume(ReplicaId),
     ResumeStage(ReplicaId, Stage),
     ResetClockRate(ReplicaId),
+    RestoreDeterminism(ReplicaId),
     RestoreLinks(Vec<(Node, Node)>),
     RemoveRule(RuleId),
     /// Ends the rule, and replays its packets after the duration.
@@ -93,7 +98,7 @@ pub(super) enum FaultEnd {
 impl FaultEnd {
     /// Returns whether the cluster is impaired until this end.
     fn is_active(&self) -> bool {
-        !matches!(self, Self::ReplayPackets(_) | Self::RollBack(_))
+        !matches!(self, Self::ReplayPackets(_) | Self::RollBack(_) | Self::RestoreDeterminism(_))
     }
 }
 
@@ -134,8 +139,14 @@ impl Driver {
             }
             Fault::Pause => {}
             Fault::Stall | Fault::Slowdown => {
-                let stage =
-                    self.rng.draw_element(&[Stage::Write, Stage::Write, Stage::Read, Stage::Apply]);
+                let stage = self.rng.draw_element(&[
+                    Stage::Write,
+                    Stage::Write,
+                    Stage::Read,
+                    Stage::Apply,
+                    Stage::Checkpoint,
+                    Stage::Chunk,
+                ]);
                 if fault == Fault::Stall {
                     self.cluster.stall_stage(replica, stage);
                 } else {
@@ -170,6 +181,9 @@ impl Driver {
             Fault::ErasedDisk => self.erase_disk(replica),
             Fault::RolledBackDisk => self.prepare_rollback(replica),
             Fault::DamagedEntry => self.damage_entry(replica),
+            Fault::DamagedChunk => self.damage_chunks(replica),
+            Fault::Lag => self.create_lag(replica),
+            Fault::Nondeterminism => self.start_nondeterminism(),
             Fault::DamagedBlock => self.damage_block(replica),
             Fault::DamagedFile => self.damage_file(replica),
             Fault::DeviceErrors => self.start_device_errors(replica),
@@ -192,6 +206,7 @@ impl Driver {
             FaultEnd::Resume(replica) => self.cluster.resume_replica(replica),
             FaultEnd::ResumeStage(replica, stage) => self.cluster.resume_stage(replica, stage),
             FaultEnd::ResetClockRate(replica) => self.cluster.set_clock_rate(replica, 100),
+            FaultEnd::RestoreDeterminism(replica) => self.cluster.set_nondeterminism(replica, None),
             FaultEnd::RestoreLinks(links) => {
                 for (source, destination) in links {
                     self.cluster.set_link(source, destination, LinkState::Up);

@@ -1,14 +1,14 @@
 //! Progress after the faults have stopped.
 //!
-//! Whether the cluster must make progress is decided from the real state of the healed replicas:
-//! their standings, and which of their entries can still be read. Otherwise it must wait, which the
-//! safety checkers verify.
+//! A cluster that cannot make progress (see `expectation`) must wait, which the safety checkers
+//! verify.
 
 use std::time::Duration;
 
 use vsrlog_core::message::Standing;
 use vsrlog_core::types::{Instant, ReplicaId};
 
+use super::expectation::Expectation;
 use super::faults::FaultEnd;
 use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
 use super::{Driver, Step};
@@ -24,16 +24,7 @@ const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 /// How long a cluster that must wait is observed, in suspicion timeouts.
 const WAIT_TIMEOUT_COUNT: u32 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Expectation {
-    Progress,
-    /// Too few replicas may vote, or too few are healed to commit.
-    WaitForReplicas,
-    /// No healed replica can read an entry that may have committed.
-    WaitForIntactCopy,
-}
-
-/// A healed replica stopped because of latent damage, so the expectation may have changed.
+/// A healed replica stopped because of latent damage or a divergence, so the expectation may have changed.
 struct ReplicaStopped;
 
 impl Driver {
@@ -164,53 +155,15 @@ impl Driver {
     }
 
     fn ensure_running(&mut self, replica: ReplicaId) {
+        if self.is_outvoted(replica) {
+            self.cluster.erase_disk(replica);
+        }
         if !self.cluster.is_running(replica)
             && self.cluster.boot_replica(replica, false) == Err(BootFailure::ExcessRollback)
         {
             self.cluster.erase_disk(replica);
             self.cluster.restart_replica(replica);
         }
-    }
-
-    fn compute_expectation(&mut self, group: &[ReplicaId]) -> Expectation {
-        let mut holders = Vec::new();
-        for &replica in group {
-            let head = self.cluster.get_protocol_checker().get_synced_head(replica);
-            let damaged_ops = self.cluster.list_damaged_ops(replica);
-            holders.push((self.cluster.get_status(replica).standing, head, damaged_ops));
-        }
-        let log = &self.cluster.get_protocol_checker().log;
-        let has_intact_copy = |view, op| {
-            let mut copies =
-                holders.iter().filter(|(_, head, _)| log.contains_entry(head, view, op));
-            copies.any(|(_, _, damaged_ops)| damaged_ops.binary_search(&op).is_err())
-        };
-        let committed_log = self.cluster.get_committed_log();
-        let (mut standings, mut usable_standings) = (Vec::new(), Vec::new());
-        for (standing, head, damaged_ops) in &holders {
-            standings.push(*standing);
-            if damaged_ops.iter().all(|&op| has_intact_copy(head.view, op)) {
-                usable_standings.push(*standing);
-            }
-        }
-        if !self.is_vote_quorum(&standings) {
-            Expectation::WaitForReplicas
-        } else if !self.is_vote_quorum(&usable_standings)
-            || !committed_log.iter().all(|header| has_intact_copy(header.view, header.op))
-        {
-            Expectation::WaitForIntactCopy
-        } else {
-            Expectation::Progress
-        }
-    }
-
-    fn is_vote_quorum(&self, standings: &[Standing]) -> bool {
-        let count_replicas =
-            |standing| standings.iter().filter(|&&other| other == standing).count();
-        let tolerance = self.cluster.get_options().protocol.rollback_tolerance;
-        let quorum =
-            self.get_replica_count() / 2 + 1 + count_replicas(Standing::Unverified).min(tolerance);
-        standings.len() - count_replicas(Standing::Empty) >= quorum.min(self.get_replica_count())
     }
 
     fn require_progress(
@@ -238,6 +191,7 @@ impl Driver {
         self.require_condition(group, deadline, "convergence", |cluster| {
             cluster.has_converged(group)
         })?;
+        self.require_outvoting(group, deadline)?;
         if is_everything_healed {
             self.require_scrubbed_disks(group, deadline)?;
             self.require_current_timestamp(group, deadline, client)?;
@@ -276,11 +230,24 @@ impl Driver {
         if self.cluster.get_options().protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS {
             return Ok(());
         }
-        for &replica in group {
-            while !self.cluster.list_damaged_ops(replica).is_empty() {
-                self.record_mark("liveness: WaitedForScrubber");
-                self.run_one_timeout(group, deadline, "the repair of latent damage")?;
-            }
+        while let holders = self.inspect_holders(group)
+            && self.has_repairable_damage(&holders)
+        {
+            self.record_mark("liveness: WaitedForScrubber");
+            self.run_one_timeout(group, deadline, "the repair of latent damage")?;
+        }
+        Ok(())
+    }
+
+    /// Checks that a replica with a wrong state stops if the majority has the correct one.
+    fn require_outvoting(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), ReplicaStopped> {
+        let correct_count = group.iter().filter(|&&id| !self.cluster.has_deviant_state(id)).count();
+        if 2 * correct_count > self.get_replica_count() && correct_count < group.len() {
+            self.require_condition(group, deadline, "the stop of an outvoted replica", |_| false)?;
         }
         Ok(())
     }

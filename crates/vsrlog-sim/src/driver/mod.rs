@@ -5,7 +5,9 @@
 //! random times, and right after a replica's [`Milestone`]s. Then they stop, and the cluster must
 //! make progress: first with only a quorum healed, and then with everything.
 
+mod checkpoint_faults;
 mod disk_faults;
+mod expectation;
 mod faults;
 mod liveness;
 mod network_faults;
@@ -166,6 +168,9 @@ impl Driver {
             Step::RestartStoppedReplicas => {
                 for replica in self.cluster.iter_replicas() {
                     if !self.cluster.is_running(replica) {
+                        if self.is_outvoted(replica) && self.rng.bool() {
+                            self.erase_disk(replica);
+                        }
                         self.schedule_boot(replica);
                     }
                 }

@@ -8,7 +8,7 @@ use super::faults::FaultEnd;
 use crate::network::{LinkState, Node, Packet};
 use crate::random::RngExt;
 
-const COMMAND_CLASS_COUNT: u32 = 11;
+const COMMAND_CLASS_COUNT: u32 = 12;
 const MAX_REPLAY_COUNT: usize = 256;
 
 /// Groups the commands that a fault affects together.
@@ -27,7 +27,8 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::ConfirmViewOk(_)
         | Payload::RequestReadIndex(_)
         | Payload::ReadIndex(_) => 9,
-        _ => 10,
+        Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
+        _ => 11,
     }
 }
 

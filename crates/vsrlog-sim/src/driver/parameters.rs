@@ -33,6 +33,15 @@ const TRIGGER_MILESTONES: &[(Milestone, f64)] = &[
     (Milestone::Traced(TraceEvent::VerifiedByRecovery), 0.9),
     (Milestone::Traced(TraceEvent::VerifiedByViewChange), 0.3),
     (Milestone::Traced(TraceEvent::RepairedDamage), 0.5),
+    (Milestone::Captured, 0.1),
+    (Milestone::WroteCheckpoint, 0.1),
+    (Milestone::CollectedChunks, 0.1),
+    (Milestone::ServedChunk, 0.2),
+    (Milestone::StoredChunk, 0.2),
+    (Milestone::Traced(TraceEvent::BeganStateTransfer), 0.9),
+    (Milestone::Traced(TraceEvent::ResetLog), 0.9),
+    (Milestone::Traced(TraceEvent::InstalledCheckpoint), 0.9),
+    (Milestone::Traced(TraceEvent::ExecutorBlocked), 0.5),
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +71,7 @@ pub(super) struct Parameters {
     pub(super) max_empty_count: usize,
     /// The only replica whose wall clock may be wrong, or `None` for all.
     pub(super) wrong_clock: Option<ReplicaId>,
+    pub(super) nondeterministic_replica: Option<ReplicaId>,
     pub(super) trust_disk_probability: f64,
 }
 
@@ -117,6 +127,9 @@ impl Parameters {
                 (replica_count - 1) / 2
             },
             wrong_clock: rng.draw_chance(0.8).then(|| ReplicaId(rng.u8(..replica_count as u8))),
+            nondeterministic_replica: rng
+                .draw_chance(0.25)
+                .then(|| ReplicaId(rng.u8(..replica_count as u8))),
             trust_disk_probability: rng.draw_element(&[0.0, 0.0, 0.0, 0.3]),
         }
     }
@@ -135,6 +148,8 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
         write: draw_delays(100, 2),
         read: draw_delays(500, 8),
         apply: draw_delays(1000, 20),
+        checkpoint: draw_delays(100, 1),
+        chunk: draw_delays(200, 4),
         idle: heartbeat * rng.u32(1..=8),
     };
     let no_delay = Duration::ZERO..=Duration::ZERO;
@@ -145,6 +160,12 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
             segment_size: BLOCK_SIZE as u64 * rng.draw_scaled(2, 32),
             spare_segment_count: rng.usize(1..=2),
             max_history_run_count: rng.draw_scaled(1, 16) as usize,
+            log_retention: if rng.bool() { 0 } else { rng.draw_scaled(1 << 12, 1 << 18) },
+            max_log_size: if rng.draw_chance(0.2) {
+                rng.draw_scaled(32 << 10, 256 << 10)
+            } else {
+                1 << 30
+            },
             ..StorageOptions::default()
         },
         client: ClientConfig {
@@ -192,6 +213,7 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         max_clock_offset_ms: timeout_ms * rng.draw_scaled(1, 8),
         rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),
         max_request_bytes: rng.draw_scaled(64, 10_000) as usize,
+        large_request_bytes: draw_limit(rng, 1, 1 << 10),
         max_sessions: draw_limit(rng, 2, 16),
         max_requests_in_flight: rng.draw_scaled(1, 64) as u16,
         max_retained_reply_bytes: draw_limit(rng, 1, 16 << 10),
@@ -201,6 +223,13 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         log_cache_bytes: draw_limit(rng, 0, 16 << 10),
         max_range_bytes: draw_limit(rng, 64, 16 << 10),
         repair_window_bytes: draw_limit(rng, 64, 32 << 10),
+        transfer_window_bytes: draw_limit(rng, 1, 1 << 10),
+        checkpoint_interval_bytes: if rng.draw_chance(0.85) {
+            rng.draw_scaled(128, 16 << 10) as usize
+        } else {
+            1 << 30
+        },
+        checkpoint_lease_ms: timeout_ms * rng.draw_scaled(2, 64),
         max_history_views: rng.draw_scaled(1, 8) as usize,
         scrub_bytes_per_s: rng.draw_scaled(4 << 20, 64 << 20) as usize,
         scrub_interval_ms: match rng.bool() {

@@ -103,6 +103,10 @@ impl Driver {
             reply_size: draw_size(),
             ..Default::default()
         };
+        // A backup answers a request only if its reply is much smaller.
+        if self.rng.draw_chance(0.3) {
+            options.reply_size = MIN_PAYLOAD_SIZE;
+        }
         if self.rng.draw_chance(workload.short_timeout_probability) {
             options.timeout = self.draw_timeouts(0.01, 8.0);
         }

@@ -1,0 +1,142 @@
+//! Checkpoints: equal on all replicas, whole on each disk that names them, and in bounded space.
+//!
+//! The checker keeps every chunk that any replica has written, so it knows the content of each
+//! checkpoint whatever has happened to the disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use vsrlog_core::checkpoint::{Manifest, MemoryChunkStore};
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_storage::DiskChunkStore;
+
+use super::bounds::check_bound;
+use super::log::LogChecker;
+use crate::network::Node;
+use crate::state_machine::DEVIATION_MARKER;
+
+#[derive(Default)]
+struct Content {
+    chunks: BTreeSet<ChunkId>,
+    /// Whether a nondeterministic state machine wrote it, or the state in it.
+    is_deviant: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckpointChecker {
+    archive: Arc<MemoryChunkStore>,
+    /// By root chunk.
+    contents: BTreeMap<ChunkId, Content>,
+    /// The checkpoints that are not deviant.
+    descriptors: BTreeMap<OpNumber, CheckpointDescriptor>,
+    max_chunk_count: usize,
+}
+
+impl CheckpointChecker {
+    /// Returns a store that passes every call to `store`, and checks what it reads.
+    pub(crate) fn observe_store(&self, store: &Arc<DiskChunkStore>) -> Arc<dyn ChunkStore> {
+        Arc::new(ObservedStore { store: Arc::clone(store), archive: Arc::clone(&self.archive) })
+    }
+
+    /// Checks a checkpoint that `replica` saves, resets its log to, or finds at a boot.
+    pub(crate) fn check_descriptor(
+        &mut self,
+        log: &LogChecker,
+        replica: ReplicaId,
+        checkpoint: &CheckpointDescriptor,
+    ) {
+        let Some(root) = checkpoint.find_manifest() else { return };
+        let (name, op) = (Node::from(replica), checkpoint.head.op);
+        let prefix = log.get_committed_log().get(..op.0 as usize).unwrap_or_default();
+        let view_start = prefix.iter().rfind(|header| header.kind == EntryKind::ViewStart);
+        assert!(
+            prefix.last().is_some_and(|header| {
+                header.kind == EntryKind::Checkpoint && header.to_head() == checkpoint.head
+            }) && view_start.is_some_and(|header| header.op == checkpoint.view_start_op),
+            "{name} has {checkpoint:?}, which is not at a committed Checkpoint entry"
+        );
+        let content = self.contents.entry(root).or_insert_with(|| {
+            let manifest = Manifest::load_from(&*self.archive, root);
+            let manifest = manifest.expect("no replica has written the manifest");
+            let (chunks, archive) = (manifest.iter_chunks().collect(), self.archive.lock_chunks());
+            let is_deviant =
+                manifest.iter_chunks().any(|id| archive[&id].starts_with(DEVIATION_MARKER));
+            Content { chunks, is_deviant }
+        });
+        self.max_chunk_count = self.max_chunk_count.max(content.chunks.len());
+        assert!(
+            content.is_deviant || self.descriptors.entry(op).or_insert(*checkpoint) == checkpoint,
+            "the checkpoint of {name} at op {op} differs from that of another replica"
+        );
+    }
+
+    pub(crate) fn iter_chunks(
+        &self,
+        checkpoint: &CheckpointDescriptor,
+    ) -> impl Iterator<Item = ChunkId> + use<'_> {
+        let content = self.contents.get(&checkpoint.manifest);
+        content.into_iter().flat_map(|content| content.chunks.iter().copied())
+    }
+
+    pub(crate) fn is_deviant(&self, checkpoint: &CheckpointDescriptor) -> bool {
+        self.contents.get(&checkpoint.manifest).is_some_and(|content| content.is_deviant)
+    }
+
+    /// Checks that the undamaged `store` of `replica` holds its saved `checkpoint`.
+    pub(crate) fn check_stored_chunks(
+        &self,
+        replica: ReplicaId,
+        checkpoint: &CheckpointDescriptor,
+        store: &dyn ChunkStore,
+    ) {
+        if let Some(id) = self.iter_chunks(checkpoint).find(|&id| !store.contains_chunk(id)) {
+            let (name, op) = (Node::from(replica), checkpoint.head.op);
+            panic!("{name} lacks chunk {id} of its checkpoint at op {op}, without a disk fault");
+        }
+    }
+
+    /// Checks the number of stored chunks after a collection. A replica keeps two checkpoints for
+    /// each replica: the latest one, and one that is being fetched.
+    pub(crate) fn check_chunk_count(&self, chunk_count: usize, replica_count: usize) {
+        check_bound("the chunk store", chunk_count, 2 * replica_count * self.max_chunk_count);
+    }
+}
+
+struct ObservedStore {
+    store: Arc<DiskChunkStore>,
+    archive: Arc<MemoryChunkStore>,
+}
+
+impl ChunkStore for ObservedStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.store.contains_chunk(id)
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        self.archive.write_chunk(id, bytes)?;
+        assert!(self.archive.read_chunk(id)? == bytes, "chunk {id} is written with wrong content");
+        self.store.write_chunk(id, bytes)
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let pieces = self.store.read_ranges(ranges)?;
+        let is_correct = self.archive.read_ranges(ranges).as_ref() == Ok(&pieces);
+        assert!(is_correct, "a read of {ranges:?} returned wrong bytes");
+        Ok(pieces)
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        self.store.sync_chunks()
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.store.retain_chunks(retained)
+    }
+}

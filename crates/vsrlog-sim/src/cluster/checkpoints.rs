@@ -1,0 +1,205 @@
+//! The checkpointer and the chunk worker of a replica, and checkpoints in the scripting interface.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use vsrlog_core::FatalError;
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
+use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
+
+use super::Cluster;
+use super::control::Stage;
+use super::host::{Input, Milestone, Task};
+use crate::checker::bounds::check_bound;
+use crate::network::{ClientId, Node};
+use crate::state_machine::Nondeterminism;
+
+/// The chunk commands that may be queued for each replica: those that serve a peer, or the
+/// replica's own.
+const MAX_CHUNK_COMMANDS_PER_REPLICA: usize = 128;
+
+/// The two threads of one boot that use the chunk store besides the executor.
+pub(super) struct Workers {
+    checkpointer: Checkpointer,
+    /// `None` resumes the last job.
+    pub(super) jobs: VecDeque<Option<CheckpointJob>>,
+    chunk_worker: ChunkWorker,
+    pub(super) chunk_commands: VecDeque<ChunkCommand>,
+}
+
+impl Workers {
+    pub(super) fn new(store: Arc<dyn ChunkStore>) -> Self {
+        let (checkpointer, jobs, chunk_commands) = Default::default();
+        Self { checkpointer, jobs, chunk_worker: ChunkWorker::new(store), chunk_commands }
+    }
+}
+
+impl Cluster {
+    /// Returns the op of the last committed `Checkpoint` entry, or zero.
+    pub fn get_checkpoint_op(&self) -> OpNumber {
+        let mut log = self.get_committed_log().iter();
+        log.rfind(|header| header.kind == EntryKind::Checkpoint).map_or(OpNumber(0), |last| last.op)
+    }
+
+    /// Commits requests until a new `Checkpoint` entry is committed, runs until `replicas` have
+    /// saved that checkpoint or a later one, and returns its op. See
+    /// [`ClusterOptions::with_checkpoints`](super::ClusterOptions::with_checkpoints).
+    #[track_caller]
+    pub fn commit_checkpoint(&mut self, client: ClientId, replicas: &[ReplicaId]) -> OpNumber {
+        let previous_op = self.get_checkpoint_op();
+        while self.get_checkpoint_op() == previous_op {
+            self.commit_request(client);
+        }
+        let op = self.get_checkpoint_op();
+        self.wait_until(|cluster| {
+            replicas.iter().all(|&replica| cluster.get_status(replica).checkpoint.head.op >= op)
+        });
+        op
+    }
+
+    /// Returns the chunks of `checkpoint`, those of its manifest included, in ascending order.
+    pub fn list_checkpoint_chunks(&self, checkpoint: &CheckpointDescriptor) -> Vec<ChunkId> {
+        self.protocol.checkpoints.iter_chunks(checkpoint).collect()
+    }
+
+    /// Returns the chunks in the store of the running `replica`, garbage included.
+    #[track_caller]
+    pub fn list_stored_chunks(&self, replica: ReplicaId) -> Vec<ChunkId> {
+        self.hosts[replica.to_index()].get_process().storage.chunks.list_chunks()
+    }
+
+    /// Returns the chunks of the saved checkpoint of `replica` that it could not read after a
+    /// restart, whether or not it knows that.
+    pub fn list_damaged_chunks(&self, replica: ReplicaId) -> Vec<ChunkId> {
+        let mut chunks = self.list_checkpoint_chunks(&self.protocol.get_saved_checkpoint(replica));
+        if !chunks.is_empty() {
+            let store = self.open_disk_copy(replica).chunks;
+            chunks.retain(|&id| store.read_chunk(id).is_err());
+        }
+        chunks
+    }
+
+    /// Inverts a bit of chunk `id` on the disk of `replica`. Returns false if it is not there.
+    pub fn corrupt_chunk(&mut self, replica: ReplicaId, id: ChunkId) -> bool {
+        let blocks = match &self.hosts[replica.to_index()].process {
+            Some(process) => process.storage.chunks.locate_chunk(id),
+            None => self.open_disk_copy(replica).chunks.locate_chunk(id),
+        };
+        let Some(&block_index) = self.rng.choice(&blocks) else { return false };
+        self.trace(Node::from(replica), format_args!("gets a damaged chunk {id}"));
+        let offset = block_index as usize * BLOCK_SIZE + self.rng.usize(..BLOCK_SIZE);
+        self.get_disk(replica).flip_bit(CHUNK_FILE_NAME, offset);
+        true
+    }
+
+    /// Makes the state machine of `replica` nondeterministic or correct again, also across restarts.
+    pub fn set_nondeterminism(&mut self, replica: ReplicaId, kind: Option<Nondeterminism>) {
+        self.trace(Node::from(replica), format_args!("has the nondeterminism {kind:?}"));
+        let deviation = kind.map(|kind| (kind, self.rng.u64(1..)));
+        self.hosts[replica.to_index()].deviation.set(deviation);
+    }
+
+    /// Returns the error with which `replica` has stopped itself, unless it has booted since.
+    pub fn find_fatal_error(&self, replica: ReplicaId) -> Option<&FatalError> {
+        self.hosts[replica.to_index()].fatal_error.as_ref()
+    }
+
+    /// Returns whether the running `replica` gives replies that a correct one would not.
+    pub(crate) fn has_deviant_state(&self, replica: ReplicaId) -> bool {
+        self.hosts[replica.to_index()].get_process().executor.get_state_machine().is_deviant()
+    }
+
+    fn open_disk_copy(&self, replica: ReplicaId) -> Storage {
+        let host = &self.hosts[replica.to_index()];
+        host.disk.open_copy(&host.identity, &self.options.storage)
+    }
+
+    pub(super) fn queue_job(&mut self, replica: ReplicaId, job: Option<CheckpointJob>) {
+        let jobs = &mut self.get_process(replica).workers.jobs;
+        jobs.push_back(job);
+        if jobs.len() == 1 {
+            self.schedule_work(replica, Stage::Checkpoint, Task::WriteCheckpoint);
+        }
+    }
+
+    pub(super) fn queue_chunk_command(&mut self, replica: ReplicaId, command: ChunkCommand) {
+        let limit = MAX_CHUNK_COMMANDS_PER_REPLICA * self.hosts.len();
+        let commands = &mut self.get_process(replica).workers.chunk_commands;
+        commands.push_back(command);
+        check_bound("the chunk command queue", commands.len(), limit);
+        if commands.len() == 1 {
+            self.schedule_work(replica, Stage::Chunk, Task::PerformChunkCommand);
+        }
+    }
+
+    /// Attempts the next job, and returns the report for the protocol thread.
+    pub(super) fn write_checkpoint(&mut self, replica: ReplicaId) -> Option<Input> {
+        let Workers { checkpointer, jobs, .. } = &mut self.get_process(replica).workers;
+        let event = match jobs.pop_front()? {
+            Some(job) => Some(checkpointer.handle_job(job)),
+            None => checkpointer.resume_job(),
+        };
+        if !jobs.is_empty() {
+            self.schedule_work(replica, Stage::Checkpoint, Task::WriteCheckpoint);
+        }
+        self.trace(Node::from(replica), format_args!("reports {event:?}"));
+        self.milestones.push((replica, Milestone::WroteCheckpoint));
+        event.map(Input::Checkpointer)
+    }
+
+    /// Performs the next chunk command, and returns the report for the protocol thread.
+    pub(super) fn perform_chunk_command(&mut self, replica: ReplicaId) -> Option<Input> {
+        let workers = &mut self.get_process(replica).workers;
+        let command = workers.chunk_commands.pop_front()?;
+        let milestone = match command {
+            ChunkCommand::Serve { .. } => Some(Milestone::ServedChunk),
+            ChunkCommand::Store { .. } => Some(Milestone::StoredChunk),
+            ChunkCommand::Collect { .. } => Some(Milestone::CollectedChunks),
+            _ => None,
+        };
+        let event = workers.chunk_worker.handle_command(command);
+        if !workers.chunk_commands.is_empty() {
+            self.schedule_work(replica, Stage::Chunk, Task::PerformChunkCommand);
+        }
+        self.trace(Node::from(replica), format_args!("reports {event:?}"));
+        if milestone == Some(Milestone::CollectedChunks) {
+            self.check_stored_chunks(replica);
+        }
+        self.milestones.extend(milestone.map(|milestone| (replica, milestone)));
+        Some(Input::Chunk(event))
+    }
+
+    pub(super) fn check_stored_chunks(&self, replica: ReplicaId) {
+        let host = &self.hosts[replica.to_index()];
+        if !host.disk.may_have_lost_chunks() {
+            let checkpoint = self.protocol.get_saved_checkpoint(replica);
+            let store = &*host.get_process().storage.chunks;
+            self.protocol.checkpoints.check_stored_chunks(replica, &checkpoint, store);
+        }
+    }
+
+    /// Checks that the garbage of the saved checkpoint is gone when the next one is captured.
+    pub(super) fn check_chunk_count(&self, replica: ReplicaId) {
+        let has_checkpoint = self.protocol.get_saved_checkpoint(replica).find_manifest().is_some();
+        if has_checkpoint && !self.get_disk(replica).may_have_lost_chunks() {
+            let chunk_count = self.list_stored_chunks(replica).len();
+            self.protocol.checkpoints.check_chunk_count(chunk_count, self.hosts.len());
+        }
+    }
+
+    /// Stops `replica`, which needs a reason: a failed device, or results that are really wrong.
+    pub(super) fn stop_replica(&mut self, replica: ReplicaId, error: FatalError) {
+        let (name, host) = (Node::from(replica), &self.hosts[replica.to_index()]);
+        let is_justified = match error {
+            FatalError::Diverged(_) => self.protocol.has_deviated(replica),
+            _ => host.disk.get_failure_count() > host.get_process().initial_failure_count,
+        };
+        assert!(is_justified, "{name} is healthy, but stops: {error}");
+        self.trace(name, format_args!("stops: {error}"));
+        self.kill_replica(replica);
+        self.hosts[replica.to_index()].fatal_error = Some(error);
+    }
+}

@@ -1,0 +1,59 @@
+//! The faults that concern checkpoints: damaged chunks, replicas that fall behind the trimmed log,
+//! and nondeterministic state machines.
+
+use vsrlog_core::FatalError;
+use vsrlog_core::types::ReplicaId;
+
+use super::faults::{Fault, FaultEnd};
+use super::{Driver, Step};
+use crate::random::RngExt;
+use crate::state_machine::Nondeterminism;
+
+impl Driver {
+    /// Damages some chunks of the checkpoint of `replica`, on one or several replicas.
+    pub(super) fn damage_chunks(&mut self, replica: ReplicaId) {
+        let checkpoint = self.cluster.get_protocol_checker().get_saved_checkpoint(replica);
+        let mut chunks = self.cluster.list_checkpoint_chunks(&checkpoint);
+        if chunks.is_empty() || !self.draw_damage_permission() {
+            return;
+        }
+        self.rng.shuffle(&mut chunks);
+        chunks.truncate(self.rng.draw_scaled(1, chunks.len() as u64) as usize);
+        for replica in self.draw_damaged_group(replica) {
+            chunks.iter().for_each(|&id| _ = self.cluster.corrupt_chunk(replica, id));
+            if self.rng.draw_chance(0.3) {
+                self.crash_replica(replica);
+            }
+        }
+    }
+
+    /// Takes a minority around `replica` out of the cluster while the others commit more requests.
+    pub(super) fn create_lag(&mut self, replica: ReplicaId) {
+        let max_count = ((self.get_replica_count() - 1) / 2).max(1);
+        let (count, duration) = (self.rng.usize(1..=max_count), self.draw_timeouts(3.0, 8.0));
+        let group = self.draw_group(replica, count);
+        self.cluster.isolate_replicas(&group);
+        let mut links = Vec::new();
+        for other in self.list_other_replicas(&group) {
+            links.extend(group.iter().map(|&member| (member.into(), other.into())));
+            links.extend(group.iter().map(|&member| (other.into(), member.into())));
+        }
+        self.schedule_end_after(duration, FaultEnd::RestoreLinks(links));
+        // The calls continue afterwards, so that checkpoints advance during the transfer.
+        for index in 1..=6 {
+            self.schedule_step(duration * index / 4, Step::StartFault(Fault::Calls, replica));
+        }
+    }
+
+    pub(super) fn start_nondeterminism(&mut self) {
+        if let Some(replica) = self.parameters.nondeterministic_replica {
+            let kind = self.rng.draw_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
+            self.cluster.set_nondeterminism(replica, Some(kind));
+            self.schedule_end(FaultEnd::RestoreDeterminism(replica));
+        }
+    }
+
+    pub(super) fn is_outvoted(&self, replica: ReplicaId) -> bool {
+        matches!(self.cluster.find_fatal_error(replica), Some(FatalError::Diverged(_)))
+    }
+}

@@ -1,0 +1,119 @@
+//! Whether a group of healed replicas must make progress.
+//!
+//! That is decided from their real state: their standings, and which of their entries and chunks
+//! can still be read. A saved checkpoint is a copy of every op up to its own.
+
+use std::collections::BTreeSet;
+
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::message::Standing;
+use vsrlog_core::types::{OpNumber, ReplicaId, View};
+
+use super::Driver;
+use crate::cluster::Cluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Expectation {
+    Progress,
+    /// Too few replicas may vote, or too few are healed to commit.
+    WaitForReplicas,
+    /// No healed replica can read a chunk, or an entry that may have committed.
+    WaitForIntactCopy,
+}
+
+/// What one running replica can read.
+pub(super) struct Holder {
+    standing: Standing,
+    head: LogHead,
+    trimmed_op: OpNumber,
+    checkpoint: CheckpointDescriptor,
+    damaged_ops: Vec<OpNumber>,
+    damaged_chunks: Vec<ChunkId>,
+}
+
+impl Holder {
+    fn holds_entry(&self, cluster: &Cluster, view: View, op: OpNumber) -> bool {
+        op > self.trimmed_op
+            && self.damaged_ops.binary_search(&op).is_err()
+            && cluster.get_protocol_checker().log.contains_entry(&self.head, view, op)
+    }
+}
+
+impl Driver {
+    pub(super) fn inspect_holders(&mut self, group: &[ReplicaId]) -> Vec<Holder> {
+        let inspect_holder = |&replica: &ReplicaId| Holder {
+            damaged_ops: self.cluster.list_damaged_ops(replica),
+            damaged_chunks: self.cluster.list_damaged_chunks(replica),
+            standing: self.cluster.get_status(replica).standing,
+            trimmed_op: self.cluster.get_status(replica).trimmed_op,
+            head: self.cluster.get_protocol_checker().get_synced_head(replica),
+            checkpoint: self.cluster.get_protocol_checker().get_saved_checkpoint(replica),
+        };
+        group.iter().map(inspect_holder).collect()
+    }
+
+    pub(super) fn compute_expectation(&mut self, group: &[ReplicaId]) -> Expectation {
+        let holders = self.inspect_holders(group);
+        if !self.is_vote_quorum(holders.iter()) {
+            return Expectation::WaitForReplicas;
+        }
+        let Some(base_op) = self.find_restorable_op(&holders) else {
+            return Expectation::WaitForIntactCopy;
+        };
+        let is_usable = |holder: &&Holder| {
+            let mut needed_ops = holder.damaged_ops.iter().filter(|&&op| op > base_op);
+            needed_ops.all(|&op| self.has_intact_entry(&holders, holder.head.view, op))
+        };
+        let mut committed = self.cluster.get_committed_log()[base_op.0 as usize..].iter();
+        if self.is_vote_quorum(holders.iter().filter(is_usable))
+            && committed.all(|header| self.has_intact_entry(&holders, header.view, header.op))
+        {
+            Expectation::Progress
+        } else {
+            Expectation::WaitForIntactCopy
+        }
+    }
+
+    /// Returns whether a replica has damage that must be repaired: any to its checkpoint or the
+    /// entries after it, and its first damaged entry before that if a copy is still retained.
+    pub(super) fn has_repairable_damage(&self, holders: &[Holder]) -> bool {
+        holders.iter().any(|holder| {
+            let has_copy = |&op: &OpNumber| self.has_intact_entry(holders, holder.head.view, op);
+            !holder.damaged_chunks.is_empty()
+                || holder.damaged_ops.last().is_some_and(|&op| op > holder.checkpoint.head.op)
+                || holder.damaged_ops.first().is_some_and(has_copy)
+        })
+    }
+
+    fn has_intact_entry(&self, holders: &[Holder], view: View, op: OpNumber) -> bool {
+        holders.iter().any(|holder| holder.holds_entry(&self.cluster, view, op))
+    }
+
+    /// Returns the op of the latest checkpoint, or of the initial state, of which every chunk has
+    /// an intact copy and which some replica's log can continue.
+    fn find_restorable_op(&self, holders: &[Holder]) -> Option<OpNumber> {
+        let list_chunks = |holder: &Holder| self.cluster.list_checkpoint_chunks(&holder.checkpoint);
+        let mut intact_chunks = BTreeSet::new();
+        for holder in holders {
+            let chunks = list_chunks(holder).into_iter();
+            intact_chunks.extend(chunks.filter(|id| !holder.damaged_chunks.contains(id)));
+        }
+        let is_restorable = |holder: &&Holder| {
+            let op = holder.checkpoint.head.op;
+            list_chunks(holder).iter().all(|id| intact_chunks.contains(id))
+                && holders.iter().any(|other| other.trimmed_op.max(other.checkpoint.head.op) <= op)
+        };
+        holders.iter().filter(is_restorable).map(|holder| holder.checkpoint.head.op).max()
+    }
+
+    fn is_vote_quorum<'a>(&self, holders: impl Iterator<Item = &'a Holder> + Clone) -> bool {
+        let count_replicas =
+            |standing| holders.clone().filter(|holder| holder.standing == standing).count();
+        let tolerance = self.cluster.get_options().protocol.rollback_tolerance;
+        let quorum =
+            self.get_replica_count() / 2 + 1 + count_replicas(Standing::Unverified).min(tolerance);
+        holders.clone().count() - count_replicas(Standing::Empty)
+            >= quorum.min(self.get_replica_count())
+    }
+}

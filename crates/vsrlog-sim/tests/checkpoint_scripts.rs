@@ -1,0 +1,77 @@
+//! Scripts that exercise the simulator's interface for checkpoints, and show how to write one.
+
+use vsrlog_core::{Divergence, FatalError, TraceEvent};
+use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, Nondeterminism, Stage};
+
+fn start_three_replicas() -> Cluster {
+    Cluster::start(ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints())
+}
+
+#[test]
+fn restarted_replicas_restore_their_checkpoints() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    let op = cluster.commit_checkpoint(client, &[A, B, C]);
+    let version = cluster.commit_request(client).state.version;
+
+    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+
+    assert_eq!(cluster.get_status(A).trimmed_op, op);
+    assert_eq!(cluster.commit_request(client).state.version, version + 1);
+    cluster.wait_for_convergence();
+}
+
+#[test]
+fn erased_replica_fetches_a_checkpoint() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    let op = cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.erase_disk(C);
+    cluster.stall_stage(C, Stage::Chunk);
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
+    assert_eq!(cluster.get_status(C).trimmed_op, op);
+
+    cluster.resume_stage(C, Stage::Chunk);
+    cluster.wait_for_convergence();
+
+    let chunks = cluster.list_checkpoint_chunks(&cluster.get_status(A).checkpoint);
+    assert_eq!(cluster.list_stored_chunks(C), chunks);
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint), 1);
+}
+
+#[test]
+fn damaged_chunks_are_repaired_from_peers() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    let checkpoint = cluster.get_status(C).checkpoint;
+    assert!(cluster.corrupt_chunk(C, checkpoint.manifest));
+    assert_eq!(cluster.list_damaged_chunks(C), [checkpoint.manifest]);
+
+    cluster.restart_replica(C);
+    cluster.wait_for_convergence();
+
+    assert_eq!(cluster.list_damaged_chunks(C), []);
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::RepairedChunk), 1);
+}
+
+#[test]
+fn outvoted_replica_stops() {
+    for kind in [Nondeterminism::Replies, Nondeterminism::Snapshots] {
+        let mut cluster = start_three_replicas();
+        let client = cluster.add_client();
+        cluster.set_nondeterminism(B, Some(kind));
+
+        cluster.commit_checkpoint(client, &[A, C]);
+        cluster.wait_until(|cluster| !cluster.is_running(B));
+
+        let Some(FatalError::Diverged(divergence)) = cluster.find_fatal_error(B) else {
+            panic!("B stopped for another reason");
+        };
+        let is_in_replies = matches!(divergence, Divergence::Replies { .. });
+        assert!(is_in_replies == (kind == Nondeterminism::Replies), "{divergence}");
+        assert!(cluster.is_running(A) && cluster.is_running(C));
+    }
+}
