@@ -31,6 +31,12 @@ pub(super) struct Totals {
     pub(super) credits: u128,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct FoundAccount {
+    pub(super) fields: AccountFields,
+    pub(super) row: AccountRow,
+}
+
 /// A lookup on its way through the stages of the pipeline.
 #[derive(Clone, Copy, Default)]
 pub(super) struct AccountLookup {
@@ -119,11 +125,19 @@ impl AccountTable {
         }
     }
 
-    /// The last stage: returns the row of `id`. No account may have been created since the second.
+    /// The last stage: returns the account `id`. No account may have been created since the second.
     #[inline(always)]
-    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<AccountRow> {
-        let row = lookup.candidate?;
-        if { self.get_fields(row).id } == id { Some(row) } else { self.find_row(id, lookup.hash) }
+    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<FoundAccount> {
+        let mut row = lookup.candidate?;
+        if { self.get_fields(row).id } != id {
+            row = self.find_row(id, lookup.hash)?;
+        }
+        Some(FoundAccount { fields: *self.get_fields(row), row })
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_totals(&self, row: AccountRow, queue: &mut PrefetchQueue) {
+        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
     }
 
     #[inline(always)]
@@ -132,7 +146,7 @@ impl AccountTable {
         queue.push_address(fields);
         // A quarter of the rows end in the next cache line.
         queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
-        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
+        self.prefetch_totals(row, queue);
     }
 
     pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {

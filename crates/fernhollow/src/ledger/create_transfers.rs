@@ -3,7 +3,7 @@
 use vsrlog::OpNumber;
 use zerocopy::Unalign;
 
-use super::accounts::{AccountLookup, AccountRow};
+use super::accounts::{AccountLookup, AccountRow, FoundAccount};
 use super::history::TransferRecord;
 use super::pipeline::{Stages, run_stages};
 use super::{Ledger, digest};
@@ -16,8 +16,8 @@ use crate::wire::begin_reply;
 #[derive(Clone, Copy, Default)]
 struct TransferLookup {
     id_hash: IdHash,
-    debit: AccountLookup,
-    credit: AccountLookup,
+    /// Of the debit and the credit account, unless both were previewed.
+    accounts: Option<[AccountLookup; 2]>,
 }
 
 impl Ledger {
@@ -52,10 +52,11 @@ impl Ledger {
         if let Some(record) = self.history.find_record(transfer.id, lookup.id_hash) {
             return self.compare_with_record(transfer, record);
         }
-        let (result, (debit_row, credit_row)) = match self.move_amount(transfer, lookup) {
-            Ok(rows) => (TransferResult::Ok, rows),
-            Err(failure) => (failure, (0, 0)),
-        };
+        let (result, (debit_row, credit_row)) =
+            match self.move_amount(transfer, self.find_accounts(item_index, transfer, lookup)) {
+                Ok(rows) => (TransferResult::Ok, rows),
+                Err(failure) => (failure, (0, 0)),
+            };
         let record = TransferRecord {
             id: transfer.id,
             op: op.0,
@@ -92,12 +93,28 @@ impl Ledger {
         }
     }
 
+    #[inline(always)]
+    fn find_accounts(
+        &self,
+        item_index: usize,
+        transfer: &Transfer,
+        lookup: &TransferLookup,
+    ) -> [Option<FoundAccount>; 2] {
+        match &lookup.accounts {
+            None => self.previewed_accounts[item_index],
+            Some([debit, credit]) => [
+                self.accounts.finish_lookup(transfer.debit_account_id, debit),
+                self.accounts.finish_lookup(transfer.credit_account_id, credit),
+            ],
+        }
+    }
+
     /// Updates the totals and returns the rows of the debit and the credit account, or changes nothing.
     #[inline]
     fn move_amount(
         &mut self,
         transfer: &Transfer,
-        lookup: &TransferLookup,
+        [debit, credit]: [Option<FoundAccount>; 2],
     ) -> Result<(AccountRow, AccountRow), TransferResult> {
         let &Transfer { debit_account_id, credit_account_id, .. } = transfer;
         if transfer.flags != 0 {
@@ -110,16 +127,11 @@ impl Ledger {
             return Err(TransferResult::AmountMustNotBeZero);
         }
         let accounts = &mut self.accounts;
-        let debit_row = accounts
-            .finish_lookup(debit_account_id, &lookup.debit)
-            .ok_or(TransferResult::DebitAccountNotFound)?;
-        let credit_row = accounts
-            .finish_lookup(credit_account_id, &lookup.credit)
-            .ok_or(TransferResult::CreditAccountNotFound)?;
-        let debit_account = accounts.get_fields(debit_row);
-        if debit_account.ledger != transfer.ledger
-            || accounts.get_fields(credit_row).ledger != transfer.ledger
-        {
+        let FoundAccount { fields: debit_account, row: debit_row } =
+            debit.ok_or(TransferResult::DebitAccountNotFound)?;
+        let FoundAccount { fields: credit_account, row: credit_row } =
+            credit.ok_or(TransferResult::CreditAccountNotFound)?;
+        if debit_account.ledger != transfer.ledger || credit_account.ledger != transfer.ledger {
             return Err(TransferResult::LedgerMismatch);
         }
         let add_amount =
@@ -155,15 +167,21 @@ impl Stages for TransferBatch<'_> {
 
     #[inline]
     fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> TransferLookup {
-        let Ledger { hasher, accounts, history, .. } = &*self.ledger;
+        let Ledger { hasher, accounts, history, previewed_accounts, .. } = &*self.ledger;
         let transfer = self.transfers[item_index].get();
         let id_hash = hasher.hash_id(transfer.id);
         history.prefetch_bucket(transfer.id, id_hash, queue);
-        TransferLookup {
-            id_hash,
-            debit: accounts.begin_lookup(hasher.hash_id(transfer.debit_account_id), queue),
-            credit: accounts.begin_lookup(hasher.hash_id(transfer.credit_account_id), queue),
+        let Transfer { debit_account_id, credit_account_id, .. } = transfer;
+        if let Some([Some(debit), Some(credit)]) = previewed_accounts.get(item_index)
+            && (debit.fields.id, credit.fields.id) == (debit_account_id, credit_account_id)
+        {
+            accounts.prefetch_totals(debit.row, queue);
+            accounts.prefetch_totals(credit.row, queue);
+            return TransferLookup { id_hash, accounts: None };
         }
+        let debit = accounts.begin_lookup(hasher.hash_id(debit_account_id), queue);
+        let credit = accounts.begin_lookup(hasher.hash_id(credit_account_id), queue);
+        TransferLookup { id_hash, accounts: Some([debit, credit]) }
     }
 
     #[inline]
@@ -178,14 +196,18 @@ impl Stages for TransferBatch<'_> {
             lookup.id_hash,
             queue,
         );
-        self.ledger.accounts.probe_first_bucket(&mut lookup.debit, queue);
-        self.ledger.accounts.probe_first_bucket(&mut lookup.credit, queue);
+        if let Some([debit, credit]) = &mut lookup.accounts {
+            self.ledger.accounts.probe_first_bucket(debit, queue);
+            self.ledger.accounts.probe_first_bucket(credit, queue);
+        }
     }
 
     #[inline]
     fn probe_later_buckets(&self, lookup: &mut TransferLookup, queue: &mut PrefetchQueue) {
-        self.ledger.accounts.probe_later_buckets(&mut lookup.debit, queue);
-        self.ledger.accounts.probe_later_buckets(&mut lookup.credit, queue);
+        if let Some([debit, credit]) = &mut lookup.accounts {
+            self.ledger.accounts.probe_later_buckets(debit, queue);
+            self.ledger.accounts.probe_later_buckets(credit, queue);
+        }
     }
 
     #[inline]

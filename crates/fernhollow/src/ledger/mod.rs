@@ -11,6 +11,7 @@ mod digest;
 mod history;
 mod partition;
 mod pipeline;
+mod preview;
 mod queries;
 
 use std::io;
@@ -21,6 +22,7 @@ use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Snapshot, StateMachine};
 use self::accounts::AccountTable;
 use self::checkpoint::CaptureMark;
 use self::history::IdHistory;
+use self::preview::PreviewedAccounts;
 use crate::table::IdHasher;
 use crate::wire::{LedgerTime, Query, Write, encode_refusal};
 
@@ -64,6 +66,7 @@ pub struct Ledger {
     id_cache_size: usize,
     hasher: IdHasher,
     accounts: AccountTable,
+    previewed_accounts: PreviewedAccounts,
     history: IdHistory,
     counters: Counters,
     capture_mark: CaptureMark,
@@ -88,6 +91,7 @@ impl Ledger {
             limits,
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
             hasher: IdHasher::new(),
+            previewed_accounts: Vec::new(),
             accounts: AccountTable::new(limits.max_account_count as usize).map_err(add_context)?,
             history: IdHistory::new(limits.id_budget).map_err(add_context)?,
             counters: Counters::default(),
@@ -139,11 +143,18 @@ impl StateMachine for Ledger {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        self.previewed_accounts.clear();
         self.restore_state(checkpoint)
     }
 
     fn finish_checkpoint(&mut self) {
         self.history.evict_frozen_partitions();
+    }
+
+    fn preview_request(&mut self, request: &[u8]) {
+        if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
+            self.preview_transfers(transfers);
+        }
     }
 
     fn prefetch_request(

@@ -86,8 +86,8 @@ impl Stages for AccountLookups<'_> {
 
     fn execute_item(&mut self, item_index: usize, lookup: &AccountLookup) {
         let accounts = &self.ledger.accounts;
-        let row = accounts.finish_lookup(self.ids[item_index].get(), lookup);
-        let state = row.map(|row| accounts.get_state(row)).unwrap_or_default();
+        let account = accounts.finish_lookup(self.ids[item_index].get(), lookup);
+        let state = account.map(|account| accounts.get_state(account.row)).unwrap_or_default();
         self.reply.extend_from_slice(state.as_bytes());
     }
 }

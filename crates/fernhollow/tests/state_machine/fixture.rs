@@ -86,6 +86,10 @@ impl TestLedger {
 
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
         self.op.0 += 1;
+        // Some requests are previewed, and the others meet the preview of an earlier request.
+        if self.op.0.is_multiple_of(3) {
+            self.ledger.preview_request(request);
+        }
         let context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         self.ledger.apply(&context, request)
