@@ -49,3 +49,20 @@ That bound relies on monotonic clocks. A wrong wall clock together with a wrong 
 wrong clocks, so the checker no longer bounds timestamps in such seeds.
 
 Test: `late_heartbeats_do_not_leave_a_wrong_clock_alone`.
+
+## 4. Retries resonated with a loss whose period is the heartbeat interval
+
+Found by two scripts in `tests/hazards/progress.rs`, not by the driver; no progress in 60 s.
+
+The repair timeout had jitter, but every timer expires at a tick, and ticks were exactly 5 ms apart.
+A loss during the same three quarters of every 5 ms thus met every `RequestRange` retry and every
+`StartView`, which has no jitter of its own. A real machine's timers drift, so this needs a precise
+one, but progress should not depend on that.
+
+Fix: each tick comes after 90 to 100% of the heartbeat interval, which moves the phase of all timers
+at once and costs 5% more heartbeats. It also ends the lockstep of the simulated replicas, on which the
+setup of `late_heartbeats_do_not_leave_a_wrong_clock_alone` had relied: it now waits between its two
+restarts.
+
+Tests: `p11_repair_does_not_resonate_with_periodic_loss` and
+`p11_control_messages_do_not_resonate_with_periodic_loss`.

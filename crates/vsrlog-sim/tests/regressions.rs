@@ -78,6 +78,8 @@ fn late_heartbeats_do_not_leave_a_wrong_clock_alone() {
     for replica in [B, C] {
         cluster.restart_replica(replica);
         cluster.wait_for_convergence();
+        // A offers to resign if it is linked to neither backup.
+        cluster.run_for(cluster.get_suspicion_timeout());
     }
     cluster.run_for(Duration::from_secs(5));
     cluster.set_wall_clock_offset(A, 86_400_000);

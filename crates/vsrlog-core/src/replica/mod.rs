@@ -169,8 +169,12 @@ impl Replica {
         self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
         if machine_time >= self.next_tick_at {
+            // Every timer expires at a tick, so without jitter all of them would keep their phase
+            // against a periodic loss.
+            let permille =
+                fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
             self.next_tick_at =
-                machine_time + Duration::from_millis(self.config.heartbeat_interval_ms);
+                machine_time + Duration::from_micros(self.config.heartbeat_interval_ms * permille);
             self.peers.handle_tick(self.get_now());
             self.is_heartbeat_due = true;
             self.has_new_events = true;
