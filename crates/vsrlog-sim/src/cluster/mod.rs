@@ -14,6 +14,7 @@
 mod client;
 mod control;
 mod host;
+mod injection;
 mod links;
 mod options;
 

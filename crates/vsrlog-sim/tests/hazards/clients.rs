@@ -1,0 +1,196 @@
+//! Schedules that execute a request twice, out of order or never, or that leave a session stuck.
+
+use vsrlog_core::client::{CallError, Execution};
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::message::{Payload, RejectionReason, Role, ViewNotice};
+use vsrlog_core::types::{SessionId, View};
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, LinkState};
+
+use crate::script::*;
+
+fn configure_short_sessions() -> ProtocolConfig {
+    ProtocolConfig { session_timeout_ms: 1_000, ..Default::default() }
+}
+
+fn wait_for_expiry(cluster: &mut Cluster) {
+    let expired_count = cluster.count_committed_entries(EntryKind::Expire);
+    cluster
+        .wait_until(|cluster| cluster.count_committed_entries(EntryKind::Expire) > expired_count);
+    cluster.wait_for_convergence();
+}
+
+#[test]
+fn c01_new_primary_repeats_a_lost_reply() {
+    let (mut cluster, client) = start_cluster();
+    let lost = cluster.drop_packets(match_packets!(Payload::Reply(..), |p| p.source == A));
+    let repeated = cluster.copy_packets(match_packets!(Payload::Reply(..), |p| p.source == C));
+    let call = cluster.submit_request(client);
+    let original = cluster.wait_for_packet(lost).message.payload;
+
+    cluster.crash_replica(A);
+    let answer = cluster.wait_for_answer(call);
+
+    assert_eq!(cluster.wait_for_packet(repeated).message.payload, original);
+    assert_eq!(cluster.count_committed_entries(EntryKind::Request), 2);
+    cluster.assert_state(client, answer);
+}
+
+#[test]
+fn c02_dropped_tail_of_a_pipeline_is_resent_in_order() {
+    let (mut cluster, client) = start_cluster();
+    let (kept_calls, kept) = cluster.prepare_on(&[A, B], client, 3);
+    cluster.partition_replicas(&[]);
+    let (dropped_calls, dropped) = cluster.prepare_on(&[A], client, 3);
+    cluster.crash_replica(A);
+
+    cluster.elect_primary(C, &[B, D, E]);
+
+    let calls = kept_calls.into_iter().chain(dropped_calls);
+    let answers: Vec<_> = calls.map(|call| cluster.wait_for_answer(call)).collect();
+    assert!(cluster.is_committed(kept) && !cluster.is_committed(dropped));
+    assert!(answers.iter().map(|answer| answer.state.version).eq(2..=7));
+    assert_eq!((answers[2].op, answers[3].op), (kept.op, kept.op + 2));
+}
+
+#[test]
+fn c03_registration_at_the_end_of_a_view_yields_one_session() {
+    for (voters, is_kept) in [([B, D, E], true), ([D, E, F], false)] {
+        let mut cluster = Cluster::start(ClusterOptions::default());
+        let client = cluster.add_client();
+        let (calls, registration) = cluster.prepare_on(&[A, B], client, 1);
+        assert_eq!(cluster.get_client(client).get_session(), None);
+        cluster.crash_replica(A);
+        let retries =
+            cluster.copy_packets(match_packets!(Payload::Register(_), |p| p.destination == C));
+
+        cluster.elect_primary(C, &voters);
+
+        assert_eq!(cluster.wait_for_answer(calls[0]).state.version, 1);
+        assert!(!cluster.get_matched_packets(retries).is_empty());
+        assert_eq!(cluster.is_committed(registration), is_kept);
+        let session = cluster.get_client(client).get_session();
+        assert_eq!(session == Some(SessionId(registration.op.0)), is_kept);
+        assert_eq!(cluster.commit_request(client).state.version, 2);
+        assert_eq!(cluster.count_committed_entries(EntryKind::Register), 1);
+    }
+}
+
+#[test]
+fn c04_session_that_expires_while_idle_is_renewed_without_an_error() {
+    let (mut cluster, client) = start_with_protocol(configure_short_sessions());
+    let old_session = cluster.get_client(client).get_session();
+    wait_for_expiry(&mut cluster);
+
+    assert_eq!(cluster.commit_request(client).state.version, 2);
+    assert!(cluster.get_client(client).get_session() > old_session);
+}
+
+#[test]
+fn c04_session_that_expires_with_requests_in_flight_reports_unknown_outcomes() {
+    let (mut cluster, client) = start_with_protocol(configure_short_sessions());
+    cluster.set_link(A, client, LinkState::Cut);
+    let executed = cluster.submit_request(client);
+    cluster.wait_until(|cluster| cluster.find_executed_op(executed).is_some());
+    cluster.set_link(client, A, LinkState::Cut);
+    let lost = cluster.submit_request(client);
+    wait_for_expiry(&mut cluster);
+
+    cluster.heal_links();
+
+    for call in [executed, lost] {
+        let error = cluster.wait_for_result(call).expect_err("the session has expired");
+        assert_eq!((error.get_execution(), error), (Execution::Unknown, CallError::SessionExpired));
+    }
+    assert_eq!(cluster.commit_request(client).state.version, 3);
+    assert_eq!(cluster.find_executed_op(lost), None);
+}
+
+#[test]
+fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
+    let (mut cluster, client) = start_cluster();
+    cluster.connect_star(C, &[D, E, F]);
+    cluster.wait_until(|cluster| cluster.get_status(C).view == View(2));
+    cluster.partition_replicas(&[&[A, B, D], &[E, F]]);
+    let higher_views = cluster.copy_packets(move |p| p.destination == client && p.source == C);
+    cluster.start_read(client, C);
+    let mut packet = cluster.wait_for_packet(higher_views);
+    assert_eq!(packet.message.view, View(2));
+    assert_eq!(cluster.get_client(client).get_primary(), A);
+    assert_eq!(cluster.commit_request(client).state.version, 2);
+
+    // A replica announces only views that have started. The client does not depend on that.
+    packet.message.payload = Payload::ViewNotice(ViewNotice { primary: C });
+    cluster.inject_packets([packet]);
+    cluster.wait_until(|cluster| cluster.get_client(client).get_primary() == C);
+
+    assert_eq!(cluster.commit_request(client).state.version, 3);
+    assert_eq!(cluster.get_role(A), (Role::Primary, View(1)));
+}
+
+#[test]
+fn c06_cancelled_calls_do_not_block_their_session() {
+    let (mut cluster, client) =
+        start_with_protocol(ProtocolConfig { max_requests_in_flight: 2, ..Default::default() });
+    let requests = cluster.drop_packets(match_packets!(Payload::Request(..)));
+    let [sent, second, waiting, last] = [(); 4].map(|()| cluster.submit_request(client));
+    cluster.wait_until(|cluster| cluster.get_matched_packets(requests).len() == 2);
+
+    for (call, execution) in [(sent, Execution::Unknown), (waiting, Execution::NotExecuted)] {
+        cluster.cancel_call(call);
+        assert_eq!(cluster.get_result(call), Some(Err(CallError::Cancelled { execution })));
+    }
+    cluster.remove_rule(requests);
+
+    assert_eq!([second, last].map(|call| cluster.wait_for_answer(call).state.version), [3, 4]);
+    assert_eq!(cluster.find_executed_op(waiting), None);
+    assert_eq!(cluster.get_client(client).get_next_deadline(), None);
+}
+
+/// The table holds one session, so the next client is served only if the first one leaks none.
+#[test]
+fn c06_client_that_ends_with_pending_requests_releases_its_session() {
+    for is_closed in [true, false] {
+        let (mut cluster, client) =
+            start_with_protocol(ProtocolConfig { max_sessions: 1, ..configure_short_sessions() });
+        let (calls, _) = cluster.prepare_on(&[A, B], client, 3);
+        if is_closed {
+            cluster.close_client(client);
+            let error = CallError::Closed { execution: Execution::Unknown };
+            assert!(calls.iter().all(|&call| cluster.get_result(call) == Some(Err(error.clone()))));
+        } else {
+            cluster.restart_client(client);
+        }
+
+        let next_client = cluster.add_client();
+
+        assert_eq!(cluster.commit_request(next_client).state.version, 5);
+        assert_eq!(cluster.count_event(TraceEvent::ExpiredSession), u64::from(!is_closed));
+    }
+}
+
+#[test]
+fn c07_duplicates_from_an_expired_session_execute_nothing() {
+    let protocol = configure_short_sessions();
+    let mut cluster = Cluster::start(ClusterOptions { protocol, ..Default::default() });
+    let client = cluster.add_client();
+    let duplicates =
+        cluster.copy_packets(match_packets!(Payload::Register(_) | Payload::Request(..)));
+    let answer = cluster.commit_request(client);
+    cluster.remove_rule(duplicates);
+    wait_for_expiry(&mut cluster);
+
+    let rejections = cluster.copy_packets(match_packets!(Payload::Rejection(rejection), |_p| {
+        rejection.reason == RejectionReason::SessionExpired
+    }));
+    cluster.replay_packets(duplicates);
+
+    // The registration creates a second session, which the request meets when it arrives again.
+    cluster.wait_until(|cluster| cluster.count_committed_entries(EntryKind::Register) == 2);
+    cluster.replay_packets(duplicates);
+    wait_for_expiry(&mut cluster);
+
+    assert_eq!(cluster.get_matched_packets(rejections).len(), 2);
+    assert_eq!(cluster.count_committed_entries(EntryKind::Request), 1);
+    cluster.assert_state(client, answer);
+}

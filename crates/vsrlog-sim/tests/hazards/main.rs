@@ -1,0 +1,15 @@
+//! Failure schedules that have broken published protocols or production systems, one script each.
+//!
+//! The replicas are A to F in the zones AB, CD and EF. The primaries of views 1 to 6 are A, C, E, B,
+//! D and F, and the order repeats. Each script asserts that its schedule took place, and then the
+//! outcome. The simulator's checkers verify agreement, durability and linearizability in every step.
+//!
+//! `VSRLOG_SIM_TRACE=1 cargo test -p vsrlog-sim --test hazards a05 -- --nocapture` prints the events
+//! of one script. `docs/guarantees.md` maps the scripts to the guarantees.
+
+mod agreement;
+mod backlog;
+mod clients;
+mod progress;
+mod script;
+mod storage;
