@@ -44,6 +44,12 @@ impl FileDisk {
         Self::lock_directory(path.as_ref(), OFlags::RDONLY, File::try_lock_shared)
     }
 
+    /// Opens the existing directory `path` for reading, even while a replica changes it. A file that
+    /// has been read once stays open under its old name if the replica renames it.
+    pub fn open_unlocked(path: impl AsRef<Path>) -> Result<Self, StorageError> {
+        Self::lock_directory(path.as_ref(), OFlags::RDONLY, |_| Ok(()))
+    }
+
     fn lock_directory(
         path: &Path,
         access_mode: OFlags,

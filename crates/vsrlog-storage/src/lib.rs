@@ -56,6 +56,7 @@ mod scan;
 mod scrubber;
 mod segment;
 mod superblock;
+mod usage;
 mod writer;
 
 pub use chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
@@ -69,4 +70,5 @@ pub use preparer::SegmentPreparer;
 pub use reader::{EntryLocation, LogReader};
 pub use scrubber::Scrubber;
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_FILE_NAMES};
+pub use usage::{BlockContent, UsedBlocks, list_used_blocks};
 pub use writer::LogWriter;

@@ -255,6 +255,16 @@ impl ChunkStore for DiskChunkStore {
     }
 }
 
+/// Returns each chunk that the index on `disk` lists, and its blocks, without writing.
+pub(crate) fn list_stored_chunks(
+    disk: &dyn Disk,
+) -> Result<Vec<(ChunkId, Range<u64>)>, StorageError> {
+    let (slots, sequences) = IndexFiles::default().load_pages(disk)?;
+    let table = ChunkTable::from_slots(slots, &sequences, count_blocks(disk, CHUNK_FILE_NAME)?);
+    let ids = table.iter_chunks(ChunkId::default());
+    Ok(ids.filter_map(|id| Some((id, table.find_chunk(id)?.1))).collect())
+}
+
 /// What could not be saved stays pending, and the next sync repeats it.
 fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), StorageError> {
     result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })

@@ -1,0 +1,84 @@
+//! Which blocks of a data directory a restart would use, for tools that copy or damage one.
+//! Recycled space is full of old data, so the content of a block does not tell.
+
+use std::ops::Range;
+
+use vsrlog_core::checkpoint::ChunkId;
+
+use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, list_stored_chunks};
+use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};
+use crate::error::StorageError;
+use crate::record::RecordHeader;
+use crate::segment::{Position, format_segment_name};
+use crate::superblock::{SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
+
+/// The size of one read in the search for the end of the log: 256 KiB.
+const READ_BLOCK_COUNT: u32 = 64;
+
+/// What a range of blocks holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum BlockContent {
+    /// A whole superblock or chunk index file. These are overwritten in place.
+    Metadata,
+    /// A segment of the retained log: all of a finished one, and the records of the last one.
+    Log,
+    /// One chunk.
+    Chunk(ChunkId),
+}
+
+/// Consecutive blocks that are in use. Unless they are metadata, they do not change while they are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UsedBlocks {
+    /// The file.
+    pub file_name: String,
+    /// The indexes of the blocks in the file.
+    pub blocks: Range<u64>,
+    /// What they hold.
+    pub content: BlockContent,
+}
+
+/// Lists the used blocks of `disk`. It reads only the metadata and the last segment, and never writes.
+pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError> {
+    let mut used = Vec::new();
+    for name in SUPERBLOCK_FILE_NAMES.into_iter().chain(CHUNK_INDEX_FILE_NAMES) {
+        let (blocks, content) = (0..count_blocks(disk, name)?, BlockContent::Metadata);
+        if !blocks.is_empty() {
+            used.push(UsedBlocks { file_name: name.to_owned(), blocks, content });
+        }
+    }
+    if let (_, Some(superblock)) = SuperblockFiles::read_copies(disk)? {
+        let end = find_log_end(disk, &superblock)?;
+        for segment in superblock.anchor.start.first_segment.max(1)..=end.segment {
+            let file_name = format_segment_name(segment);
+            let block_count = match segment == end.segment {
+                true => end.block.into(),
+                false => count_blocks(disk, &file_name)?,
+            };
+            used.push(UsedBlocks { file_name, blocks: 0..block_count, content: BlockContent::Log });
+        }
+    }
+    for (id, blocks) in list_stored_chunks(disk)? {
+        let (file_name, content) = (CHUNK_FILE_NAME.to_owned(), BlockContent::Chunk(id));
+        used.push(UsedBlocks { file_name, blocks, content });
+    }
+    Ok(used)
+}
+
+/// Follows the record headers of the superblock's generation from its anchor.
+fn find_log_end(disk: &dyn Disk, superblock: &Superblock) -> Result<Position, StorageError> {
+    let Superblock { salt, ref anchor, .. } = *superblock;
+    let (mut end, name) = (anchor.position, format_segment_name(anchor.position.segment));
+    while end.block < anchor.segment_block_count {
+        let first_block = end.block;
+        let block_count = READ_BLOCK_COUNT.min(anchor.segment_block_count - first_block);
+        let mut blocks = Block::allocate_zeroed(block_count as usize);
+        read_surviving_blocks(disk, &name, first_block.into(), &mut blocks)?;
+        while let Some(block) = blocks.get((end.block - first_block) as usize) {
+            match RecordHeader::decode(block, end, salt) {
+                Some(header) if header.generation == anchor.generation => end = header.get_end(),
+                _ => return Ok(end),
+            }
+        }
+    }
+    Ok(end)
+}
