@@ -13,6 +13,13 @@ use tempfile::TempDir;
 
 const SMALL_LOAD: &str = "[load]\naccounts = 1000\ntransfers_per_s = 3000\nclients = 6\n";
 
+/// A scaled run then takes about two checkpoints per second, and keeps no log before them.
+const CHECKPOINT_ARGUMENTS: [&str; 3] = [
+    "--cluster=checkpoint_interval_bytes=131072",
+    "--cluster=log_retention_mib=0",
+    "--cluster=segment_size_mib=1",
+];
+
 /// The files of one run. Only one exists at a time, because a run takes two cores by itself.
 struct Fixture {
     directory: TempDir,
@@ -97,11 +104,27 @@ impl Fixture {
 
 /// Runs a file of `scenarios/`, checks that it passes with `fault_count` faults, and returns its report.
 fn run_scaled_scenario(name: &str, duration_s: u32, fault_count: usize) -> Value {
+    run_with_arguments(name, duration_s, fault_count, &["--max-backlog-ops=1000"])
+}
+
+/// Runs a scaled scenario as `run_scaled_scenario` does, and checks that its log was trimmed.
+fn run_with_checkpoints(name: &str, duration_s: u32, fault_count: usize) -> Value {
+    let report = run_with_arguments(name, duration_s, fault_count, &CHECKPOINT_ARGUMENTS);
+    assert!(get_count(&report, "/coverage/trimmed_op") > 0);
+    report
+}
+
+fn run_with_arguments(
+    name: &str,
+    duration_s: u32,
+    fault_count: usize,
+    arguments: &[&str],
+) -> Value {
     let fixture = Fixture::new();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     let mut command = fixture.create_bench_command(&path);
     command.args(["--answers-only", "--max-accounts=5000", "--max-transfers-per-s=4000"]);
-    command.args(["--max-clients=12", "--max-backlog-ops=1000"]);
+    command.arg("--max-clients=12").args(arguments);
     let text = fixture.run_to_exit(command.arg(format!("--max-duration-s={duration_s}")), 0);
     assert!(text.trim_end().ends_with("scaled down; answers only"), "{text}");
 
@@ -181,6 +204,47 @@ fn id_history_is_loaded_and_verified() {
     let rows = report["timeline"].as_array().unwrap();
     let scheduled_count: u64 = rows.iter().map(|row| get_count(row, "/scheduled_transfers")).sum();
     assert!(get_count(&report, "/coverage/transfers") >= scheduled_count + 6250);
+}
+
+#[test]
+fn backup_behind_the_trimmed_log_fetches_a_checkpoint() {
+    // The lag is 3 MiB of entries.
+    let arguments = [
+        "--cluster=log_retention_mib=0",
+        "--cluster=checkpoint_interval_mib=1",
+        "--max-backlog-ops=20000",
+    ];
+    let report = run_with_arguments("far_behind", 10, 1, &arguments);
+    assert!(get_count(&report, "/checkpoint_transfers") > 0);
+    assert!(get_count(&report, "/coverage/trimmed_op") > 0);
+}
+
+#[test]
+fn id_history_survives_checkpoints() {
+    let report = run_with_checkpoints("soak", 6, 0);
+    assert!(report["checkpoints"].is_u64() && report["checkpoints_during_transfer"].is_u64());
+}
+
+#[test]
+fn answers_survive_old_erased_and_corrupt_checkpoints() {
+    assert!(get_count(&run_with_checkpoints("disk_loss", 12, 3), "/checkpoint_transfers") > 0);
+}
+
+#[test]
+fn all_replicas_restart_from_their_checkpoints() {
+    assert!(run_with_checkpoints("full_restart", 8, 1)["checkpoints"].is_null());
+}
+
+#[test]
+fn dropped_ops_are_counted_after_the_log_is_trimmed() {
+    let arguments = [
+        CHECKPOINT_ARGUMENTS[0],
+        "--cluster=log_retention_mib=2",
+        CHECKPOINT_ARGUMENTS[2],
+        "--max-backlog-ops=1000",
+    ];
+    let report = run_with_arguments("backlog_view_change", 8, 1, &arguments);
+    assert!(report["dropped_ops"].is_u64() && get_count(&report, "/coverage/trimmed_op") > 0);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Measures the verifier on a synthetic run with uniform account access, which caches like least:
 //! `cargo run --release -p vsrlog-harness --example measure_verifier -- ACCOUNTS BATCHES BATCH_SIZE`.
-//! The log is generated while it is verified, which stands for reading it from a disk.
+//! The whole log counts as trimmed, as most of it is in a long run.
 
 use std::convert::Infallible;
 use std::time::Instant;
@@ -8,12 +8,12 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
-use vsrlog_core::types::{Epoch, SessionId, Timestamp, View};
+use vsrlog_core::entry::Entry;
+use vsrlog_core::types::Checksum;
 use vsrlog_harness::records::{
     Account, Acknowledgement, Batch, ClientHistory, ReplicaState, Transfer,
 };
-use vsrlog_harness::verifier::{ReferenceLedger, encode_batch, verify_run};
+use vsrlog_harness::verifier::{ReferenceLedger, verify_run};
 
 /// The allocator of the `fernhollow` binary. It asks the kernel for huge pages.
 #[global_allocator]
@@ -58,28 +58,11 @@ impl Workload {
         Batch::Transfers((0..self.batch_size).map(create_transfer).collect())
     }
 
-    fn generate_log(&self) -> impl Iterator<Item = (Batch, Entry)> {
-        let mut head = LogHead::default();
-        (1..=self.op_count).map(move |op| {
-            let batch = self.generate_batch(op);
-            let content = EntryContent {
-                session: SessionId(op % CLIENT_COUNT),
-                ..EntryContent::new(EntryKind::Request, Body::new(encode_batch(&batch)))
-            };
-            let timestamp = Timestamp(self.compute_timestamp_ns(op));
-            let entry = Entry::new(&head, Epoch(0), View(1), timestamp, content);
-            head = entry.get_header().to_head();
-            (batch, entry)
-        })
-    }
-
     fn generate_history(&self) -> (Vec<ClientHistory<u64>>, ReplicaState) {
         let mut clients = vec![ClientHistory::default(); CLIENT_COUNT as usize];
         let (mut ledger, mut codes) = (ReferenceLedger::default(), Vec::new());
-        let mut head = LogHead::default();
-        for (batch, entry) in self.generate_log() {
-            head = entry.get_header().to_head();
-            let (op, timestamp_ns) = (head.op.0, head.timestamp.0);
+        for op in 1..=self.op_count {
+            let (batch, timestamp_ns) = (self.generate_batch(op), self.compute_timestamp_ns(op));
             ledger.apply_batch(&batch, timestamp_ns, &mut codes);
             let client = &mut clients[(op % CLIENT_COUNT) as usize];
             let index = client.record_submission(op, op);
@@ -87,8 +70,9 @@ impl Workload {
             client.record_acknowledgement(index, acknowledgement, codes.drain(..));
         }
         let (head_op, head_checksum, summary) =
-            (head.op.0, head.checksum, ledger.compute_summary());
-        (clients, ReplicaState { head_op, head_checksum, summary, lookups: Vec::new() })
+            (self.op_count, Checksum::default(), ledger.compute_summary());
+        let (lookups, transfer_lookups) = Default::default();
+        (clients, ReplicaState { head_op, head_checksum, summary, lookups, transfer_lookups })
     }
 }
 
@@ -103,8 +87,9 @@ fn main() -> Result<()> {
     let (clients, replica) = workload.generate_history();
     println!("generated in {:.1?}", start.elapsed());
     let start = Instant::now();
-    let log = workload.generate_log().map(|(_, entry)| Ok::<_, Infallible>(entry));
-    let report = verify_run(&clients, |&op| workload.generate_batch(op), log, &[replica])?;
+    let log = std::iter::empty::<Result<Entry, Infallible>>();
+    let report =
+        verify_run(&clients, |&op| workload.generate_batch(op), op_count, log, &[replica])?;
     println!("verified in {:.1?}: {:?}", start.elapsed(), report.summary);
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).context("no VmHWM")?);

@@ -3,7 +3,7 @@
 
 use vsrlog::ReplicaId;
 
-use crate::records::{AccountLookup, AccountState, Batch, Summary};
+use crate::records::{AccountLookup, AccountState, Batch, Summary, TransferState};
 
 /// The reply to a write.
 #[derive(Clone, Debug)]
@@ -64,6 +64,13 @@ pub trait Driver: Send + Sync + 'static {
         replica: Option<ReplicaId>,
         ids: &[u128],
     ) -> impl Future<Output = Result<LookupReply, DriverError>> + Send;
+
+    /// Reads what `replica` remembers of the transfer `ids`, one item per id.
+    fn lookup_transfers(
+        &self,
+        replica: ReplicaId,
+        ids: &[u128],
+    ) -> impl Future<Output = Result<Vec<TransferState>, DriverError>> + Send;
 
     /// Reads the summary of `replica`.
     fn get_summary(

@@ -9,13 +9,13 @@ use tokio::task::JoinSet;
 use vsrlog::{Client, ReplicaId, ReplicaStatus};
 use vsrlog_core::message::{Role, Standing};
 
-use crate::metrics::StatusSample;
+use crate::metrics::{CheckpointCounters, StatusSample};
 use crate::scenario::REPLICA_COUNT;
 
 /// The pause between two queries to one replica, and so the resolution of `catch_up_s`.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
-/// A wait fails when no replica has synced or applied anything for this long.
+/// A wait fails when no replica has synced, fetched or applied anything for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A wait fails after this long even if the replicas keep working.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
@@ -142,13 +142,17 @@ impl Monitor {
             .join("\n")
     }
 
-    fn list_positions(&self) -> Vec<(u64, u64)> {
+    fn list_positions(&self) -> Vec<(u64, u64, Option<u64>)> {
         let state = self.lock_state();
         state
             .latest
             .iter()
             .flatten()
-            .map(|status| (status.synced_op.0, status.applied_op.0))
+            .map(|status| {
+                let remaining_bytes =
+                    status.transfer.as_ref().map(|transfer| transfer.remaining_bytes);
+                (status.synced_op.0, status.applied_op.0, remaining_bytes)
+            })
             .collect()
     }
 
@@ -176,5 +180,11 @@ fn create_sample(status: &ReplicaStatus, queried: Duration, answered: Duration) 
         started_view: has_started_view(status).then_some(status.view.0),
         is_verified: status.standing == Standing::Verified,
         applied_op: status.applied_op.0,
+        checkpoints: CheckpointCounters {
+            boot_id: status.boot_id,
+            completed_count: status.checkpoint_count,
+            transfer_count: status.transfer_count,
+            is_fetching: status.transfer.is_some(),
+        },
     }
 }

@@ -61,6 +61,14 @@ impl Batch {
             Self::Transfers(transfers) => transfers.len(),
         }
     }
+
+    /// Returns the transfers; none for a batch of accounts.
+    pub fn get_transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Accounts(_) => &[],
+            Self::Transfers(transfers) => transfers,
+        }
+    }
 }
 
 macro_rules! define_result {
@@ -135,6 +143,24 @@ pub struct AccountLookup {
     pub state: Option<AccountState>,
 }
 
+/// The answer to one item of a `lookup_transfers` request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferState {
+    /// The id is not remembered, and is not below the id window.
+    NotFound,
+    /// The id is remembered.
+    Found {
+        /// The op in which the id was first decided.
+        op: u64,
+        /// The transfer's index in that request.
+        item_index: u32,
+        /// The first result.
+        result_code: u8,
+    },
+    /// The id is below the id window.
+    BelowWindow,
+}
+
 /// The answer to `get_summary`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
@@ -167,6 +193,9 @@ pub struct ReplicaState {
     pub summary: Summary,
     /// Accounts read from this replica, which check its stored balances apart from its digest.
     pub lookups: Vec<AccountLookup>,
+    /// Transfer ids and what this replica remembers of them, which check its id history, and the op
+    /// numbers of writes that the log no longer holds.
+    pub transfer_lookups: Vec<(u128, TransferState)>,
 }
 
 /// A successful reply to a write, without its results.

@@ -84,6 +84,8 @@ pub struct FaultRow {
 pub struct Coverage {
     /// The op number at which all replicas end.
     pub head_op: u64,
+    /// The op number up to which the acknowledgements stood for the trimmed log.
+    pub trimmed_op: u64,
     /// Acknowledged requests, including those that loaded accounts.
     pub requests: usize,
     /// Linearizable reads.

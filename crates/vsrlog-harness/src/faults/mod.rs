@@ -62,6 +62,7 @@ pub(crate) struct FaultRecord {
 pub(crate) struct Backlog {
     pub(crate) stall_start: Duration,
     pub(crate) uncommitted_ops: u64,
+    pub(crate) cut_backups: [usize; 2],
     /// The highest head of the connected backups.
     pub(crate) head: LogHead,
 }
@@ -111,10 +112,12 @@ impl Injector {
     }
 
     async fn run_fault(&self, id: usize, fault: &Fault, at_s: f64) -> anyhow::Result<FaultRecord> {
-        let mut old_copies = None;
+        let (mut old_copies, mut deviation) = (None, None);
         if let Some(copy_at_s) = fault.copy_at_s {
             self.sleep_until_s(copy_at_s).await;
             old_copies = Some(self.copy_directories(fault).await?);
+            let late_s = self.origin.elapsed().as_secs_f64() - self.scenario.warmup_s - at_s;
+            deviation = (late_s > 0.0).then(|| format!("the copy ended {late_s:.1} s after at_s"));
         }
         self.sleep_until_s(at_s).await;
         let (targets, peers) = self.resolve_targets(fault).await?;
@@ -128,7 +131,7 @@ impl Injector {
             backlog: None,
             lag_ops: None,
             has_changed_disk: fault.disk.is_some(),
-            deviation: None,
+            deviation,
         };
         let mut occurrence = Occurrence { injector: self, id, fault, record };
         if let Some((replicas, _)) = &old_copies {
@@ -323,12 +326,11 @@ impl Occurrence<'_> {
                 match change {
                     None => Ok(()),
                     Some(DiskChange::Erase | DiskChange::OldCopy) => {
-                        data_directory::replace_directory(&directory, old_copy.as_deref())
+                        Ok(data_directory::replace_directory(&directory, old_copy.as_deref())?)
                     }
                     Some(DiskChange::Corrupt) => {
                         let rng = &mut SmallRng::seed_from_u64(seed);
                         data_directory::corrupt_blocks(&directory, CORRUPTED_BLOCK_COUNT, rng)
-                            .map(drop)
                     }
                 }
             };
@@ -365,6 +367,7 @@ impl Occurrence<'_> {
             let lowest_op = heads.clone().map(|head| head.op.0).min().unwrap_or(0);
             Backlog {
                 stall_start,
+                cut_backups: [cut_backups[0], cut_backups[1]],
                 uncommitted_ops: lowest_op.saturating_sub(monitor.get_highest_commit()),
                 head: heads.max_by_key(LogHead::get_viewstamp).unwrap_or_default(),
             }

@@ -80,8 +80,10 @@ pub(crate) fn list_preload_batches(scenario: &Scenario) -> impl Iterator<Item = 
     let oldest_ms = (get_unix_time().as_millis() as u64).saturating_sub(ID_HISTORY_SPAN_MS);
     let mut rng = SmallRng::seed_from_u64(!scenario.seed);
     accounts.chain(split_into_batches(id_count).map(move |(start, count)| {
-        let id_time_ms = oldest_ms + start * ID_HISTORY_SPAN_MS / id_count;
-        BatchDescription::Transfers { seed: rng.random(), id_time_ms, count }
+        let [first_time_ms, end_ms] = [start, start + u64::from(count)]
+            .map(|index| oldest_ms + index * ID_HISTORY_SPAN_MS / id_count);
+        let (span_ms, count) = ((end_ms - first_time_ms) as u32, count as u16);
+        BatchDescription::OldTransfers { seed: rng.random(), first_time_ms, span_ms, count }
     }))
 }
 

@@ -2,7 +2,7 @@ use tokio::sync::watch;
 
 use super::*;
 use crate::driver::{LookupReply, WriteReply};
-use crate::records::{Batch, Summary};
+use crate::records::{Batch, Summary, TransferState};
 
 /// Withholds every reply until `is_released` is set.
 struct StalledDriver {
@@ -36,6 +36,14 @@ impl Driver for StalledDriver {
         _: Option<ReplicaId>,
         _: &[u128],
     ) -> Result<LookupReply, DriverError> {
+        Err(create_read_error())
+    }
+
+    async fn lookup_transfers(
+        &self,
+        _: ReplicaId,
+        _: &[u128],
+    ) -> Result<Vec<TransferState>, DriverError> {
         Err(create_read_error())
     }
 
@@ -82,10 +90,22 @@ fn preload_covers_all_accounts_and_then_twenty_hours_of_ids() {
     let batches: Vec<_> = list_preload_batches(&scenario).collect();
     assert_eq!(batches[1], BatchDescription::Accounts { first_index: 8000, count: 1 });
     let ages_h = batches[2..].iter().map(|batch| match *batch {
-        BatchDescription::Transfers { id_time_ms, count: 8000, .. } => {
+        BatchDescription::OldTransfers { first_time_ms: id_time_ms, count: 8000, .. } => {
             (get_unix_time().as_millis() as u64 - id_time_ms) / 3_600_000
         }
         _ => panic!("expected a full batch of transfers, got {batch:?}"),
     });
     assert_eq!(ages_h.collect::<Vec<_>>(), [20, 15, 10, 5]);
+}
+
+#[test]
+fn id_history_ascends_evenly_over_the_last_20_hours() {
+    let scenario = Scenario::parse("load = { accounts = 10, id_history = 20_000 }").unwrap();
+    let workload = Workload::new(&scenario);
+    let batches = list_preload_batches(&scenario).map(|batch| workload.generate_batch(&batch));
+    let transfers = batches.flat_map(|batch| batch.get_transfers().to_vec());
+    let times_ms: Vec<_> = transfers.map(|transfer| (transfer.id >> 80) as u64).collect();
+    assert_eq!(times_ms.len(), 20_000);
+    assert!(times_ms.windows(2).all(|pair| pair[1] == pair[0] + 3600));
+    assert!(u128::from(times_ms[19_999]) < get_unix_time().as_millis());
 }

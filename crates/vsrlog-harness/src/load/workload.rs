@@ -20,6 +20,8 @@ pub(crate) enum BatchDescription {
     Accounts { first_index: u64, count: u32 },
     /// Random transfers whose ids have the time `id_time_ms`.
     Transfers { seed: u64, id_time_ms: u64, count: u32 },
+    /// Random transfers whose id times ascend evenly over `span_ms` from `first_time_ms`.
+    OldTransfers { seed: u64, first_time_ms: u64, span_ms: u32, count: u16 },
 }
 
 #[derive(Debug)]
@@ -68,6 +70,12 @@ impl Workload {
             BatchDescription::Transfers { seed, id_time_ms, count } => {
                 let rng = &mut SmallRng::seed_from_u64(seed);
                 Batch::Transfers((0..count).map(|_| self.draw_transfer(id_time_ms, rng)).collect())
+            }
+            BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count } => {
+                let (rng, count) = (&mut SmallRng::seed_from_u64(seed), u64::from(count));
+                let offsets_ms = (0..count).map(|index| index * u64::from(span_ms) / count);
+                let transfers = offsets_ms.map(|ms| self.draw_transfer(first_time_ms + ms, rng));
+                Batch::Transfers(transfers.collect())
             }
         }
     }

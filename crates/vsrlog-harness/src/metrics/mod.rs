@@ -1,6 +1,7 @@
 //! Figures computed after a run from what was recorded during it. Nothing here does I/O or reads
 //! a clock. Every time is a [`Duration`] since the start of the warm-up.
 
+mod checkpoints;
 mod gaps;
 mod replicas;
 #[cfg(test)]
@@ -12,6 +13,9 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+pub(crate) use self::checkpoints::{
+    CheckpointCounters, count_checkpoints, count_transfers, list_fetch_intervals,
+};
 pub(crate) use self::gaps::CommitGaps;
 pub(crate) use self::replicas::{AcknowledgedOps, StatusSample, count_view_changes};
 

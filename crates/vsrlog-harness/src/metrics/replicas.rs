@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::RequestTiming;
+use super::{CheckpointCounters, RequestTiming};
 
 /// A replica has caught up when it has applied all that was acknowledged this long before.
 const CATCH_UP_MARGIN: Duration = Duration::from_millis(100);
@@ -18,6 +18,7 @@ pub(crate) struct StatusSample {
     pub(crate) started_view: Option<u32>,
     pub(crate) is_verified: bool,
     pub(crate) applied_op: u64,
+    pub(crate) checkpoints: CheckpointCounters,
 }
 
 /// The highest acknowledged op number as a function of time.

@@ -18,7 +18,8 @@ fn create_timing(intended_ms: u64, completed_ms: u64, transfer_count: u32) -> Re
 
 fn create_sample(time_ms: u64, view: u32, is_verified: bool, applied_op: u64) -> StatusSample {
     let (queried, answered) = (ms(time_ms - 1), ms(time_ms));
-    StatusSample { queried, answered, started_view: Some(view), is_verified, applied_op }
+    let (started_view, checkpoints) = (Some(view), CheckpointCounters::default());
+    StatusSample { queried, answered, started_view, is_verified, applied_op, checkpoints }
 }
 
 #[test]
@@ -120,4 +121,31 @@ fn timeline_counts_seconds_from_the_end_of_the_warm_up() {
         .iter()
         .map(|row| (row.second, row.scheduled_transfers, row.transfers_per_s, row.latency.max_ms));
     assert_eq!(rows.collect::<Vec<_>>(), [(-1, 3, 0, 2.0), (0, 0, 3, 0.0), (1, 5, 5, 1.0)]);
+}
+
+#[test]
+fn checkpoint_counters_add_up_over_boots_and_intervals() {
+    let rows = [
+        (1, 4, 1, false),
+        (1, 5, 1, false),
+        (1, 6, 2, true),
+        (1, 6, 2, true),
+        (2, 0, 1, true),
+        (2, 0, 1, true),
+        (2, 1, 1, false),
+    ];
+    let samples: Vec<_> = (1..)
+        .zip(rows)
+        .map(|(step, (boot, completed_count, transfer_count, is_fetching))| {
+            let boot_id = vsrlog_core::types::BootId(boot);
+            let checkpoints =
+                CheckpointCounters { boot_id, completed_count, transfer_count, is_fetching };
+            StatusSample { checkpoints, ..create_sample(100 * step, 1, true, 0) }
+        })
+        .collect();
+    assert_eq!(count_checkpoints(&samples, &[ms(0)..ms(200), ms(0)..ms(700)]), 3);
+    assert_eq!(count_checkpoints(&samples, &[ms(150)..ms(300), ms(650)..ms(700)]), 1);
+    assert_eq!(count_transfers(&samples, ms(0)), 2);
+    assert_eq!(count_transfers(&samples, ms(350)), 1);
+    assert_eq!(list_fetch_intervals(&samples), [ms(300)..ms(399), ms(500)..ms(599)]);
 }

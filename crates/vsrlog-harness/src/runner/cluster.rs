@@ -51,7 +51,7 @@ impl Cluster {
         let directory = TemporaryDirectory::create(parent_directory).with_context(|| {
             format!("cannot create a directory in {}", parent_directory.display())
         })?;
-        let (memory_bytes, disk_bytes) = estimate_resources(scenario);
+        let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
         check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
 
         let addresses = find_free_addresses(REPLICA_COUNT)?;
@@ -137,8 +137,12 @@ fn parse_tuning(overrides: &toml::Table) -> anyhow::Result<(ProtocolConfig, Stor
 }
 
 /// Returns the approximate bytes of memory and of disk space that all processes of a run need.
-fn estimate_resources(scenario: &Scenario) -> (u64, u64) {
-    const MAX_REMEMBERED_ID_COUNT: f64 = 40e6;
+fn estimate_resources(
+    scenario: &Scenario,
+    protocol: &ProtocolConfig,
+    storage: &StorageConfig,
+) -> (u64, u64) {
+    const MIB: f64 = (1 << 20) as f64;
     const MAX_WRITES_PER_S: f64 = 4000.0;
     let accounts = scenario.load.accounts as f64;
     let transfers = scenario.estimate_transfer_count();
@@ -146,16 +150,31 @@ fn estimate_resources(scenario: &Scenario) -> (u64, u64) {
         (transfers - scenario.load.id_history as f64) / scenario.load.get_mean_batch_size();
     let writes = requests.min(MAX_WRITES_PER_S * scenario.get_load_duration().as_secs_f64());
 
-    let replica_memory = 100e6 + 80.0 * accounts + 40.0 * transfers.min(MAX_REMEMBERED_ID_COUNT);
+    let replica_memory = 100e6 + 80.0 * accounts + 2.0 * transfers;
     // The reference ledger is built after the replicas have stopped.
+    let reference_memory = 85.0 * accounts + 45.0 * transfers + 8.0 * requests;
     let history_memory = transfers + 130.0 * requests;
-    // Each write is padded to a block, and segments are allocated ahead.
-    let log_size = 200e6 + 32.0 * accounts + 64.0 * transfers + 96.0 * requests + 3000.0 * writes;
-    let faults = scenario.faults.iter();
-    let copy_count =
-        faults.filter(|f| matches!(f.disk, Some(DiskChange::Erase | DiskChange::OldCopy)));
-    let memory = REPLICA_COUNT as f64 * replica_memory + history_memory;
-    (memory as u64, ((REPLICA_COUNT + copy_count.count()) as f64 * log_size) as u64)
+    let memory = history_memory + reference_memory.max(REPLICA_COUNT as f64 * replica_memory);
+
+    // Each write is padded to a block. The log is longest just before a checkpoint is saved.
+    let whole_log_size = 32.0 * accounts + 64.0 * transfers + 96.0 * requests + 3000.0 * writes;
+    let interval_size = (storage.checkpoint_interval_mib)
+        .map_or(protocol.checkpoint_interval_bytes as f64, |mib| mib as f64 * MIB);
+    let retained_log_size = storage.log_retention_mib as f64 * MIB + 2.0 * interval_size;
+    let spare_size =
+        (storage.spare_segment_count as f64 + 1.0) * storage.segment_size_mib as f64 * MIB;
+    let get_directory_size = |transfers: f64| {
+        let chunk_size = 32.0 * accounts + 30.0 * transfers;
+        whole_log_size.min(retained_log_size) + spare_size + chunk_size
+    };
+    // A directory that a fault replaces is kept, with the size that it had then.
+    let replacements = (scenario.faults.iter())
+        .filter(|fault| matches!(fault.disk, Some(DiskChange::Erase | DiskChange::OldCopy)))
+        .flat_map(|fault| fault.get_start_times_s())
+        .map(|at_s| (scenario.duration_s - at_s) * scenario.load.transfers_per_s)
+        .map(|later_transfers| get_directory_size(transfers - later_transfers));
+    let disk = REPLICA_COUNT as f64 * get_directory_size(transfers) + replacements.sum::<f64>();
+    (memory as u64, disk as u64)
 }
 
 #[cfg(test)]
@@ -166,6 +185,8 @@ mod tests {
     fn cluster_keys_are_passed_through_or_named() {
         let parse = |text: &str| parse_tuning(&text.parse().unwrap());
         assert_ne!(parse("suspicion_timeout_ms = 500").unwrap().0, ProtocolConfig::default());
+        let storage = parse("checkpoint_interval_mib = 128\nlog_retention_mib = 7").unwrap().1;
+        assert_eq!((storage.checkpoint_interval_mib, storage.log_retention_mib), (Some(128), 7));
         for (text, key) in [("timeout = 1", "timeout"), ("max_sessions = 'a'", "max_sessions")] {
             let error = parse(text).unwrap_err().to_string();
             assert!(error.contains(&format!("`cluster.{key}`")), "{error}");

@@ -1,14 +1,16 @@
 //! Turns what a run recorded into the figures and rows of its report.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::faults::FaultRecord;
 use crate::metrics::{
     AcknowledgedOps, CommitGaps, RequestTiming, StatusSample, compute_latency, compute_throughput,
-    compute_timeline, count_view_changes, to_milliseconds,
+    compute_timeline, count_checkpoints, count_transfers, count_view_changes, list_fetch_intervals,
+    to_milliseconds,
 };
-use crate::report::{FaultRow, Report};
-use crate::scenario::Scenario;
+use crate::report::{FaultRow, Figures, Report};
+use crate::scenario::{FaultKind, Scenario};
 
 /// Sets the figures of `report` that derive from `timings`, `samples` and `faults`.
 pub(super) fn fill_report(
@@ -39,6 +41,7 @@ pub(super) fn fill_report(
     // Samples from before the warm-up have the time zero.
     let sample_window = window.start.max(Duration::from_nanos(1))..window.end;
     figures.view_changes = count_view_changes(samples, &sample_window);
+    fill_checkpoint_figures(figures, samples, faults, sample_window);
     let backlogs = faults.iter().filter_map(|fault| fault.backlog);
     figures.uncommitted_ops_at_kill = backlogs.map(|backlog| backlog.uncommitted_ops).min();
     figures.lag_ops_at_restart = faults.iter().filter_map(|fault| fault.lag_ops).min();
@@ -77,4 +80,30 @@ pub(super) fn fill_report(
         }
     }
     figures.catch_up_s = report.faults.iter().filter_map(|row| row.catch_up_s).reduce(f64::max);
+}
+
+fn fill_checkpoint_figures(
+    figures: &mut Figures,
+    samples: &[Vec<StatusSample>],
+    faults: &[FaultRecord],
+    window: Range<Duration>,
+) {
+    let was_killed = |replica: &usize| {
+        let mut faults = faults.iter().filter(|fault| fault.replicas.contains(replica));
+        faults.any(|fault| matches!(fault.kind, FaultKind::Kill | FaultKind::KillWithBacklog))
+    };
+    let survivors = (0..samples.len()).filter(|replica| !was_killed(replica));
+    let count_during_transfer = |replica: usize| {
+        let others = (0..samples.len()).filter(|&other| other != replica);
+        let intervals: Vec<_> = (others.flat_map(|other| list_fetch_intervals(&samples[other])))
+            .map(|interval| interval.start.max(window.start)..interval.end)
+            .collect();
+        count_checkpoints(&samples[replica], &intervals)
+    };
+    figures.checkpoints_during_transfer = survivors.clone().map(count_during_transfer).min();
+    figures.checkpoint_transfers =
+        Some(samples.iter().map(|samples| count_transfers(samples, window.start)).sum());
+    let intervals = [window];
+    figures.checkpoints =
+        survivors.map(|replica| count_checkpoints(&samples[replica], &intervals)).min();
 }

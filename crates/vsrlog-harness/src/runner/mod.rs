@@ -196,9 +196,9 @@ impl<D: Driver> Run<D> {
         self.progress.print_line("waiting until all replicas have applied the same log");
         let acknowledged_op = recording.timings.iter().filter_map(|timing| timing.op).max();
         let driver = (self.create_driver)(direct_client.clone());
+        let (histories, acknowledged_op) = (&recording.histories, acknowledged_op.unwrap_or(0));
         let states =
-            read_final_states(&monitor, &driver, &self.workload, acknowledged_op.unwrap_or(0))
-                .await;
+            read_final_states(&monitor, &driver, &self.workload, histories, acknowledged_op).await;
         // A fault may have been undone just now, and its catch-up needs a later sample.
         sleep(5 * POLL_INTERVAL).await;
         report.figures.rss_gib = self.cluster.processes.get_peak_rss_bytes() as f64 / GIB;
@@ -222,9 +222,7 @@ impl<D: Driver> Run<D> {
             progress: Arc::clone(&self.progress),
         };
         let task = tokio::task::spawn_blocking(|| verification.verify_answers());
-        let (coverage, dropped_ops) = task.await??;
-        (report.coverage, report.figures.dropped_ops) = (Some(coverage), dropped_ops);
-        report.verified = true;
+        task.await??.fill_report(report);
         Ok(())
     }
 

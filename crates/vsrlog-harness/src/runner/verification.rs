@@ -3,28 +3,48 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Context;
-use vsrlog::{Entry, LogHead, ReplicaStatus, read_log};
+use vsrlog::{LogHead, OpNumber, ReplicaStatus};
+use vsrlog_core::history::ViewHistory;
+use vsrlog_storage::{FileDisk, LogIterator};
 
 use super::progress::Progress;
 use crate::driver::Driver;
 use crate::faults::FaultRecord;
 use crate::load::{BatchDescription, Workload};
 use crate::monitor::{Monitor, is_serving};
-use crate::records::{ClientHistory, ReplicaState};
-use crate::report::Coverage;
+use crate::records::{ClientHistory, ReplicaState, Write};
+use crate::report::{Coverage, Report};
 use crate::verifier::verify_run;
 
 /// This many popular accounts, and as many others, are read from each replica.
 const SAMPLED_ACCOUNT_COUNT: u64 = 4000;
-const PROGRESS_INTERVAL_OPS: u64 = 256;
+/// One transfer from each of this many writes is looked up on each replica.
+const SAMPLED_WRITE_COUNT: usize = 1000;
+const PROGRESS_STEP_COUNT: usize = 2000;
+
+/// Returns transfer ids from writes that are spread evenly over the clients' histories.
+fn sample_transfer_ids(
+    workload: &Workload,
+    histories: &[ClientHistory<BatchDescription>],
+) -> Vec<u128> {
+    let writes = histories.iter().flat_map(|history| &history.writes);
+    let step = writes.clone().count().div_ceil(SAMPLED_WRITE_COUNT).max(1);
+    let sample_id = |(index, write): (usize, &Write<_>)| {
+        let batch = workload.generate_batch(&write.description);
+        Some(batch.get_transfers().get(index % batch.count_items())?.id)
+    };
+    writes.step_by(step).enumerate().filter_map(sample_id).collect()
+}
 
 /// Returns the state of each replica once all have synced and applied the same log.
 pub(super) async fn read_final_states<D: Driver>(
     monitor: &Monitor,
     driver: &D,
     workload: &Workload,
+    histories: &[ClientHistory<BatchDescription>],
     acknowledged_op: u64,
 ) -> anyhow::Result<Vec<ReplicaState>> {
     let is_settled = |status: &ReplicaStatus, head: LogHead| {
@@ -40,17 +60,24 @@ pub(super) async fn read_final_states<D: Driver>(
     };
     let statuses = monitor.wait_until("all replicas to apply the same log", find_statuses).await?;
     let ids = workload.sample_account_ids(SAMPLED_ACCOUNT_COUNT);
+    let transfer_ids = sample_transfer_ids(workload, histories);
     let mut states = Vec::new();
     for ReplicaStatus { id, head, .. } in statuses {
         let context = || format!("cannot read the final state of replica {id}");
         let summary = driver.get_summary(id).await.with_context(context)?;
         let reply = driver.lookup_accounts(Some(id), &ids).await.with_context(context)?;
         let lookups = reply.into_lookups(&ids);
+        let mut transfer_lookups = Vec::new();
+        if !transfer_ids.is_empty() {
+            let states = driver.lookup_transfers(id, &transfer_ids).await.with_context(context)?;
+            transfer_lookups.extend(transfer_ids.iter().copied().zip(states));
+        }
         states.push(ReplicaState {
             head_op: head.op.0,
             head_checksum: head.checksum,
             summary,
             lookups,
+            transfer_lookups,
         });
     }
     Ok(states)
@@ -66,58 +93,66 @@ pub(super) struct Verification {
     pub(super) progress: Arc<Progress>,
 }
 
-/// Counts the entries up to a backup's head that the final log lacks at the same op number.
-struct DroppedOps {
-    head: LogHead,
-    last_kept_op: u64,
+/// What a successful verification adds to the report.
+pub(super) struct Verified {
+    coverage: Coverage,
+    /// For each `kill_with_backlog`, the backups' head and the count of its dropped ops, if known.
+    dropped_ops: Vec<(LogHead, Option<u64>)>,
 }
 
-impl DroppedOps {
-    /// Two logs are equal up to any op at which they have the same view, and an entry of a later
-    /// view than the head's cannot be one that the backup held.
-    fn observe_entry(&mut self, entry: LogHead) {
-        if entry.view == self.head.view {
-            self.last_kept_op = entry.op.0;
+impl Verified {
+    pub(super) fn fill_report(self, report: &mut Report) {
+        (report.verified, report.coverage) = (true, Some(self.coverage));
+        let counts = self.dropped_ops.iter().map(|&(_, count)| count);
+        report.figures.dropped_ops = counts.reduce(|sum, count| Some(sum? + count?)).flatten();
+        let unknown = self.dropped_ops.iter().find(|(_, count)| count.is_none());
+        if let Some((LogHead { view, op, .. }, _)) = unknown.filter(|_| !report.answers_only) {
+            report.failures.push(format!(
+                "dropped_ops is unknown: the backups held op {op} of view {view}, and the view \
+                 history of the final log does not have that view"
+            ));
         }
     }
+}
 
-    fn count_ops(&self) -> u64 {
-        self.head.op.0.saturating_sub(self.last_kept_op)
-    }
+/// Counts the entries up to a backup's `head` that the final log lacks at the same op number. The
+/// log ends at `final_op`, and its view `history` also covers trimmed ops.
+///
+/// Two logs are equal up to any op at which they have the same view, and an entry of a later view
+/// than the head's cannot be one that the backup held.
+fn count_dropped_ops(head: LogHead, history: &ViewHistory, final_op: OpNumber) -> Option<u64> {
+    Some(head.op.0.saturating_sub(history.find_last_op(head.view, final_op)?.0))
 }
 
 impl Verification {
-    /// Returns what was verified, and `dropped_ops`. Blocks while it reads the whole log.
-    pub(super) fn verify_answers(self) -> anyhow::Result<(Coverage, Option<u64>)> {
-        // The scrubber may not yet have found all the blocks that a fault damaged.
-        let is_changed = |replica: &usize| {
-            self.faults
-                .iter()
-                .any(|fault| fault.has_changed_disk && fault.replicas.contains(replica))
-        };
-        let replica = (0..self.data_directories.len()).min_by_key(is_changed).unwrap_or(0);
-        let log = read_log(&self.data_directories[replica])
+    /// Blocks while it reads one replica's log and replays the whole history.
+    pub(super) fn verify_answers(self) -> anyhow::Result<Verified> {
+        let replica = self.choose_replica();
+        let log = FileDisk::open_read_only(&self.data_directories[replica])
+            .and_then(|disk| LogIterator::open(Arc::new(disk)))
             .with_context(|| format!("cannot open the log of replica {replica}"))?;
+        let stored = log.get_stored_state();
+        let heads = self.faults.iter().filter_map(|fault| Some(fault.backlog?.head));
+        let count_dropped = |head| (head, count_dropped_ops(head, &stored.history, stored.head.op));
+        let (dropped_ops, trimmed_op) = (heads.map(count_dropped).collect(), stored.trimmed_op.0);
 
-        let backlogs = self.faults.iter().filter_map(|fault| fault.backlog);
-        let mut dropped: Vec<_> =
-            backlogs.map(|backlog| DroppedOps { head: backlog.head, last_kept_op: 0 }).collect();
-        let head_op = log.get_head().op.0;
-        let observe_entry = |entry: &Result<Entry, _>| {
-            let Ok(entry) = entry.as_ref().map(|entry| entry.get_header().to_head()) else {
-                return;
-            };
-            dropped.iter_mut().for_each(|dropped| dropped.observe_entry(entry));
-            if entry.op.0.is_multiple_of(PROGRESS_INTERVAL_OPS) {
-                self.progress.show_status(entry.op.0 as f64 / head_op as f64, "verifying");
+        let write_count: usize = self.histories.iter().map(|history| history.writes.len()).sum();
+        // The counter is shared by threads, so only a sample of the batches updates it.
+        let step = write_count.div_ceil(PROGRESS_STEP_COUNT).max(1);
+        let generated_count = AtomicUsize::new(0);
+        let generate_batch = |description: &_| {
+            if rand::random_range(0..step) == 0 {
+                let count = generated_count.fetch_add(step, Ordering::Relaxed);
+                self.progress
+                    .show_status((count as f64 / write_count as f64).min(1.0), "verifying");
             }
+            self.workload.generate_batch(description)
         };
-        let generate_batch = |description: &_| self.workload.generate_batch(description);
-        let result =
-            verify_run(&self.histories, generate_batch, log.inspect(observe_entry), &self.states);
-        let verified = result.context("verification failed")?;
+        let verified = verify_run(&self.histories, generate_batch, trimmed_op, log, &self.states)
+            .context("verification failed")?;
         let coverage = Coverage {
             head_op: verified.head_op,
+            trimmed_op,
             requests: verified.acknowledged_request_count,
             reads: verified.read_count,
             accounts: verified.summary.account_count,
@@ -125,27 +160,58 @@ impl Verification {
             accepted_transfers: verified.summary.ok_transfer_count,
             total_amount: verified.summary.total_debits,
         };
-        Ok((coverage, dropped.iter().map(DroppedOps::count_ops).reduce(|sum, count| sum + count)))
+        Ok(Verified { coverage, dropped_ops })
+    }
+
+    /// Returns the replica whose log is read. The scrubber may not yet have found all the blocks that
+    /// a fault damaged, and a replica that lagged may have replaced its log by a checkpoint.
+    fn choose_replica(&self) -> usize {
+        let get_rank = |replica: &usize| {
+            let faults = self.faults.iter().filter(|fault| fault.replicas.contains(replica));
+            let is_cut_off = |fault: &FaultRecord| {
+                fault.backlog.is_some_and(|backlog| backlog.cut_backups.contains(replica))
+            };
+            let has_changed_disk = faults.clone().any(|fault| fault.has_changed_disk);
+            (has_changed_disk, faults.count(), self.faults.iter().any(is_cut_off))
+        };
+        (0..self.data_directories.len()).min_by_key(get_rank).unwrap_or(0)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use vsrlog::{OpNumber, View};
+    use vsrlog::View;
+    use vsrlog_core::history::ViewRun;
+    use vsrlog_core::types::Epoch;
+    use zerocopy::IntoBytes;
 
     use super::*;
 
+    fn create_head() -> LogHead {
+        LogHead { view: View(2), op: OpNumber(4), ..LogHead::default() }
+    }
+
     #[test]
     fn entries_replaced_by_a_later_view_count_as_dropped() {
-        let create_head =
-            |view, op| LogHead { view: View(view), op: OpNumber(op), ..LogHead::default() };
-        let count_dropped = |views: &[u32]| {
-            let mut dropped = DroppedOps { head: create_head(2, 4), last_kept_op: 0 };
-            (1..).zip(views).for_each(|(op, &view)| dropped.observe_entry(create_head(view, op)));
-            dropped.count_ops()
+        let count_dropped = |runs: &[(u32, u64)]| {
+            let create_run =
+                |&(view, op)| ViewRun { first_op: OpNumber(op), epoch: Epoch(0), view: View(view) };
+            let runs: Vec<_> = runs.iter().map(create_run).collect();
+            let history = ViewHistory::decode(runs.as_bytes()).unwrap();
+            count_dropped_ops(create_head(), &history, OpNumber(9))
         };
-        assert_eq!(count_dropped(&[1, 2, 2, 2, 2, 3]), 0);
-        assert_eq!(count_dropped(&[1, 2, 2, 2, 3]), 0);
-        assert_eq!(count_dropped(&[1, 2, 3, 3, 3]), 2);
+        assert_eq!(count_dropped(&[(1, 1), (2, 2), (3, 6)]), Some(0));
+        assert_eq!(count_dropped(&[(1, 1), (2, 2), (3, 5)]), Some(0));
+        assert_eq!(count_dropped(&[(1, 1), (2, 2), (3, 3)]), Some(2));
+        assert_eq!(count_dropped(&[(3, 5)]), None);
+    }
+
+    #[test]
+    fn unknown_count_of_dropped_ops_fails_the_run() {
+        let dropped_ops = vec![(create_head(), Some(0)), (create_head(), None)];
+        let mut report = Report::default();
+        Verified { coverage: Coverage::default(), dropped_ops }.fill_report(&mut report);
+        assert_eq!(report.figures.dropped_ops, None);
+        assert!(report.failures[0].starts_with("dropped_ops is unknown"));
     }
 }

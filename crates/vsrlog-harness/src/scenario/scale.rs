@@ -24,6 +24,9 @@ pub struct Scale {
     /// Limit `uncommitted_ops` and `until_lag_ops` to this many op numbers
     #[arg(long, value_name = "COUNT")]
     pub max_backlog_ops: Option<u64>,
+    /// Set a key of the `[cluster]` table, such as checkpoint_interval_mib=1; may be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub cluster: Vec<String>,
 }
 
 impl Scale {
@@ -36,6 +39,9 @@ impl Scale {
         check_optional_range("--max-backlog-ops", self.max_backlog_ops, 1..=u64::MAX)?;
 
         let mut scaled = scenario.clone();
+        for assignment in &self.cluster {
+            scaled.cluster.extend(assignment.parse::<toml::Table>()?);
+        }
         let load = &mut scaled.load;
         load.accounts = load.accounts.min(self.max_accounts.unwrap_or(u64::MAX));
         load.id_history = (u128::from(load.id_history) * u128::from(load.accounts)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use vsrlog_core::types::Checksum;
 
-use crate::records::{AccountState, RequestId, Summary};
+use crate::records::{AccountState, RequestId, Summary, TransferState};
 
 /// A write or a read, as a participant in the real-time order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,4 +116,37 @@ pub enum VerificationError {
     MoneyNotConserved { replica: usize, total_debits: u128, total_credits: u128 },
     #[error("replica {replica} ends at op {op} with {actual:?}, expected {expected:?}")]
     SummaryMismatch { op: u64, replica: usize, expected: Box<Summary>, actual: Box<Summary> },
+    #[error(
+        "replica {replica} has executed {actual_batches} batches with {actual_transfers} transfers, \
+         expected {expected_batches} with {expected_transfers}: a request was lost, executed twice, \
+         or sent by no client"
+    )]
+    ExecutionCountMismatch {
+        replica: usize,
+        expected_batches: u64,
+        expected_transfers: u64,
+        actual_batches: u64,
+        actual_transfers: u64,
+    },
+    #[error("replica {replica} has transfer {id} as {actual:?}, expected {expected:?}")]
+    TransferMismatch { replica: usize, id: u128, expected: TransferState, actual: TransferState },
+    #[error(
+        "the run cannot be verified: {request} has an unknown outcome and may have executed up to \
+         op {trimmed_op}, where the log is trimmed; without it, {cause}"
+    )]
+    UnknownOutcome { request: RequestId, trimmed_op: u64, cause: Box<VerificationError> },
+}
+
+impl VerificationError {
+    /// Returns whether a write that the replay has missed would explain the violation.
+    pub(super) fn depends_on_earlier_writes(&self) -> bool {
+        matches!(
+            self,
+            Self::ResultMismatch { .. }
+                | Self::AccountMismatch { .. }
+                | Self::SummaryMismatch { .. }
+                | Self::ExecutionCountMismatch { .. }
+                | Self::TransferMismatch { .. }
+        )
+    }
 }

@@ -1,9 +1,10 @@
-//! Checks that the log is one hash chain from op 1 to the head on which all replicas agree. The
-//! log of one replica therefore stands for the logs of all.
+//! Checks that the log is one hash chain up to the head on which all replicas agree. The log of
+//! one replica therefore stands for the logs of all.
 
 use std::fmt::Display;
 
-use vsrlog_core::entry::{Entry, LogHead};
+use vsrlog_core::entry::Entry;
+use vsrlog_core::types::Checksum;
 
 use super::VerificationError;
 use crate::records::ReplicaState;
@@ -25,14 +26,15 @@ pub(super) fn check_heads(replicas: &[ReplicaState]) -> Result<&ReplicaState, Ve
     Ok(first)
 }
 
-/// Yields the entries up to the head of `replica`. Later entries were appended after the replicas
-/// reported their state, and need not be committed.
+/// Yields the entries after `trimmed_op` up to the head of `replica`. Later entries were appended
+/// after the replicas reported their state, and need not be committed.
 pub(super) fn read_chain<E: Display>(
     mut log: impl Iterator<Item = Result<Entry, E>>,
+    trimmed_op: u64,
     replica: &ReplicaState,
 ) -> impl Iterator<Item = Result<Entry, VerificationError>> {
-    let mut parent = LogHead::default();
-    (1..=replica.head_op).map(move |op| {
+    let mut parent_checksum = (trimmed_op == 0).then(Checksum::default);
+    (trimmed_op + 1..=replica.head_op).map(move |op| {
         let entry = (log.next())
             .ok_or(VerificationError::LogTooShort { last_op: op - 1, head_op: replica.head_op })?
             .map_err(|cause| VerificationError::UnreadableLog { op, cause: cause.to_string() })?;
@@ -40,19 +42,15 @@ pub(super) fn read_chain<E: Display>(
         if header.op.0 != op {
             return Err(VerificationError::LogGap { expected_op: op, actual_op: header.op.0 });
         }
-        if header.parent_checksum != parent.checksum {
-            let (expected, actual) = (header.parent_checksum, parent.checksum);
+        if let Some(actual) = parent_checksum.filter(|&actual| actual != header.parent_checksum) {
+            let expected = header.parent_checksum;
             return Err(VerificationError::ChecksumMismatch { op: op - 1, expected, actual });
         }
         if op == replica.head_op && header.checksum != replica.head_checksum {
             let (expected, actual) = (replica.head_checksum, header.checksum);
             return Err(VerificationError::ChecksumMismatch { op, expected, actual });
         }
-        if header.timestamp < parent.timestamp {
-            let (previous_ns, actual_ns) = (parent.timestamp.0, header.timestamp.0);
-            return Err(VerificationError::TimestampDecreased { op, previous_ns, actual_ns });
-        }
-        parent = header.to_head();
+        parent_checksum = Some(header.checksum);
         Ok(entry)
     })
 }

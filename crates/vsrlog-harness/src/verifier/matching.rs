@@ -1,5 +1,6 @@
 //! Pairs each request in the log with the write that sent it. An acknowledged write is found by
-//! its op number. A write with an unknown outcome is found by its content, and at most once.
+//! its op number. A write with an unknown outcome is found by its content, and at most once. At
+//! a trimmed op, the write that was acknowledged with it stands for the entry.
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -11,6 +12,8 @@ use vsrlog_core::entry::{Entry, EntryKind};
 use super::VerificationError;
 use super::content::{decode_batch, describe_batch};
 use crate::records::{Acknowledgement, Batch, ClientHistory, Outcome, RequestId, Write};
+
+const NO_REQUEST: RequestId = RequestId { client: u32::MAX, index: u32::MAX };
 
 /// The histories of all clients, and the function that generates their batches.
 pub(super) struct History<'a, D> {
@@ -32,8 +35,8 @@ impl<'a, D> History<'a, D> {
 pub(super) struct ExecutedWrite<'a> {
     pub(super) op: u64,
     pub(super) timestamp_ns: u64,
-    pub(super) session: u64,
-    pub(super) batch: Batch,
+    /// `None` if the op is trimmed.
+    pub(super) session: Option<u64>,
     pub(super) request: RequestId,
     /// Several writes with unknown outcomes have this content, so `request` is only the one that
     /// was sent earliest among those not yet matched.
@@ -41,6 +44,19 @@ pub(super) struct ExecutedWrite<'a> {
     pub(super) sent_at_ns: u64,
     /// The reply and its result codes, if the client got one.
     pub(super) reply: Option<(Acknowledgement, &'a [u8])>,
+}
+
+/// A write, and its content in the log unless its op is trimmed.
+pub(super) struct MatchedWrite<'a> {
+    pub(super) write: ExecutedWrite<'a>,
+    pub(super) logged: Option<Batch>,
+}
+
+impl MatchedWrite<'_> {
+    pub(super) fn count_items(&self) -> usize {
+        let result_count = self.write.reply.map_or(0, |(_, result_codes)| result_codes.len());
+        self.logged.as_ref().map_or(result_count, Batch::count_items)
+    }
 }
 
 /// The writes with unknown outcomes that have one content.
@@ -53,8 +69,11 @@ struct Candidates {
 
 pub(super) struct Matcher<'a, D> {
     history: &'a History<'a, D>,
-    /// The acknowledged writes that are not yet matched, highest op number first.
-    acknowledged: Vec<(u64, RequestId)>,
+    /// The write that was acknowledged with each op up to the head, or [`NO_REQUEST`].
+    acknowledged: Vec<RequestId>,
+    /// The write that was acknowledged with the lowest op beyond the head.
+    first_beyond_head: Option<(u64, RequestId)>,
+    last_timestamp_ns: u64,
     unknown_by_content_hash: HashMap<u64, Candidates>,
 }
 
@@ -63,48 +82,94 @@ fn hash_batch(batch: &Batch) -> u64 {
 }
 
 impl<'a, D> Matcher<'a, D> {
-    pub(super) fn new(history: &'a History<'a, D>) -> Result<Self, VerificationError> {
-        let write_count = history.clients.iter().map(|client| client.writes.len()).sum();
-        let mut acknowledged = Vec::with_capacity(write_count);
-        let mut unknown_by_content_hash = HashMap::<u64, Candidates>::default();
+    pub(super) fn new(
+        history: &'a History<'a, D>,
+        head_op: u64,
+    ) -> Result<Self, VerificationError> {
+        let mut matcher = Self {
+            history,
+            acknowledged: vec![NO_REQUEST; head_op as usize + 1],
+            first_beyond_head: None,
+            last_timestamp_ns: 0,
+            unknown_by_content_hash: HashMap::default(),
+        };
         for (client, client_history) in (0..).zip(history.clients) {
             for (index, write) in (0..).zip(&client_history.writes) {
-                let request = RequestId { client, index };
-                match write.outcome {
-                    Outcome::Acknowledged { acknowledgement, .. } => {
-                        acknowledged.push((acknowledgement.op, request));
-                    }
-                    Outcome::Unknown => {
-                        let hash = hash_batch(&history.generate_batch(request));
-                        unknown_by_content_hash.entry(hash).or_default().unmatched.push(request);
-                    }
-                    Outcome::NotExecuted => {}
-                }
+                matcher.add_write(RequestId { client, index }, write.outcome)?;
             }
         }
-        acknowledged.sort_unstable_by_key(|&(op, _)| Reverse(op));
-        if let Some(pair) = acknowledged.windows(2).rfind(|pair| pair[0].0 == pair[1].0) {
-            let (first, second) = (pair[0].1.min(pair[1].1), pair[0].1.max(pair[1].1));
-            return Err(VerificationError::OpAcknowledgedTwice { op: pair[0].0, first, second });
-        }
-        for Candidates { unmatched, is_ambiguous } in unknown_by_content_hash.values_mut() {
+        for Candidates { unmatched, is_ambiguous } in matcher.unknown_by_content_hash.values_mut() {
             // Matching the earliest first satisfies the real-time order if any assignment does.
             unmatched.sort_by_key(|&request| Reverse(history.get_write(request).sent_at_ns));
             *is_ambiguous = unmatched.len() > 1;
         }
-        Ok(Self { history, acknowledged, unknown_by_content_hash })
+        matcher.check_not_acknowledged(0)?;
+        Ok(matcher)
     }
 
-    /// Matches the next entry of the log. Returns `None` if it is not a request.
-    pub(super) fn match_entry(
+    fn add_write(&mut self, request: RequestId, outcome: Outcome) -> Result<(), VerificationError> {
+        match outcome {
+            Outcome::Acknowledged { acknowledgement: Acknowledgement { op, .. }, .. } => {
+                match self.acknowledged.get_mut(op as usize) {
+                    Some(slot @ &mut NO_REQUEST) => *slot = request,
+                    Some(&mut first) => {
+                        let second = request;
+                        return Err(VerificationError::OpAcknowledgedTwice { op, first, second });
+                    }
+                    None => {
+                        let candidates = self.first_beyond_head.into_iter().chain([(op, request)]);
+                        self.first_beyond_head = candidates.min();
+                    }
+                }
+            }
+            Outcome::Unknown => {
+                let hash = hash_batch(&self.history.generate_batch(request));
+                self.unknown_by_content_hash.entry(hash).or_default().unmatched.push(request);
+            }
+            Outcome::NotExecuted => {}
+        }
+        Ok(())
+    }
+
+    /// Yields the executed writes in op order. `entries` are those from `trimmed_op` to the head.
+    pub(super) fn match_writes(
+        &mut self,
+        trimmed_op: u64,
+        mut entries: impl Iterator<Item = Result<Entry, VerificationError>>,
+    ) -> impl Iterator<Item = Result<MatchedWrite<'a>, VerificationError>> {
+        let head_op = self.acknowledged.len() as u64 - 1;
+        let beyond_head = self.first_beyond_head.map(|(op, sender)| self.describe_loss(op, sender));
+        let match_op = move |op| {
+            if op <= trimmed_op {
+                return self.match_trimmed_op(op);
+            }
+            self.match_entry(&entries.next().expect("entries reach the head")?)
+        };
+        (1..=head_op).map(match_op).filter_map(Result::transpose).chain(beyond_head.map(Err))
+    }
+
+    /// Returns a write with an unknown outcome that has not been found in the log.
+    pub(super) fn find_unmatched_unknown(&self) -> Option<RequestId> {
+        self.unknown_by_content_hash.values().flat_map(|group| &group.unmatched).min().copied()
+    }
+
+    fn match_trimmed_op(&mut self, op: u64) -> Result<Option<MatchedWrite<'a>>, VerificationError> {
+        let Some(request) = self.find_acknowledged(op) else { return Ok(None) };
+        let write = self.create_write(op, request);
+        self.check_timestamp(op, write.timestamp_ns)?;
+        Ok(Some(MatchedWrite { write, logged: None }))
+    }
+
+    /// Returns `None` if `entry` is not a request.
+    fn match_entry(
         &mut self,
         entry: &Entry,
-    ) -> Result<Option<ExecutedWrite<'a>>, VerificationError> {
+    ) -> Result<Option<MatchedWrite<'a>>, VerificationError> {
         let header = entry.get_header();
         let (op, timestamp_ns) = (header.op.0, header.timestamp.0);
-        self.check_none_lost(op - 1)?;
+        self.check_timestamp(op, timestamp_ns)?;
         if header.kind != EntryKind::Request {
-            return Ok(None);
+            return self.check_not_acknowledged(op).map(|()| None);
         }
         let batch = decode_batch(entry.get_body()).ok_or_else(|| {
             let content = format!("a malformed body of {} bytes", header.body_size);
@@ -113,6 +178,13 @@ impl<'a, D> Matcher<'a, D> {
         let (request, is_ambiguous) = self.find_sender(op, &batch).ok_or_else(|| {
             VerificationError::UnexpectedRequest { op, content: describe_batch(&batch) }
         })?;
+        let (session, write) = (Some(header.session.0), self.create_write(op, request));
+        let write = ExecutedWrite { timestamp_ns, session, is_ambiguous, ..write };
+        Ok(Some(MatchedWrite { write, logged: Some(batch) }))
+    }
+
+    /// Returns what the history alone says about `request`.
+    fn create_write(&self, op: u64, request: RequestId) -> ExecutedWrite<'a> {
         let Write { sent_at_ns, outcome, .. } = *self.history.get_write(request);
         let reply = match outcome {
             Outcome::Acknowledged { acknowledgement, results_start, result_count } => {
@@ -121,36 +193,38 @@ impl<'a, D> Matcher<'a, D> {
             }
             Outcome::Unknown | Outcome::NotExecuted => None,
         };
-        let session = header.session.0;
-        Ok(Some(ExecutedWrite {
-            op,
-            timestamp_ns,
-            session,
-            batch,
-            request,
-            is_ambiguous,
-            sent_at_ns,
-            reply,
-        }))
+        let timestamp_ns = reply.map_or(0, |(acknowledgement, _)| acknowledgement.timestamp_ns);
+        let (session, is_ambiguous) = (None, false);
+        ExecutedWrite { op, timestamp_ns, session, request, is_ambiguous, sent_at_ns, reply }
+    }
+
+    fn check_timestamp(&mut self, op: u64, actual_ns: u64) -> Result<(), VerificationError> {
+        let previous_ns = std::mem::replace(&mut self.last_timestamp_ns, actual_ns);
+        if actual_ns < previous_ns {
+            return Err(VerificationError::TimestampDecreased { op, previous_ns, actual_ns });
+        }
+        Ok(())
+    }
+
+    fn find_acknowledged(&self, op: u64) -> Option<RequestId> {
+        Some(self.acknowledged[op as usize]).filter(|&request| request != NO_REQUEST)
     }
 
     /// Returns the write that sent `batch`, and whether that choice is ambiguous.
     fn find_sender(&mut self, op: u64, batch: &Batch) -> Option<(RequestId, bool)> {
-        if let Some((_, request)) = self.acknowledged.pop_if(|next| next.0 == op) {
+        if let Some(request) = self.find_acknowledged(op) {
             return Some((request, false));
         }
         let candidates = self.unknown_by_content_hash.get_mut(&hash_batch(batch))?;
         Some((candidates.unmatched.pop()?, candidates.is_ambiguous))
     }
 
-    /// Checks that every write that was acknowledged with an op up to `last_op` has been matched.
-    pub(super) fn check_none_lost(&self, last_op: u64) -> Result<(), VerificationError> {
-        match self.acknowledged.last() {
-            Some(&(op, request)) if op <= last_op => {
-                let content = describe_batch(&self.history.generate_batch(request));
-                Err(VerificationError::LostRequest { op, request, content })
-            }
-            _ => Ok(()),
-        }
+    fn check_not_acknowledged(&self, op: u64) -> Result<(), VerificationError> {
+        self.find_acknowledged(op).map_or(Ok(()), |request| Err(self.describe_loss(op, request)))
+    }
+
+    fn describe_loss(&self, op: u64, request: RequestId) -> VerificationError {
+        let content = describe_batch(&self.history.generate_batch(request));
+        VerificationError::LostRequest { op, request, content }
     }
 }

@@ -2,14 +2,17 @@
 //! log of one stopped replica, and the final state of every replica.
 //!
 //! ```text
-//! log --> hash chain --> match with --+--> compare with the regenerated batch (several threads)
-//!                        the history  +--> check order, replay on the reference ledger (one thread)
+//! trimmed ops: acknowledgements --+--> regenerate each batch, --> classify --> check the order,
+//! retained ops: hash chain, match-+    compare it with the log    its ids      apply, compare
+//!              (the caller's thread)   (several threads)          (one thread) (one thread)
 //! ```
 //!
-//! The log is streamed once, and batches are regenerated as needed, so memory holds only the
-//! history and the reference ledger. Only the first two steps know the log. They yield executed
-//! writes, and an acknowledgement holds all that the replay needs of one (op number, timestamp,
-//! batch), so that a trimmed prefix of the log can be replaced by the history.
+//! Writes flow through these stages in chunks and in op order, and so does a violation: the first
+//! to leave the last stage is the earliest. Memory holds only the history and the reference ledger.
+//!
+//! Where the log is trimmed, the acknowledged writes stand for it, each at its op number. The
+//! replicas' counts of batches and transfers then show that each executed once and nothing else
+//! did, and their digests and transfer lookups show that the content and op numbers are right.
 
 mod content;
 mod error;
@@ -23,7 +26,6 @@ mod table;
 mod tests;
 
 use std::fmt::Display;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
 
@@ -33,19 +35,19 @@ pub use reference::{ReferenceLedger, compute_balance_digest};
 use vsrlog_core::entry::Entry;
 
 use crate::records::{Batch, ClientHistory, ReplicaState, Summary};
-use matching::{ExecutedWrite, History, Matcher};
-use reference::PREFETCH_ITEM_COUNT;
+use matching::{ExecutedWrite, History, MatchedWrite, Matcher};
+use reference::{IdClass, IdWindow, PREFETCH_ITEM_COUNT};
 use replay::Replay;
 
 /// Writes pass between threads in chunks of about this many items.
-const CHUNK_ITEM_COUNT: usize = 1024;
-const MAX_QUEUED_CHUNK_COUNT: usize = 16;
-const MAX_CONTENT_THREAD_COUNT: usize = 6;
+const CHUNK_ITEM_COUNT: usize = 4096;
+const MAX_QUEUED_CHUNK_COUNT: usize = 4;
+const MAX_CONTENT_THREAD_COUNT: usize = 8;
 
-type Chunk<'a> = Arc<Vec<ExecutedWrite<'a>>>;
+/// Consecutive writes, or the violation that follows all earlier chunks.
+type Chunk<T> = Result<T, VerificationError>;
 
-/// A violation, and the op number at which a thread found it.
-type Violation = (u64, VerificationError);
+type Writes<'a> = Vec<(ExecutedWrite<'a>, Batch)>;
 
 /// What a successful verification covered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,98 +68,126 @@ pub struct VerificationReport {
 ///
 /// - `clients` must hold every write since the cluster was created, including account creation.
 /// - `generate_batch` returns the batch that was sent for a description, on any thread.
-/// - `log` is the log of any one replica from op 1. It is read once, on the calling thread.
+/// - `log` is the log of any one replica after `trimmed_op`. It is read once, on the calling thread.
 /// - `replicas` holds the state of each replica after the last write and read.
 pub fn verify_run<D: Sync, E: Display>(
     clients: &[ClientHistory<D>],
     generate_batch: impl Fn(&D) -> Batch + Sync,
+    trimmed_op: u64,
     log: impl IntoIterator<Item = Result<Entry, E>>,
     replicas: &[ReplicaState],
 ) -> Result<VerificationReport, VerificationError> {
     let head = log::check_heads(replicas)?;
+    let trimmed_op = trimmed_op.min(head.head_op);
     let history = &History { clients, generator: &generate_batch };
-    let mut matcher = Matcher::new(history)?;
-    let mut replay = Replay::new(clients);
+    let mut matcher = Matcher::new(history, head.head_op)?;
+    let ReferenceLedger { mut ids, balances } = ReferenceLedger::default();
+    let mut replay = Replay::new(clients, replicas, balances);
     let content_thread_count =
         thread::available_parallelism().map_or(1, usize::from).min(MAX_CONTENT_THREAD_COUNT);
-    thread::scope(|scope| {
-        let (content_senders, mut threads): (Vec<_>, Vec<_>) = (0..content_thread_count)
-            .map(|_| sync_channel(MAX_QUEUED_CHUNK_COUNT))
-            .map(|(sender, chunks)| (sender, scope.spawn(|| check_chunk_contents(history, chunks))))
-            .unzip();
-        let (replay_sender, chunks) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
-        threads.push(scope.spawn(|| replay_chunks(&mut replay, chunks)));
-        let entries = log::read_chain(log.into_iter(), head);
-        let log_result = distribute_chunks(entries, &mut matcher, content_senders, replay_sender);
-        // The threads have seen only the ops before a violation in the log, so theirs come first.
-        find_first_violation(threads).and(log_result)
-    })?;
-    replay.check_final_state(head.head_op, replicas)
+    let result = thread::scope(|scope| {
+        let start_content_thread = |_| {
+            let (sender, input) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
+            let (output, receiver) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
+            scope.spawn(move || generate_contents(history, &input, &output));
+            (sender, receiver)
+        };
+        let (senders, receivers) = (0..content_thread_count).map(start_content_thread).unzip();
+        let (output, input) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
+        scope.spawn(|| classify_chunks(&mut ids, receivers, output));
+        let replay_thread = scope.spawn(|| replay_chunks(&mut replay, input));
+        let entries = log::read_chain(log.into_iter(), trimmed_op, head);
+        let log_result = distribute_chunks(matcher.match_writes(trimmed_op, entries), senders);
+        // The threads have seen only the ops before a violation in the log, so theirs comes first.
+        join_thread(replay_thread).and(log_result)
+    });
+    let result = result.and_then(|()| replay.check_final_state(&ids, head.head_op, replicas));
+    result.map_err(|error| match matcher.find_unmatched_unknown() {
+        Some(request) if trimmed_op > 0 && error.depends_on_earlier_writes() => {
+            VerificationError::UnknownOutcome { request, trimmed_op, cause: Box::new(error) }
+        }
+        _ => error,
+    })
 }
 
-/// Sends each executed write to one content thread and to the replay thread. Stops early if a
-/// thread has exited, which it does on a violation.
-fn distribute_chunks<'a, D>(
-    entries: impl Iterator<Item = Result<Entry, VerificationError>>,
-    matcher: &mut Matcher<'a, D>,
-    content_senders: Vec<SyncSender<Chunk<'a>>>,
-    replay_sender: SyncSender<Chunk<'a>>,
+fn join_thread<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Sends chunks of `writes` to `senders` in turn. Stops early if the later stages have exited, which
+/// they do on a violation.
+fn distribute_chunks<'a>(
+    writes: impl Iterator<Item = Result<MatchedWrite<'a>, VerificationError>>,
+    senders: Vec<SyncSender<Vec<MatchedWrite<'a>>>>,
 ) -> Result<(), VerificationError> {
-    let mut content_senders = content_senders.iter().cycle();
-    let mut send_chunk = |writes| {
-        let chunk = Arc::new(writes);
-        let content_sender = content_senders.next().expect("there is a content thread");
-        content_sender.send(Arc::clone(&chunk)).and(replay_sender.send(chunk)).is_ok()
-    };
-    let (mut writes, mut item_count) = (Vec::new(), 0);
-    for entry in entries {
-        match entry.and_then(|entry| matcher.match_entry(&entry)) {
-            Ok(None) => {}
-            Ok(Some(write)) => {
-                item_count += write.batch.count_items();
-                writes.push(write);
-            }
-            Err(error) => {
-                send_chunk(writes);
-                return Err(error);
-            }
-        }
+    let mut senders = senders.iter().cycle();
+    let mut send_chunk = |chunk| senders.next().expect("there is a sender").send(chunk).is_ok();
+    let (mut chunk, mut item_count) = (Vec::new(), 0);
+    for write in writes {
+        let write = write.inspect_err(|_| _ = send_chunk(std::mem::take(&mut chunk)))?;
+        item_count += write.count_items();
+        chunk.push(write);
         if item_count >= CHUNK_ITEM_COUNT {
+            let next_chunk = Vec::with_capacity(chunk.len());
             item_count = 0;
-            if !send_chunk(std::mem::take(&mut writes)) {
+            if !send_chunk(std::mem::replace(&mut chunk, next_chunk)) {
                 return Ok(());
             }
         }
     }
-    send_chunk(writes);
-    matcher.check_none_lost(u64::MAX)
+    send_chunk(chunk);
+    Ok(())
 }
 
-fn check_chunk_contents<D>(history: &History<D>, chunks: Receiver<Chunk>) -> Option<Violation> {
-    chunks.iter().find_map(|chunk| {
-        chunk.iter().find_map(|write| {
+/// Answers each chunk of `input` with the writes before its first violation, and that violation.
+fn generate_contents<'a, D>(
+    history: &History<D>,
+    input: &Receiver<Vec<MatchedWrite<'a>>>,
+    output: &SyncSender<(Writes<'a>, Option<VerificationError>)>,
+) {
+    for chunk in input {
+        let mut writes = Vec::with_capacity(chunk.len());
+        let result = chunk.into_iter().try_for_each(|MatchedWrite { write, logged }| {
             let sent = history.generate_batch(write.request);
-            let result = content::check_content(write.op, write.request, &sent, &write.batch);
-            Some((write.op, result.err()?))
-        })
-    })
+            if let Some(logged) = logged {
+                content::check_content(write.op, write.request, &sent, &logged)?;
+            }
+            writes.push((write, sent));
+            Ok(())
+        });
+        if output.send((writes, result.err())).is_err() {
+            return;
+        }
+    }
 }
 
-fn replay_chunks(replay: &mut Replay, chunks: Receiver<Chunk>) -> Option<Violation> {
-    chunks.iter().find_map(|chunk| {
-        chunk.chunks(PREFETCH_ITEM_COUNT).find_map(|writes| {
-            replay.prefetch_writes(writes);
-            writes.iter().find_map(|write| Some((write.op, replay.replay_write(write).err()?)))
-        })
-    })
+/// Takes chunks from `inputs` in turn, which restores their order, and adds a class per transfer.
+fn classify_chunks<'a>(
+    ids: &mut IdWindow,
+    inputs: Vec<Receiver<(Writes<'a>, Option<VerificationError>)>>,
+    output: SyncSender<Chunk<(Writes<'a>, Vec<IdClass>)>>,
+) {
+    for (writes, violation) in inputs.iter().cycle().map_while(|input| input.recv().ok()) {
+        let mut classes = Vec::with_capacity(2 * CHUNK_ITEM_COUNT);
+        for group in writes.chunks(PREFETCH_ITEM_COUNT) {
+            replay::list_first_transfers(group).for_each(|transfer| ids.prefetch_id(transfer));
+            for (write, batch) in group {
+                ids.classify_ids(batch.get_transfers(), write.timestamp_ns, &mut classes);
+            }
+        }
+        let mut chunks = [Ok((writes, classes))].into_iter().chain(violation.map(Err));
+        if chunks.any(|chunk| output.send(chunk).is_err()) {
+            return;
+        }
+    }
 }
 
-/// At equal op numbers the earlier of `threads` wins: wrong content explains a wrong result.
-fn find_first_violation(
-    threads: Vec<ScopedJoinHandle<Option<Violation>>>,
+fn replay_chunks(
+    replay: &mut Replay,
+    input: Receiver<Chunk<(Writes, Vec<IdClass>)>>,
 ) -> Result<(), VerificationError> {
-    let violations = threads.into_iter().filter_map(|thread| {
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    });
-    violations.min_by_key(|&(op, _)| op).map_or(Ok(()), |(_, error)| Err(error))
+    input.iter().try_for_each(|chunk| {
+        let (writes, classes) = chunk?;
+        replay.replay_writes(&writes, &classes)
+    })
 }

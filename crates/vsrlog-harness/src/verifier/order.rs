@@ -31,8 +31,8 @@ impl OrderChecker {
             }
             _ => Ok(()),
         };
-        if !write.is_ambiguous {
-            check_predecessor(self.last_write_by_session.insert(write.session, (op, request)))?;
+        if let Some(session) = write.session.filter(|_| !write.is_ambiguous) {
+            check_predecessor(self.last_write_by_session.insert(session, (op, request)))?;
         }
         if let Some((acknowledgement, _)) = write.reply {
             check_predecessor(self.last_write_by_client.insert(request.client, (op, request)))?;

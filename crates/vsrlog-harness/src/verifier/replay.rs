@@ -1,17 +1,31 @@
 //! Applies the executed writes to the reference ledger in op order, and compares every answer of
 //! the cluster with it: results, reads, and each replica's final state.
 
+use foldhash::HashMap;
+
 use super::content::describe_item;
 use super::matching::ExecutedWrite;
 use super::order::OrderChecker;
-use super::{ReferenceLedger, VerificationError, VerificationReport};
+use super::reference::{Balances, IdClass, IdWindow, PREFETCH_ITEM_COUNT};
+use super::{VerificationError, VerificationReport};
 use crate::records::{
-    AccountLookup, AccountResult, Batch, ClientHistory, Read, ReplicaState, Summary, TransferResult,
+    AccountLookup, AccountResult, Batch, ClientHistory, Read, ReplicaState, Summary, Transfer,
+    TransferResult, TransferState,
 };
 
+/// Returns the first transfer of each of `writes`. They are prefetched together, because the
+/// ledger's own prefetching overlaps nothing in a batch of one.
+pub(super) fn list_first_transfers<'a>(
+    writes: &'a [(ExecutedWrite, Batch)],
+) -> impl Iterator<Item = &'a Transfer> + Clone {
+    writes.iter().filter_map(|(_, batch)| batch.get_transfers().first())
+}
+
 pub(super) struct Replay<'a> {
-    ledger: ReferenceLedger,
+    balances: Balances,
     order: OrderChecker,
+    /// The first decision on each id that a replica was asked for.
+    looked_up_transfers: HashMap<u128, TransferState>,
     /// All reads with their clients' indexes, by op number.
     reads: Vec<(u32, &'a Read)>,
     expected_codes: Vec<u8>,
@@ -19,14 +33,20 @@ pub(super) struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub(super) fn new<D>(clients: &'a [ClientHistory<D>]) -> Self {
+    pub(super) fn new<D>(
+        clients: &'a [ClientHistory<D>],
+        replicas: &[ReplicaState],
+        balances: Balances,
+    ) -> Self {
         let mut reads: Vec<_> = (0..)
             .zip(clients)
             .flat_map(|(client, history)| history.reads.iter().map(move |read| (client, read)))
             .collect();
         reads.sort_by_key(|(_, read)| read.op);
+        let lookups = replicas.iter().flat_map(|state| &state.transfer_lookups);
         Self {
-            ledger: ReferenceLedger::default(),
+            balances,
+            looked_up_transfers: lookups.map(|&(id, _)| (id, TransferState::NotFound)).collect(),
             order: OrderChecker::default(),
             reads,
             expected_codes: Vec::new(),
@@ -34,21 +54,42 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Prefetches the first transfer of each of `writes`, because the ledger's own prefetching
-    /// overlaps nothing in a batch of one.
-    pub(super) fn prefetch_writes(&self, writes: &[ExecutedWrite]) {
-        self.ledger.prefetch_transfers(writes.iter().filter_map(|write| match &write.batch {
-            Batch::Transfers(transfers) => transfers.first(),
-            Batch::Accounts(_) => None,
-        }));
+    /// Applies and checks `writes`, which have one of `classes` per transfer.
+    pub(super) fn replay_writes(
+        &mut self,
+        writes: &[(ExecutedWrite, Batch)],
+        mut classes: &[IdClass],
+    ) -> Result<(), VerificationError> {
+        for group in writes.chunks(PREFETCH_ITEM_COUNT) {
+            self.balances.prefetch_accounts(list_first_transfers(group));
+            for (write, batch) in group {
+                let batch_classes;
+                (batch_classes, classes) = classes.split_at(batch.get_transfers().len());
+                self.replay_write(write, batch, batch_classes)?;
+            }
+        }
+        Ok(())
     }
 
     /// Checks the reads before `write`, then applies and checks `write`.
-    pub(super) fn replay_write(&mut self, write: &ExecutedWrite) -> Result<(), VerificationError> {
+    fn replay_write(
+        &mut self,
+        write: &ExecutedWrite,
+        batch: &Batch,
+        classes: &[IdClass],
+    ) -> Result<(), VerificationError> {
         self.check_reads(write.op - 1)?;
         self.order.check_write(write)?;
         self.expected_codes.clear();
-        self.ledger.apply_batch(&write.batch, write.timestamp_ns, &mut self.expected_codes);
+        self.balances.apply_batch(batch, classes, &mut self.expected_codes);
+        for (index, (transfer, class)) in batch.get_transfers().iter().zip(classes).enumerate() {
+            if let Some(state) = self.looked_up_transfers.get_mut(&transfer.id)
+                && matches!(class, IdClass::New { .. })
+            {
+                let (item_index, result_code) = (index as u32, self.expected_codes[index]);
+                *state = TransferState::Found { op: write.op, item_index, result_code };
+            }
+        }
         let Some((acknowledgement, actual_codes)) = write.reply else {
             self.report.unacknowledged_request_count += 1;
             return Ok(());
@@ -62,7 +103,7 @@ impl<'a> Replay<'a> {
                 actual_ns: acknowledgement.timestamp_ns,
             });
         }
-        check_results(write, &self.expected_codes, actual_codes)
+        check_results(write, batch, &self.expected_codes, actual_codes)
     }
 
     /// Checks the remaining reads with op numbers up to `last_op` against the current state.
@@ -84,7 +125,7 @@ impl<'a> Replay<'a> {
         describe_reader: impl Fn() -> String,
     ) -> Result<(), VerificationError> {
         for &AccountLookup { id, state } in lookups {
-            let expected = self.ledger.lookup_account(id);
+            let expected = self.balances.lookup_account(id);
             if state != expected {
                 let (expected, actual) = (expected.map(Box::new), state.map(Box::new));
                 let reader = describe_reader();
@@ -103,6 +144,7 @@ impl<'a> Replay<'a> {
     /// Checks what remains after the last write of a log that ends at `head_op`.
     pub(super) fn check_final_state(
         mut self,
+        ids: &IdWindow,
         head_op: u64,
         replicas: &[ReplicaState],
     ) -> Result<VerificationReport, VerificationError> {
@@ -110,7 +152,7 @@ impl<'a> Replay<'a> {
         if let Some(&(client, read)) = self.reads.get(self.report.read_count) {
             return Err(VerificationError::ReadBeyondLog { op: read.op, client, head_op });
         }
-        let summary = self.ledger.compute_summary();
+        let summary = self.balances.compute_summary(ids.count_remembered());
         for (replica, state) in replicas.iter().enumerate() {
             let Summary { total_debits, total_credits, .. } = state.summary;
             if total_debits != total_credits {
@@ -120,22 +162,59 @@ impl<'a> Replay<'a> {
                     total_credits,
                 });
             }
+            check_execution_counts(replica, &summary, &state.summary)?;
             self.check_lookups(head_op, &state.lookups, || format!("replica {replica}"))?;
             if state.summary != summary {
                 let (op, expected, actual) = (head_op, summary.into(), state.summary.into());
                 return Err(VerificationError::SummaryMismatch { op, replica, expected, actual });
+            }
+            for &(id, actual) in &state.transfer_lookups {
+                let expected = match ids.is_below_start(id) {
+                    true => TransferState::BelowWindow,
+                    false => self.looked_up_transfers[&id],
+                };
+                if actual != expected {
+                    return Err(VerificationError::TransferMismatch {
+                        replica,
+                        id,
+                        expected,
+                        actual,
+                    });
+                }
             }
         }
         Ok(VerificationReport { head_op, summary, ..self.report })
     }
 }
 
+/// The counts include transfers that changed no balance, so they also show a request that executed
+/// again and found its ids remembered.
+fn check_execution_counts(
+    replica: usize,
+    expected: &Summary,
+    actual: &Summary,
+) -> Result<(), VerificationError> {
+    let (expected_batches, expected_transfers) = (expected.batch_count, expected.transfer_count);
+    let (actual_batches, actual_transfers) = (actual.batch_count, actual.transfer_count);
+    if (expected_batches, expected_transfers) == (actual_batches, actual_transfers) {
+        return Ok(());
+    }
+    Err(VerificationError::ExecutionCountMismatch {
+        replica,
+        expected_batches,
+        expected_transfers,
+        actual_batches,
+        actual_transfers,
+    })
+}
+
 fn check_results(
     write: &ExecutedWrite,
+    batch: &Batch,
     expected_codes: &[u8],
     actual_codes: &[u8],
 ) -> Result<(), VerificationError> {
-    let ExecutedWrite { op, request, ref batch, .. } = *write;
+    let ExecutedWrite { op, request, .. } = *write;
     let (expected, actual) = (expected_codes.len(), actual_codes.len());
     if expected != actual {
         return Err(VerificationError::ResultCountMismatch { op, request, expected, actual });

@@ -46,12 +46,6 @@ fn prefetch_value<T>(value: &T) {
 fn prefetch_value<T>(_value: &T) {}
 
 impl<R: Row> IdTable<R> {
-    /// Removes all rows and keeps their memory.
-    pub(super) fn clear_rows(&mut self) {
-        self.slots.fill(Slot::default());
-        self.rows.clear();
-    }
-
     pub(super) fn get_rows(&self) -> &[R] {
         &self.rows
     }

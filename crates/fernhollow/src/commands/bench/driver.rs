@@ -3,7 +3,7 @@
 
 use fernhollow::{
     Account, AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, Summary, Transfer,
-    TransferResult, WriteBatch,
+    TransferResult, TransferState, WriteBatch,
 };
 use vsrlog::{Execution, ReplicaId};
 use vsrlog_harness::driver::{Driver, DriverError, LookupReply, WriteReply};
@@ -67,6 +67,15 @@ impl Driver for LedgerDriver {
         Ok(LookupReply { op: op.0, states })
     }
 
+    async fn lookup_transfers(
+        &self,
+        replica: ReplicaId,
+        ids: &[u128],
+    ) -> Result<Vec<records::TransferState>, DriverError> {
+        let reply = self.0.with_read_replica(Some(replica)).lookup_transfers(ids).await;
+        Ok(reply.map_err(convert_error)?.results.into_iter().map(convert_transfer_state).collect())
+    }
+
     async fn get_summary(&self, replica: ReplicaId) -> Result<records::Summary, DriverError> {
         let reply = self.0.with_read_replica(Some(replica)).get_summary().await;
         Ok(convert_summary(&reply.map_err(convert_error)?.summary))
@@ -87,6 +96,16 @@ fn convert_transfer(transfer: &records::Transfer) -> Transfer {
 fn convert_state(state: AccountState) -> records::AccountState {
     let AccountState { account: Account { id, ledger, code, flags, .. }, debits, credits } = state;
     records::AccountState { account: records::Account { id, ledger, code, flags }, debits, credits }
+}
+
+fn convert_transfer_state(state: TransferState) -> records::TransferState {
+    match state {
+        TransferState::NotFound => records::TransferState::NotFound,
+        TransferState::Found { op, item_index, result } => {
+            records::TransferState::Found { op: op.0, item_index, result_code: result as u8 }
+        }
+        TransferState::BelowWindow => records::TransferState::BelowWindow,
+    }
 }
 
 fn convert_summary(summary: &Summary) -> records::Summary {

@@ -8,7 +8,7 @@ use vsrlog_core::types::{Checksum, Epoch, SessionId, Timestamp, View};
 use super::VerificationError::*;
 use super::*;
 use crate::records::{
-    Account, AccountLookup, AccountState, Acknowledgement, Read, RequestId, Transfer,
+    Account, AccountLookup, AccountState, Acknowledgement, Read, RequestId, Transfer, TransferState,
 };
 
 const NOW_MS: u64 = 1_800_000_000_000;
@@ -52,6 +52,8 @@ struct Run {
     reads: Vec<Read>,
     /// The session and batch of each request; `None` for another kind of entry.
     log: Vec<Option<(u64, Batch)>>,
+    /// The verifier gets only the entries after this op.
+    trimmed_op: u64,
 }
 
 impl Run {
@@ -68,7 +70,8 @@ impl Run {
     /// | 6 | | 0 | unknown outcome, not in the log |
     /// | 7 | | 1 | not executed |
     fn create_correct() -> Self {
-        let mut run = Self { writes: Vec::new(), reads: Vec::new(), log: vec![None] };
+        let mut run =
+            Self { writes: Vec::new(), reads: Vec::new(), log: vec![None], trimmed_op: 0 };
         let accounts = [(BANK, 0), (ALICE, 1), (BOB, 1)].map(|(id, flags)| Account {
             id,
             ledger: 840,
@@ -138,8 +141,21 @@ impl Run {
     /// Returns three replicas that have applied the log correctly.
     fn create_replicas(&self) -> Vec<ReplicaState> {
         let mut ledger = ReferenceLedger::default();
-        for (_, batch) in self.log.iter().flatten() {
-            ledger.apply_batch(batch, NOW_NS, &mut Vec::new());
+        let ids = [1, 3, 99].map(|number| create_transfer(number, BANK, BOB, 1).id);
+        let mut transfer_lookups: Vec<_> = ids.map(|id| (id, TransferState::NotFound)).into();
+        transfer_lookups.push((1, TransferState::BelowWindow));
+        for (op, request) in (1..).zip(&self.log) {
+            let (Some((_, batch)), mut codes) = (request, Vec::new()) else { continue };
+            ledger.apply_batch(batch, NOW_NS, &mut codes);
+            for (item_index, (item, result_code)) in
+                (0..).zip(batch.get_transfers().iter().zip(codes))
+            {
+                let undecided = (item.id, TransferState::NotFound);
+                if let Some(lookup) = transfer_lookups.iter_mut().find(|other| **other == undecided)
+                {
+                    lookup.1 = TransferState::Found { op, item_index, result_code };
+                }
+            }
         }
         let lookups = [BOB, 99].map(|id| AccountLookup { id, state: ledger.lookup_account(id) });
         let state = ReplicaState {
@@ -147,6 +163,7 @@ impl Run {
             head_checksum: self.create_entries().last().unwrap().get_header().checksum,
             summary: ledger.compute_summary(),
             lookups: lookups.into(),
+            transfer_lookups,
         };
         vec![state; 3]
     }
@@ -167,7 +184,9 @@ impl Run {
                 Answer::Reply(reply, codes) => client.record_acknowledgement(index, reply, codes),
             }
         }
-        verify_run(&clients, |&index| self.writes[index].batch.clone(), log, replicas)
+        let log = log.into_iter().skip(self.trimmed_op as usize);
+        let generate_batch = |&index: &usize| self.writes[index].batch.clone();
+        verify_run(&clients, generate_batch, self.trimmed_op, log, replicas)
     }
 
     fn verify_edited(
@@ -210,6 +229,8 @@ macro_rules! assert_rejected {
         assert!(matches!(result, Err($pattern)), "{result:?}");
     };
 }
+
+mod trimmed;
 
 #[test]
 fn accepts_a_correct_run() {

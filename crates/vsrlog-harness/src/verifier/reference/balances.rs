@@ -1,0 +1,188 @@
+//! The accounts, and the result of each transfer given the class of its id.
+
+use super::{IdClass, PREFETCH_ITEM_COUNT};
+use crate::records::{
+    Account, AccountResult, AccountState, Batch, Summary, Transfer, TransferResult,
+};
+use crate::verifier::table::{IdTable, Row};
+
+const MAX_ACCOUNT_COUNT: usize = 500_000_000;
+
+impl Row for AccountState {
+    fn get_id(&self) -> u128 {
+        self.account.id
+    }
+}
+
+#[derive(Default)]
+pub(in crate::verifier) struct Balances {
+    accounts: IdTable<AccountState>,
+    /// Whether the first result of an id was `ok`, by period number and id number.
+    first_successes: Vec<Vec<bool>>,
+    pub(super) total_debits: u128,
+    batch_count: u64,
+    transfer_count: u64,
+    ok_transfer_count: u64,
+}
+
+impl Balances {
+    /// Applies `batch`, which has one of `classes` per transfer, and appends its result codes.
+    pub(in crate::verifier) fn apply_batch(
+        &mut self,
+        batch: &Batch,
+        classes: &[IdClass],
+        result_codes: &mut Vec<u8>,
+    ) {
+        match batch {
+            Batch::Accounts(accounts) => {
+                for group in accounts.chunks(PREFETCH_ITEM_COUNT) {
+                    group.iter().for_each(|account| self.accounts.prefetch_slot(account.id));
+                    result_codes.extend(group.iter().map(|item| self.create_account(item) as u8));
+                }
+            }
+            Batch::Transfers(transfers) => {
+                self.batch_count += 1;
+                self.transfer_count += transfers.len() as u64;
+                let class_groups = classes.chunks(PREFETCH_ITEM_COUNT);
+                for (group, classes) in transfers.chunks(PREFETCH_ITEM_COUNT).zip(class_groups) {
+                    self.prefetch_accounts(group.iter());
+                    let items = group.iter().zip(classes);
+                    result_codes.extend(
+                        items.map(|(item, &class)| self.create_transfer(item, class) as u8),
+                    );
+                }
+            }
+        }
+    }
+
+    pub(in crate::verifier) fn lookup_account(&self, id: u128) -> Option<AccountState> {
+        self.accounts.find_row(id).copied()
+    }
+
+    pub(in crate::verifier) fn compute_summary(&self, remembered_id_count: u64) -> Summary {
+        let accounts = self.accounts.get_rows();
+        Summary {
+            total_debits: accounts.iter().map(|state| state.debits).sum(),
+            total_credits: accounts.iter().map(|state| state.credits).sum(),
+            account_count: accounts.len() as u64,
+            batch_count: self.batch_count,
+            transfer_count: self.transfer_count,
+            ok_transfer_count: self.ok_transfer_count,
+            remembered_id_count,
+            balance_digest: compute_balance_digest(accounts),
+        }
+    }
+
+    /// Loads what `transfers` will access into the cache. It has no other effect.
+    pub(in crate::verifier) fn prefetch_accounts<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a Transfer> + Clone,
+    ) {
+        for transfer in transfers.clone() {
+            self.accounts.prefetch_slot(transfer.debit_account_id);
+            self.accounts.prefetch_slot(transfer.credit_account_id);
+        }
+        for transfer in transfers {
+            self.accounts.prefetch_row(transfer.debit_account_id);
+            self.accounts.prefetch_row(transfer.credit_account_id);
+        }
+    }
+
+    pub(super) fn create_account(&mut self, account: &Account) -> AccountResult {
+        if account.id == 0 {
+            return AccountResult::IdMustNotBeZero;
+        }
+        if account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0 {
+            return AccountResult::ReservedField;
+        }
+        match self.accounts.find_row(account.id) {
+            Some(existing) if existing.account == *account => AccountResult::Exists,
+            Some(_) => AccountResult::ExistsWithDifferentFields,
+            None if self.accounts.get_rows().len() >= MAX_ACCOUNT_COUNT => {
+                AccountResult::AccountLimitReached
+            }
+            None => {
+                self.accounts.insert_row(AccountState { account: *account, debits: 0, credits: 0 });
+                AccountResult::Ok
+            }
+        }
+    }
+
+    fn create_transfer(&mut self, transfer: &Transfer, class: IdClass) -> TransferResult {
+        match class {
+            IdClass::OutOfWindow => TransferResult::IdOutOfWindow,
+            IdClass::Repeated { period_number, id_number, has_equal_fields } => {
+                if !self.first_successes[period_number as usize][id_number as usize] {
+                    TransferResult::IdAlreadyFailed
+                } else if has_equal_fields {
+                    TransferResult::Exists
+                } else {
+                    TransferResult::ExistsWithDifferentFields
+                }
+            }
+            IdClass::New { period_number } => {
+                if period_number as usize == self.first_successes.len() {
+                    self.first_successes.push(Vec::new());
+                }
+                let result = self.move_money(transfer);
+                self.first_successes[period_number as usize].push(result == TransferResult::Ok);
+                result
+            }
+        }
+    }
+
+    fn move_money(&mut self, transfer: &Transfer) -> TransferResult {
+        if transfer.flags != 0 {
+            return TransferResult::ReservedFlag;
+        }
+        if transfer.debit_account_id == transfer.credit_account_id {
+            return TransferResult::AccountsMustBeDifferent;
+        }
+        if transfer.amount == 0 {
+            return TransferResult::AmountMustNotBeZero;
+        }
+        let Some(debit_index) = self.accounts.find_index(transfer.debit_account_id) else {
+            return TransferResult::DebitAccountNotFound;
+        };
+        let Some(credit_index) = self.accounts.find_index(transfer.credit_account_id) else {
+            return TransferResult::CreditAccountNotFound;
+        };
+        let rows = self.accounts.get_rows();
+        let (payer, payee) = (&rows[debit_index], &rows[credit_index]);
+        if payer.account.ledger != transfer.ledger || payee.account.ledger != transfer.ledger {
+            return TransferResult::LedgerMismatch;
+        }
+        let amount = u128::from(transfer.amount);
+        // No account's total exceeds this sum, so the additions below cannot overflow.
+        let Some(total_debits) = self.total_debits.checked_add(amount) else {
+            return TransferResult::Overflow;
+        };
+        if payer.account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
+            && payer.debits + amount > payer.credits
+        {
+            return TransferResult::ExceedsCredits;
+        }
+        self.total_debits = total_debits;
+        self.accounts.get_row_mut(debit_index).debits += amount;
+        self.accounts.get_row_mut(credit_index).credits += amount;
+        self.ok_transfer_count += 1;
+        TransferResult::Ok
+    }
+}
+
+/// Computes the `balance_digest` of `accounts`. The digests of disjoint sets add, modulo 2^64.
+pub fn compute_balance_digest(accounts: &[AccountState]) -> u64 {
+    fn mix_bits(value: u64) -> u64 {
+        let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        value ^ (value >> 31)
+    }
+    accounts.iter().fold(0, |digest: u64, state| {
+        let id = state.account.id;
+        let weight = mix_bits(id as u64 ^ mix_bits((id >> 64) as u64)) | 1;
+        let totals = 1_u64
+            .wrapping_add((state.debits as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+            .wrapping_add((state.credits as u64).wrapping_mul(0xc2b2_ae3d_27d4_eb4f));
+        digest.wrapping_add(weight.wrapping_mul(totals))
+    })
+}

@@ -1,0 +1,139 @@
+//! The id window: which transfer ids are outside it, new, or repeated.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use super::PREFETCH_ITEM_COUNT;
+use crate::records::Transfer;
+use crate::verifier::table::{IdTable, Row};
+
+pub(super) const PERIOD_MS: u64 = 4096;
+const WINDOW_PAST_MS: u64 = 86_400_000;
+const WINDOW_FUTURE_MS: u64 = 60_000;
+
+/// What the window knows about one transfer. Periods are numbered from 0 in the order of their
+/// first ids, and so are the ids of each period.
+#[derive(Clone, Copy)]
+pub(in crate::verifier) enum IdClass {
+    OutOfWindow,
+    New { period_number: u32 },
+    Repeated { period_number: u32, id_number: u32, has_equal_fields: bool },
+}
+
+/// Packed to 24 bytes, because a run has over 100 million.
+#[repr(Rust, packed(8))]
+struct RememberedId {
+    id: u128,
+    /// Two different transfers have the same one with a probability of 2^-64.
+    fingerprint: u64,
+}
+
+impl Row for RememberedId {
+    fn get_id(&self) -> u128 {
+        self.id
+    }
+}
+
+struct Period {
+    number: u32,
+    ids: IdTable<RememberedId>,
+}
+
+impl Period {
+    fn classify_id(&mut self, transfer: &Transfer) -> IdClass {
+        let (period_number, fingerprint) = (self.number, FixedState::default().hash_one(transfer));
+        let Some(index) = self.ids.find_index(transfer.id) else {
+            self.ids.insert_row(RememberedId { id: transfer.id, fingerprint });
+            return IdClass::New { period_number };
+        };
+        let has_equal_fields = self.ids.get_rows()[index].fingerprint == fingerprint;
+        IdClass::Repeated { period_number, id_number: index as u32, has_equal_fields }
+    }
+}
+
+#[derive(Default)]
+pub(in crate::verifier) struct IdWindow {
+    periods: BTreeMap<u64, Period>,
+    next_period_number: u32,
+    id_budget: usize,
+    remembered_count: usize,
+    start_ms: u64,
+    end_ms: u64,
+}
+
+fn get_id_time_ms(id: u128) -> u64 {
+    (id >> 80) as u64
+}
+
+impl IdWindow {
+    pub(super) fn new(id_budget: usize) -> Self {
+        Self { id_budget, ..Self::default() }
+    }
+
+    pub(in crate::verifier) fn count_remembered(&self) -> u64 {
+        self.remembered_count as u64
+    }
+
+    pub(in crate::verifier) fn is_below_start(&self, id: u128) -> bool {
+        get_id_time_ms(id) < self.start_ms
+    }
+
+    /// Moves the window, remembers the new ids of one batch, and appends one class per transfer.
+    /// A batch without `transfers` creates accounts, and changes nothing here.
+    pub(in crate::verifier) fn classify_ids(
+        &mut self,
+        transfers: &[Transfer],
+        timestamp_ns: u64,
+        classes: &mut Vec<IdClass>,
+    ) {
+        if transfers.is_empty() {
+            return;
+        }
+        self.move_window(timestamp_ns / 1_000_000, transfers.len());
+        let window = self.start_ms..=self.end_ms;
+        let find_period = |transfer: &Transfer| {
+            let id_time_ms = get_id_time_ms(transfer.id);
+            window.contains(&id_time_ms).then_some(id_time_ms / PERIOD_MS)
+        };
+        for run in transfers.chunk_by(|a, b| find_period(a) == find_period(b)) {
+            let Some(key) = find_period(&run[0]) else {
+                classes.extend(run.iter().map(|_| IdClass::OutOfWindow));
+                continue;
+            };
+            let period = self.periods.entry(key).or_insert_with(|| {
+                self.next_period_number += 1;
+                Period { number: self.next_period_number - 1, ids: IdTable::default() }
+            });
+            let previous_count = period.ids.get_rows().len();
+            for group in run.chunks(PREFETCH_ITEM_COUNT) {
+                group.iter().for_each(|transfer| period.ids.prefetch_slot(transfer.id));
+                classes.extend(group.iter().map(|transfer| period.classify_id(transfer)));
+            }
+            self.remembered_count += period.ids.get_rows().len() - previous_count;
+        }
+    }
+
+    /// Loads what `transfer` will access into the cache. It has no other effect.
+    pub(in crate::verifier) fn prefetch_id(&self, transfer: &Transfer) {
+        if let Some(period) = self.periods.get(&(get_id_time_ms(transfer.id) / PERIOD_MS)) {
+            period.ids.prefetch_slot(transfer.id);
+        }
+    }
+
+    fn move_window(&mut self, now_ms: u64, item_count: usize) {
+        self.end_ms = now_ms + WINDOW_FUTURE_MS;
+        self.start_ms = self.start_ms.max(now_ms.saturating_sub(WINDOW_PAST_MS));
+        while let Some(lowest) = self.periods.first_entry() {
+            let period = *lowest.key();
+            if period >= self.start_ms / PERIOD_MS {
+                if self.remembered_count + item_count <= self.id_budget {
+                    break;
+                }
+                self.start_ms = (period + 1) * PERIOD_MS;
+            }
+            self.remembered_count -= lowest.remove().ids.get_rows().len();
+        }
+    }
+}
