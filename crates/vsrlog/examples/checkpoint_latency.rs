@@ -1,8 +1,8 @@
 //! Measures what checkpoints and a state transfer cost clients. Six replicas in this process share
 //! one disk, under an open-loop load of 10 MB/s. Latency counts from the intended send time.
 //!
-//! Usage: `checkpoint_latency [STATE_MIB [CHECKPOINT_RATE_MIB_S [TRANSFER_RATE_MIB_S]]]`. The data goes
-//! below the current directory. `RUST_LOG=info` shows the replicas' progress.
+//! Usage: `checkpoint_latency [STATE_MIB [CHECKPOINT_RATE [TRANSFER_RATE [RESTORE_RATE]]]]`, with
+//! rates in MiB/s. The data goes below the current directory. `RUST_LOG=info` shows the progress.
 
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
@@ -104,6 +104,7 @@ fn main() -> Result<(), Error> {
     (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(64), 0);
     storage.checkpoint_rate_mib_s = arguments.next().unwrap_or(storage.checkpoint_rate_mib_s);
     storage.transfer_rate_mib_s = arguments.next().unwrap_or(storage.transfer_rate_mib_s);
+    storage.restore_rate_mib_s = arguments.next().unwrap_or(storage.restore_rate_mib_s);
     let start_replica = |id| {
         let machine = ChunkRewriter { chunk_count, next_chunk_number: 0 };
         Replica::start(&config, id, Default::default(), machine)

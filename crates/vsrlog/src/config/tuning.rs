@@ -28,6 +28,8 @@ pub struct StorageConfig {
     pub checkpoint_rate_mib_s: u64,
     /// The same rate for chunks that are served to peers or fetched from them.
     pub transfer_rate_mib_s: u64,
+    /// The same rate for the reads of a restore, which are not paced while the log is idle.
+    pub restore_rate_mib_s: u64,
     /// The number of threads that help with one `Checkpoint::read_ranges` call.
     pub chunk_read_thread_count: usize,
 }
@@ -43,6 +45,7 @@ impl Default for StorageConfig {
             checkpoint_interval_mib: None,
             checkpoint_rate_mib_s: 64,
             transfer_rate_mib_s: 192,
+            restore_rate_mib_s: 512,
             chunk_read_thread_count: 16,
         }
     }
@@ -55,6 +58,7 @@ impl StorageConfig {
         check_range("storage.max_log_size_mib", self.max_log_size_mib, 1..=1 << 40)?;
         check_range("storage.log_retention_mib", self.log_retention_mib, 0..=1 << 40)?;
         check_range("storage.checkpoint_rate_mib_s", self.checkpoint_rate_mib_s, 1..=1 << 20)?;
+        check_range("storage.restore_rate_mib_s", self.restore_rate_mib_s, 1..=1 << 20)?;
         // At a lower rate, requests for chunks would time out while they wait.
         check_range("storage.transfer_rate_mib_s", self.transfer_rate_mib_s, 16..=1 << 20)?;
         check_range("storage.chunk_read_thread_count", self.chunk_read_thread_count, 0..=256)?;

@@ -106,8 +106,9 @@ pub(super) fn run_executor(
     let StoreContext { lifecycle, events, .. } = &**context;
     let tracker = CallTracker::default();
     let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
-    let store = Arc::new(ManagedStore::new(context));
-    let mut executor = Executor::new(lifecycle.replica, config, state_machine, store);
+    let store = ManagedStore::new(context);
+    let mut executor =
+        Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
@@ -119,9 +120,14 @@ pub(super) fn run_executor(
             let _ = checkpointer.send(CheckpointerCommand::Write(job));
         }
         ExecutorOutput::Event(event) => {
-            // A restore supersedes the running job, and frees the chunks that it reads.
-            if matches!(event, ExecutorEvent::RestoreBegan) {
-                job_store.cancel_calls();
+            match event {
+                ExecutorEvent::RestoreBegan => {
+                    store.set_restoring(true);
+                    // A restore supersedes the running job, and frees the chunks that it reads.
+                    job_store.cancel_calls();
+                }
+                ExecutorEvent::CheckpointAdopted => store.set_restoring(false),
+                _ => {}
             }
             let _ = events.send(Event::Executor(event));
         }

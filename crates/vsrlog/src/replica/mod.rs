@@ -156,6 +156,7 @@ impl Replica {
             events: event_sender.clone(),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
             disk_load: Arc::clone(&disk_load),
+            restore_pacer: Mutex::new(Pacer::new(config.storage.restore_rate_mib_s, &disk_load)),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
         let events = event_sender.clone();

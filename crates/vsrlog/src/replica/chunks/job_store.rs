@@ -29,7 +29,8 @@ struct Progress {
 impl JobStore {
     pub(in crate::replica) fn new(inner: ManagedStore, op: OpNumber) -> Self {
         let StoreContext { checkpoint_rate_mib_s, disk_load, .. } = &*inner.context;
-        let (pacer, start_time) = (Pacer::new(*checkpoint_rate_mib_s, disk_load), Instant::now());
+        let (pacer, start_time) =
+            (Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load), Instant::now());
         let progress =
             Progress { pacer, written_bytes: 0, next_log_time: start_time + LOG_INTERVAL };
         Self { inner, op, start_time, progress: Mutex::new(progress) }

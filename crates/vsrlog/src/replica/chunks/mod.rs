@@ -2,7 +2,8 @@
 //!
 //! The chunk worker uses the store directly. The executor uses a [`ManagedStore`], which adds what
 //! the sans-I/O core cannot do: it waits for the repair of a damaged chunk, reads on several threads,
-//! and fails once it is cancelled. Each checkpoint job uses a [`JobStore`], which also paces writes.
+//! paces a restore, and fails once it is cancelled. Each checkpoint job uses a [`JobStore`], which
+//! also paces writes.
 
 mod job_store;
 mod pacer;
@@ -10,8 +11,8 @@ mod read_pool;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -36,18 +37,28 @@ pub(super) struct StoreContext {
     pub(super) read_pool: ReadPool,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
+    pub(super) restore_pacer: Mutex<Pacer>,
 }
 
-/// The chunk store as a state machine sees it. Clones are cancelled together.
+/// The chunk store as a state machine sees it. Clones share their state.
 #[derive(Clone)]
 pub(super) struct ManagedStore {
     context: Arc<StoreContext>,
     is_cancelled: Arc<AtomicBool>,
+    is_restoring: Arc<AtomicBool>,
 }
 
 impl ManagedStore {
     pub(super) fn new(context: &Arc<StoreContext>) -> Self {
-        Self { context: Arc::clone(context), is_cancelled: Arc::default() }
+        Self {
+            context: Arc::clone(context),
+            is_cancelled: Arc::default(),
+            is_restoring: Arc::default(),
+        }
+    }
+
+    pub(super) fn set_restoring(&self, is_restoring: bool) {
+        self.is_restoring.store(is_restoring, Ordering::Relaxed);
     }
 
     /// Makes all further reads and writes fail.
@@ -65,7 +76,13 @@ impl ManagedStore {
     }
 
     fn read_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
-        let StoreContext { lifecycle, store, events, .. } = &*self.context;
+        let StoreContext { lifecycle, store, events, disk_load, restore_pacer, .. } =
+            &*self.context;
+        // An idle log has no writes to protect, and clients may be waiting for the restore itself.
+        if self.is_restoring.load(Ordering::Relaxed) && disk_load.is_log_growing() {
+            let mut pacer = restore_pacer.lock().unwrap_or_else(PoisonError::into_inner);
+            pacer.wait_for_budget(lifecycle, range.1.len());
+        }
         let mut repair_deadline = None;
         loop {
             self.check_active()?;

@@ -14,7 +14,7 @@ use crate::replica::lifecycle::Lifecycle;
 /// A checkpoint of up to this multiple of the checkpoint interval finishes within one interval, at
 /// any load.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// Multiplies the rate while clients wait for the checkpoint itself.
+/// Multiplies the rate while `apply` or a full log waits for the checkpoint.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
@@ -32,6 +32,10 @@ pub(in crate::replica) struct DiskLoad {
 impl DiskLoad {
     pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
         self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_log_growing(&self) -> bool {
+        self.log_bytes_per_s.load(Ordering::Relaxed) > 0
     }
 
     pub(in crate::replica) fn record_status(&self, status: &ReplicaStatus) {
@@ -66,6 +70,7 @@ impl RateMeter {
 /// Schedules one sequence of disk operations.
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
+    urgent_rate_factor: u64,
     load: Arc<DiskLoad>,
     next_start: Instant,
 }
@@ -73,7 +78,12 @@ pub(in crate::replica) struct Pacer {
 impl Pacer {
     pub(in crate::replica) fn new(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         let (base_bytes_per_s, next_start) = (base_mib_s << 20, Instant::now());
-        Self { base_bytes_per_s, load: Arc::clone(load), next_start }
+        Self { base_bytes_per_s, urgent_rate_factor: 1, load: Arc::clone(load), next_start }
+    }
+
+    /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
+    pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        Self { urgent_rate_factor: URGENT_RATE_FACTOR, ..Self::new(base_mib_s, load) }
     }
 
     /// Blocks until an operation on `bytes` may start, or until a stop is requested.
@@ -89,7 +99,7 @@ impl Pacer {
         let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
         let mut bytes_per_s = self.base_bytes_per_s + LOG_RATE_MULTIPLE * log_bytes_per_s;
         if self.load.is_checkpoint_urgent.load(Ordering::Relaxed) {
-            bytes_per_s *= URGENT_RATE_FACTOR;
+            bytes_per_s *= self.urgent_rate_factor;
         }
         let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
         let cost_s = bytes.max(MIN_COST_BYTES) as f64 / bytes_per_s as f64;
@@ -110,7 +120,7 @@ mod tests {
     #[test]
     fn rate_follows_the_log_and_idle_time_is_not_saved() {
         let load = Arc::new(DiskLoad::default());
-        let mut pacer = Pacer::new(64, &load);
+        let mut pacer = Pacer::for_checkpoint(64, &load);
         let start = Instant::now();
         let mut assert_delay = |start_s, expected_ms| {
             let delay = schedule_burst(&mut pacer, start + Duration::from_secs(start_s));
