@@ -143,6 +143,7 @@ fn estimate_resources(
     storage: &StorageConfig,
 ) -> (u64, u64) {
     const MIB: f64 = (1 << 20) as f64;
+    const MAX_RESIDENT_ID_COUNT: f64 = 14e6;
     const MAX_WRITES_PER_S: f64 = 4000.0;
     let accounts = scenario.load.accounts as f64;
     let transfers = scenario.estimate_transfer_count();
@@ -150,7 +151,7 @@ fn estimate_resources(
         (transfers - scenario.load.id_history as f64) / scenario.load.get_mean_batch_size();
     let writes = requests.min(MAX_WRITES_PER_S * scenario.get_load_duration().as_secs_f64());
 
-    let replica_memory = 100e6 + 80.0 * accounts + 2.0 * transfers;
+    let replica_memory = 100e6 + 80.0 * accounts + 66.0 * transfers.min(MAX_RESIDENT_ID_COUNT);
     // The reference ledger is built after the replicas have stopped.
     let reference_memory = 85.0 * accounts + 45.0 * transfers + 8.0 * requests;
     let history_memory = transfers + 130.0 * requests;
@@ -164,7 +165,7 @@ fn estimate_resources(
     let spare_size =
         (storage.spare_segment_count as f64 + 1.0) * storage.segment_size_mib as f64 * MIB;
     let get_directory_size = |transfers: f64| {
-        let chunk_size = 32.0 * accounts + 30.0 * transfers;
+        let chunk_size = 27.0 * accounts + 28.0 * transfers;
         whole_log_size.min(retained_log_size) + spare_size + chunk_size
     };
     // A directory that a fault replaces is kept, with the size that it had then.
