@@ -1,14 +1,16 @@
 //! The account table: two dense columns in creation order, and an index from ids to their rows.
 //!
 //! The columns are the state, and are the same on every replica. Only the totals change, so a
-//! checkpoint can keep the other column. The index depends on the hash key and can be rebuilt.
+//! snapshot can share the other column. The index depends on the hash key, and a restore rebuilds it.
 
-use std::io;
+use std::{io, thread};
 
 use zerocopy::FromZeros;
 
 use crate::records::{Account, AccountState};
-use crate::table::{Column, HashIndex, IdHash, IndexPool, PrefetchQueue};
+use crate::table::{
+    AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
+};
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
@@ -29,6 +31,12 @@ pub(super) struct Totals {
     pub(super) credits: u128,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct FoundAccount {
+    pub(super) fields: AccountFields,
+    pub(super) row: AccountRow,
+}
+
 /// A lookup on its way through the stages of the pipeline.
 #[derive(Clone, Copy, Default)]
 pub(super) struct AccountLookup {
@@ -38,7 +46,7 @@ pub(super) struct AccountLookup {
 }
 
 pub(super) struct AccountTable {
-    fields: Column<AccountFields>,
+    fields: AppendOnlyColumn<AccountFields>,
     totals: Column<Totals>,
     index: HashIndex,
     index_pool: IndexPool,
@@ -48,7 +56,7 @@ impl AccountTable {
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
         let mut index_pool = IndexPool::new(capacity, 1)?;
         Ok(Self {
-            fields: Column::new(capacity)?,
+            fields: AppendOnlyColumn::new(capacity)?,
             totals: Column::new(capacity)?,
             index: HashIndex::new(&mut index_pool, capacity),
             index_pool,
@@ -57,6 +65,33 @@ impl AccountTable {
 
     pub(super) fn count_accounts(&self) -> usize {
         self.fields.len()
+    }
+
+    /// Returns the fields of the current accounts, for another thread.
+    pub(super) fn share_fields(&self) -> SharedRows<AccountFields> {
+        self.fields.share_rows()
+    }
+
+    /// Fills an empty table with `account_count` accounts. The two columns are loaded in parallel with
+    /// each other and with the work on the index. After an error, the table must not be used.
+    pub(super) fn load_accounts<E: Send>(
+        &mut self,
+        account_count: usize,
+        hasher: &IdHasher,
+        load_fields: impl FnOnce(&mut [AccountFields]) -> Result<(), E> + Send,
+        load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
+    ) -> Result<(), E> {
+        let Self { fields, totals, index, index_pool } = self;
+        let (fields, totals) =
+            (fields.append_rows(account_count), totals.append_rows(account_count));
+        thread::scope(|scope| {
+            let totals_thread = scope.spawn(|| load_totals(totals));
+            let fields_thread = scope.spawn(|| load_fields(fields).map(|()| fields));
+            index.reserve_entries(index_pool, account_count);
+            let fields = fields_thread.join().expect("load_fields panicked")?;
+            index.insert_rows(index_pool, fields.iter().map(|account| hasher.hash_id(account.id)));
+            totals_thread.join().expect("load_totals panicked")
+        })
     }
 
     /// The first stage of a lookup: starts loading the index bucket.
@@ -90,11 +125,19 @@ impl AccountTable {
         }
     }
 
-    /// The last stage: returns the row of `id`. No account may have been created since the second.
+    /// The last stage: returns the account `id`. No account may have been created since the second.
     #[inline(always)]
-    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<AccountRow> {
-        let row = lookup.candidate?;
-        if { self.get_fields(row).id } == id { Some(row) } else { self.find_row(id, lookup.hash) }
+    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<FoundAccount> {
+        let mut row = lookup.candidate?;
+        if { self.get_fields(row).id } != id {
+            row = self.find_row(id, lookup.hash)?;
+        }
+        Some(FoundAccount { fields: *self.get_fields(row), row })
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_totals(&self, row: AccountRow, queue: &mut PrefetchQueue) {
+        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
     }
 
     #[inline(always)]
@@ -103,7 +146,7 @@ impl AccountTable {
         queue.push_address(fields);
         // A quarter of the rows end in the next cache line.
         queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
-        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
+        self.prefetch_totals(row, queue);
     }
 
     pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {
@@ -113,9 +156,9 @@ impl AccountTable {
     /// Adds an account whose id is not in the table.
     pub(super) fn insert_account(&mut self, account: &Account, hash: IdHash) {
         let &Account { id, ledger, code, flags, .. } = account;
-        let row = self.fields.push_zeroed();
-        self.fields[row] = AccountFields { id, ledger, code, flags };
-        self.totals.push_zeroed();
+        let row = self.count_accounts();
+        self.fields.append_rows(1)[0] = AccountFields { id, ledger, code, flags };
+        self.totals.append_rows(1);
         self.index.insert_row(&mut self.index_pool, hash, row as AccountRow);
     }
 

@@ -15,14 +15,14 @@ impl Ledger {
     /// Returns the counters and the balance digest, in constant time.
     pub fn get_summary(&self) -> Summary {
         Summary {
-            total_debits: self.total_amount,
-            total_credits: self.total_amount,
+            total_debits: self.counters.total_amount,
+            total_credits: self.counters.total_amount,
             account_count: self.accounts.count_accounts() as u64,
-            batch_count: self.batch_count,
-            transfer_count: self.transfer_count,
-            ok_transfer_count: self.ok_transfer_count,
-            remembered_id_count: self.history.count_records() as u64,
-            balance_digest: self.balance_digest,
+            batch_count: self.counters.batch_count,
+            transfer_count: self.counters.transfer_count,
+            ok_transfer_count: self.counters.ok_transfer_count,
+            remembered_id_count: self.history.get_window().record_count,
+            balance_digest: self.counters.balance_digest,
         }
     }
 
@@ -86,8 +86,8 @@ impl Stages for AccountLookups<'_> {
 
     fn execute_item(&mut self, item_index: usize, lookup: &AccountLookup) {
         let accounts = &self.ledger.accounts;
-        let row = accounts.finish_lookup(self.ids[item_index].get(), lookup);
-        let state = row.map(|row| accounts.get_state(row)).unwrap_or_default();
+        let account = accounts.finish_lookup(self.ids[item_index].get(), lookup);
+        let state = account.map(|account| accounts.get_state(account.row)).unwrap_or_default();
         self.reply.extend_from_slice(state.as_bytes());
     }
 }

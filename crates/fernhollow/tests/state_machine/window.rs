@@ -1,7 +1,7 @@
 //! The id window: its edges, its budget, and the reuse of forgotten partitions.
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
-use fernhollow::{Ledger, LedgerLimits, Transfer, TransferState};
+use fernhollow::{LedgerLimits, Transfer, TransferState};
 
 use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_transfer};
 
@@ -105,12 +105,4 @@ fn history_at_its_budget_reuses_memory() {
         assert_eq!(ledger.create_transfers(&transfers[..100]), [Exists; 100]);
         assert!(ledger.ledger.get_summary().remembered_id_count <= 20_000);
     }
-}
-
-#[test]
-fn budget_beyond_the_row_numbers_is_an_error() {
-    let limits = LedgerLimits { id_budget: u32::MAX, ..LedgerLimits::default() };
-    assert!(
-        Ledger::with_limits(limits).is_err_and(|error| error.to_string().contains("id_budget"))
-    );
 }

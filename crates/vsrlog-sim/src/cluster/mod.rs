@@ -16,6 +16,7 @@ mod checkpoints;
 mod client;
 mod control;
 mod host;
+mod injection;
 mod links;
 mod options;
 
