@@ -1,0 +1,67 @@
+# Pacing checkpoints, transfers and restores
+
+## Problem
+
+Six replicas can share one disk, and all of them checkpoint at the same op. With `fio`, unpaced bulk
+writes raised the p99 of log writes on this disk to 26 ms, and the clients' p99 must stay under 10 ms.
+Slow background I/O is no answer either: an erased replica must fetch and restore 2 GB within 30 s.
+
+## Design
+
+Each kind of bulk I/O has a schedule in virtual time, with at most 2 ms of saved credit, so there are
+no bursts. Its rate is a base rate plus twice the log's rate. A fixed rate would fall behind at a high
+load, because checkpoints are triggered by log bytes. A checkpoint that `apply` or a full log waits for
+runs four times as fast.
+
+## Measurements
+
+`cargo run --release -p vsrlog --example checkpoint_latency -- STATE_MIB [RATES]`: six replicas in one
+process on loopback, 10 MB/s open loop, on a 32-vCPU virtual machine with one disk. **Builds, simulations
+and cluster tests ran beside it** (load average 15 to 55) and used the same disk. The phase without any
+checkpoint had a p99 from 2.8 to 36 ms, so single values prove little. Repeat this on an idle machine.
+
+Client p99 in ms with a state of 1 GiB, in three alternating runs. The restore was not yet paced.
+
+| Phase | Paced | Unpaced |
+|---|---|---|
+| No checkpoint | 2.8, 36.3, 31.8 | 3.5, 4.6, 4.0 |
+| First checkpoint | 3.6, 7.3, 3.7 | 4.4, 3.7, 3.9 |
+| Three incremental checkpoints of 128 MiB | 2.9, 2.9, 2.6 | 12.0, 5.3, 2.7 |
+| Transfer and restore | 8.5, 10.5, 14.9 | 35.3, 11.1, 4.3 |
+
+Pacing helped the incremental checkpoints. It gained nothing visible for the first one, which writes new
+space and took 8 to 9 s unpaced against 13 s paced. The snapshot's one thread, with one write
+in flight, is a limit by itself.
+
+The wrong guess was that reads need no pacing. The paced transfer phase was poor in all three runs, and a
+timeline of slow requests beside the disk's counters showed them during the restore, not the fetch:
+
+| Restore of 2 GiB, one run each | Read rate | Mean latency of disk writes | Duration | Whole phase | Client p99 |
+|---|---|---|---|---|---|
+| Unpaced | 1.3 GB/s | 3.1 to 4.0 ms | 1.7 s | 15.0 s | 28.7 ms |
+| Paced at 512 MiB/s | 0.5 GB/s | 0.2 to 0.6 ms | 4.3 s | 15.5 s | 3.9 ms |
+
+A restore is therefore paced, but only while the log grows: after a restart of the whole cluster,
+clients wait for the restore itself.
+
+Bad runs: in those two runs, one checkpoint phase each had a p99 of 22 and 62 ms. The slowest requests
+coincided with disk writes of 1.4 to 2.3 GB/s, where the paced cluster writes 0.6 GB/s, or about 1 GB/s
+while new log segments are zero-filled. Other processes are the probable cause; that was not confirmed.
+At a load average of 77, one transfer of 2 GiB took 53 s with a p99 of 284 ms. The chunk thread's low
+priority may have contributed to the duration.
+
+## Other choices
+
+- **A store per job.** The executor and the checkpointer first shared one store. A job that a state
+  transfer had superseded would then read freed chunks and report them as damaged, and a chunk that no
+  peer has causes another transfer. Each job now has its own store, which a restore cancels.
+- **The caller of `read_ranges` reads too.** With a plain pool, `apply` would queue behind a snapshot's
+  reads or behind helpers that wait for a repair. Here it only gets less help.
+- **The wait for a repair is per range**, so several damaged chunks are repaired at once, and the ranges
+  that were already read are kept.
+
+## A bug that the tests found
+
+With a serialized `HashMap`, three replicas have three manifests. An erased one copied a peer's
+checkpoint, the two then formed a majority, and the healthy third replica stopped as diverged. A peer's
+manifest now counts in the comparison only if that peer captured it itself.
