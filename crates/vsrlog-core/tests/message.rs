@@ -75,7 +75,7 @@ fn create_samples() -> Vec<Message> {
         has_space: true,
         is_lagging: false,
         is_checkpoint_captured: true,
-        reserved: [0; 1],
+        is_state_independent: true,
     };
     let vote = DoViewChange {
         boot_id,

@@ -3,9 +3,12 @@
 
 use std::time::Duration;
 
-use vsrlog_core::ProtocolConfig;
 use vsrlog_core::message::Payload;
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, DiskFaults, get_true_wall_time};
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_sim::{
+    A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, get_true_wall_time,
+};
+use vsrlog_storage::BLOCK_SIZE;
 
 fn start_three_replicas(protocol: ProtocolConfig) -> Cluster {
     Cluster::start(ClusterOptions { zones: vec![0, 1, 2], protocol, ..Default::default() })
@@ -94,4 +97,109 @@ fn late_heartbeats_do_not_leave_a_wrong_clock_alone() {
 
     let timestamp = cluster.get_committed_log()[op.0 as usize - 1].timestamp;
     assert!(timestamp <= get_true_wall_time(cluster.get_time() + Duration::from_secs(1)));
+}
+
+/// Returns options with frequent checkpoints that trim nothing.
+fn create_retaining_options(zones: Vec<u8>) -> ClusterOptions {
+    let mut options = ClusterOptions { zones, ..Default::default() }.with_checkpoints();
+    (options.storage.log_retention, options.protocol.log_cache_bytes) = (1 << 30, 0);
+    options
+}
+
+#[test]
+fn state_transfer_begins_although_views_change_faster_than_its_timeout() {
+    // A commit needs four replicas, so each primary resigns while A and B are empty.
+    let mut cluster = Cluster::start(create_retaining_options(vec![0, 1, 2, 2, 2]));
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.commit_checkpoint(client, &[A, B, C, D, E]);
+    [C, D, E].into_iter().for_each(|replica| cluster.corrupt_entry(replica, op));
+
+    for replica in [A, B] {
+        cluster.erase_disk(replica);
+        cluster.restart_replica(replica);
+    }
+
+    cluster.commit_request(client);
+    assert!(cluster.count_started_views() > 2);
+    assert!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint) > 0);
+}
+
+#[test]
+fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    cluster.erase_disk(C);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.commit_checkpoint(client, &[A, B]);
+    cluster.run_for(cluster.get_suspicion_timeout());
+    cluster.cut_links(&[A], &[C]);
+    cluster.restart_replica(C);
+    cluster
+        .wait_until(|cluster| cluster.get_status(C).checkpoint == cluster.get_status(B).checkpoint);
+
+    cluster.heal_links();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.run_for(cluster.get_suspicion_timeout());
+
+    assert_eq!(cluster.get_status(C).checkpoint, cluster.get_status(B).checkpoint);
+    assert!([A, B, C].into_iter().all(|replica| cluster.get_status(replica).divergence.is_some()));
+}
+
+#[test]
+fn only_copy_of_a_chunk_survives_a_transient_read_error() {
+    let options = ClusterOptions { zones: vec![0], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A]);
+    let version = cluster.commit_request(client).state.version;
+    cluster.restart_replica(A);
+    cluster.get_disk(A).set_faults(DiskFaults { read_error: 1.0, ..Default::default() });
+    cluster.wait_until(|cluster| cluster.get_status(A).damaged_chunk_count > 0);
+
+    cluster.get_disk(A).set_faults(DiskFaults::default());
+
+    assert_eq!(cluster.commit_request(client).state.version, version + 1);
+}
+
+#[test]
+fn only_copy_of_an_entry_survives_a_transient_read_error_during_the_boot() {
+    let mut cluster = Cluster::start(ClusterOptions { zones: vec![0], ..Default::default() });
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.commit_request(client);
+    cluster.crash_replica(A);
+    let (image, location) = (cluster.copy_disk(A), cluster.get_disk(A).locate_entry(op).unwrap());
+    let block_index = (location.byte_range.start / BLOCK_SIZE) as u64;
+    cluster.get_disk(A).mark_unreadable(&location.file_name, block_index);
+    cluster.restart_replica(A);
+    assert_eq!(cluster.get_status(A).damaged_op_count, 1);
+
+    cluster.get_disk(A).restore_file(&location.file_name, &image);
+
+    assert_eq!(cluster.commit_request(client).state.version, 3);
+    assert_eq!(cluster.list_damaged_ops(A), []);
+}
+
+#[test]
+fn lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones() {
+    let mut options = create_retaining_options(vec![0, 1, 2]);
+    options.protocol.scrub_interval_ms = 100;
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client();
+    let lost_op = cluster.commit_request(client).op;
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    let op = cluster.commit_request(client).op;
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+    [A, B, C].into_iter().for_each(|replica| cluster.corrupt_entry(replica, lost_op));
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+    assert!(cluster.get_status(C).checkpoint.head.op < op);
+
+    cluster.corrupt_entry(C, op);
+    cluster.run_for(Duration::from_secs(1));
+
+    assert_eq!(cluster.list_damaged_ops(C), [lost_op]);
 }

@@ -11,6 +11,8 @@ use crate::error::StorageError;
 /// The unit of all reads and writes, in bytes.
 pub const BLOCK_SIZE: usize = 4096;
 
+const UNREADABLE_BYTE: u8 = 0xff;
+
 /// One block, aligned in memory as direct I/O requires.
 #[derive(Clone, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, align(4096))]
@@ -25,6 +27,11 @@ impl Block {
     /// Returns whether every byte is zero.
     pub fn is_zero(&self) -> bool {
         self.0 == [0; BLOCK_SIZE]
+    }
+
+    /// Returns whether the block has the content that stands for a failed read.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.0 == [UNREADABLE_BYTE; BLOCK_SIZE]
     }
 }
 
@@ -115,7 +122,7 @@ pub(crate) fn read_surviving_blocks(
         }
     }
     if blocks.len() <= 1 {
-        blocks.as_mut_bytes().fill(0xff);
+        blocks.as_mut_bytes().fill(UNREADABLE_BYTE);
         return Ok(());
     }
     let (first_half, second_half) = blocks.split_at_mut(blocks.len() / 2);

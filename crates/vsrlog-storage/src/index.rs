@@ -231,6 +231,14 @@ impl LogIndex {
         }
     }
 
+    /// Returns the record that holds `op`.
+    pub(crate) fn find_record(&self, op: OpNumber) -> Option<Position> {
+        match self.find_op(op) {
+            Lookup::Found(extents) => Some(extents[0].record),
+            Lookup::Damaged(_) | Lookup::Absent => None,
+        }
+    }
+
     pub(crate) fn list_damaged_ranges(&self) -> Vec<RangeInclusive<OpNumber>> {
         let gaps = (0..=self.extents.len()).map(|index| self.get_gap_before(index));
         gaps.filter(|gap| !gap.is_empty()).collect()

@@ -51,6 +51,7 @@ mod preparer;
 mod reader;
 mod record;
 mod recovery;
+mod rescan;
 mod retention;
 mod scan;
 mod scrubber;

@@ -15,6 +15,7 @@ use crate::options::{ReplicaIdentity, StorageOptions};
 use crate::preparer::{SegmentPool, SegmentPreparer};
 use crate::reader::LogReader;
 use crate::recovery::recover_log;
+use crate::rescan::Rescan;
 use crate::scrubber::Scrubber;
 use crate::segment::{Position, parse_segment_name, write_zeros};
 use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
@@ -112,7 +113,8 @@ impl Storage {
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         pool.release_segments(segments.filter(|other| !(first_segment..=segment).contains(other)));
         let reader = LogReader::new(disk, log.index);
-        let scrubber = Scrubber::new(reader.clone(), salt, Arc::clone(&chunks));
+        let rescan = Rescan::new(salt, superblock.anchor.clone(), log.unreadable_blocks);
+        let scrubber = Scrubber::new(reader.clone(), salt, rescan, Arc::clone(&chunks));
         let writer = LogWriter::new(
             reader.clone(),
             Arc::clone(&pool),

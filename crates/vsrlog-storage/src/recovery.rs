@@ -4,6 +4,7 @@
 //! the latest view, the history and the checkpoint are unknown: the replica is empty, and keeps only
 //! the intact prefix of its log from op 1, whose history follows from the entries themselves.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use vsrlog_core::entry::LogHead;
@@ -33,6 +34,7 @@ pub(crate) struct RecoveredLog {
     pub(crate) index: SharedIndex,
     /// Whether the block at the anchor holds a torn write.
     pub(crate) has_discarded_tail: bool,
+    pub(crate) unreadable_blocks: VecDeque<Position>,
 }
 
 impl RecoveredLog {
@@ -94,7 +96,10 @@ pub(crate) fn recover_log(
     Ok(finish_recovery(log, state, salt, segment_block_count, history, start))
 }
 
-fn list_segments(disk: &dyn Disk, file_names: &[String]) -> Result<Vec<SegmentFile>, StorageError> {
+pub(crate) fn list_segments(
+    disk: &dyn Disk,
+    file_names: &[String],
+) -> Result<Vec<SegmentFile>, StorageError> {
     let mut segments = Vec::new();
     for name in file_names {
         if let Some(segment) = parse_segment_name(name) {
@@ -171,5 +176,6 @@ fn finish_recovery(
         anchor: Anchor { position, segment_block_count, generation, head, commit, history, start },
         index: SharedIndex::new(index),
         has_discarded_tail,
+        unreadable_blocks: log.unreadable_blocks,
     }
 }

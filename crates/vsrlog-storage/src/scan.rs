@@ -9,6 +9,7 @@
 //! 3. An incomplete record is corrupt if a later header or the anchor proves that it was synced.
 //!    Otherwise it is torn, and is discarded whole.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use vsrlog_core::entry::LogHead;
@@ -24,6 +25,8 @@ use crate::superblock::Anchor;
 
 /// The size of a sequential read: 8 MiB.
 const WINDOW_BLOCK_COUNT: u32 = 2048;
+
+const MAX_UNREADABLE_BLOCK_COUNT: usize = 1024;
 
 /// A segment file that exists.
 #[derive(Clone, Copy)]
@@ -49,6 +52,8 @@ pub(crate) struct ScannedLog {
     pub(crate) is_anchor_stale: bool,
     /// Whether the block at `end` is not the terminator that a complete record leaves there.
     pub(crate) has_discarded_tail: bool,
+    /// The first blocks whose reads failed.
+    pub(crate) unreadable_blocks: VecDeque<Position>,
 }
 
 /// Scans `segments`, which are in ascending order.
@@ -160,6 +165,10 @@ impl Replay<'_> {
             }
             let block = &window.load_blocks(position.block, 1)?[0];
             let header = RecordHeader::decode(block, position, salt);
+            let unreadable_blocks = &mut self.log.unreadable_blocks;
+            if block.is_unreadable() && unreadable_blocks.len() < MAX_UNREADABLE_BLOCK_COUNT {
+                unreadable_blocks.push_back(position);
+            }
             // The size of an incomplete record is not trusted: it may be the remainder of a
             // discarded write, with newer records inside its blocks.
             position.block += 1;

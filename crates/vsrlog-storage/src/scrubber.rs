@@ -17,6 +17,7 @@ use crate::error::StorageError;
 use crate::index::Lookup;
 use crate::reader::LogReader;
 use crate::record::RecordHeader;
+use crate::rescan::Rescan;
 use crate::segment::Position;
 use crate::superblock::SuperblockFiles;
 
@@ -43,14 +44,27 @@ impl RewriteRequests {
 pub struct Scrubber {
     reader: LogReader,
     salt: u64,
+    rescan: Rescan,
     next_op: OpNumber,
     requests: RewriteRequests,
     chunks: Arc<DiskChunkStore>,
 }
 
 impl Scrubber {
-    pub(crate) fn new(reader: LogReader, salt: u64, chunks: Arc<DiskChunkStore>) -> Self {
-        Self { reader, salt, next_op: OpNumber(1), requests: RewriteRequests::default(), chunks }
+    pub(crate) fn new(
+        reader: LogReader,
+        salt: u64,
+        rescan: Rescan,
+        chunks: Arc<DiskChunkStore>,
+    ) -> Self {
+        Self {
+            reader,
+            salt,
+            rescan,
+            next_op: OpNumber(1),
+            requests: RewriteRequests::default(),
+            chunks,
+        }
     }
 
     pub(crate) fn get_rewrite_requests(&self) -> RewriteRequests {
@@ -61,6 +75,10 @@ impl Scrubber {
     /// They are returned once in each cycle until they are repaired.
     pub fn run_step(&mut self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
         self.chunks.scrub_index()?;
+        if self.requests.lock_rewrites().entries.is_none() {
+            let entries = self.rescan.find_entries(&mut self.reader)?;
+            self.requests.lock_rewrites().entries = entries;
+        }
         self.next_op = self.next_op.max(self.reader.index.lock_shared().get_trimmed_op() + 1);
         let mut block_count = 0;
         while block_count < STEP_BLOCK_COUNT && self.requests.lock_rewrites().entries.is_none() {

@@ -81,7 +81,8 @@ impl CheckpointError {
 /// A set of chunks on disk. Calls block, and come from several threads at once.
 ///
 /// A read never returns wrong bytes: it fails with [`CheckpointError::Unavailable`], and the store
-/// no longer contains that chunk until it is written again.
+/// no longer contains that chunk until it is written again, or until a read of all of it succeeds
+/// because the error was transient.
 pub trait ChunkStore: Send + Sync {
     /// Returns whether the chunk is stored and not known to be damaged. Does no I/O.
     fn contains_chunk(&self, id: ChunkId) -> bool;

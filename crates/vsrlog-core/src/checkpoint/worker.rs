@@ -21,6 +21,8 @@ pub enum ChunkCommand {
     Serve { replica: ReplicaId, id: ChunkId },
     /// Stores `bytes` from a peer if they are chunk `id`, and syncs them at once if `is_repair`.
     Store { id: ChunkId, bytes: Bytes, is_repair: bool },
+    /// Reads chunk `id`, which no peer has supplied, in case its read error was transient.
+    Reread { id: ChunkId },
     /// Finds the chunks that the checkpoint with root `manifest` lacks, and syncs if there are none.
     ListMissing { manifest: ChunkId },
     /// Frees every chunk outside the checkpoints with these roots. Nothing is freed if a `required`
@@ -39,6 +41,8 @@ pub enum ChunkEvent {
     Served { replica: ReplicaId, id: ChunkId, body: Option<Body> },
     /// Whether chunk `id` was stored.
     Stored { id: ChunkId, is_stored: bool },
+    /// Whether chunk `id` is here after all.
+    Reread { id: ChunkId, is_intact: bool },
     /// The chunks to fetch next, or `None` if the disk is full. `total_bytes` is the size of the
     /// checkpoint, which is known once the whole manifest is here.
     Listed { manifest: ChunkId, missing: Option<Vec<ChunkId>>, total_bytes: Option<u64> },
@@ -74,16 +78,13 @@ impl ChunkWorker {
     fn perform_command(&mut self, command: ChunkCommand) -> Result<ChunkEvent, String> {
         Ok(match command {
             ChunkCommand::Serve { replica, id } => {
-                let bytes = self
-                    .store
-                    .contains_chunk(id)
-                    .then(|| separate_fatal(self.store.read_chunk(id)));
-                ChunkEvent::Served {
-                    replica,
-                    id,
-                    body: bytes.transpose()?.and_then(Result::ok).map(Body::new),
-                }
+                let body = separate_fatal(self.store.read_chunk(id))?.ok().map(Body::new);
+                ChunkEvent::Served { replica, id, body }
             }
+            ChunkCommand::Reread { id } => ChunkEvent::Reread {
+                id,
+                is_intact: separate_fatal(self.store.read_chunk(id))?.is_ok(),
+            },
             ChunkCommand::Store { id, bytes, is_repair } => {
                 let is_valid = ChunkId::compute(&bytes) == id;
                 let is_stored =

@@ -104,7 +104,6 @@ impl Message {
         let Header { epoch, view, sender, receiver, .. } = *header;
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
-            Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
             _ => true,
         };

@@ -105,8 +105,8 @@ define_wire_struct! {
         is_lagging: bool,
         /// Whether this boot of the sender captured `checkpoint` from its own state.
         is_checkpoint_captured: bool,
-        /// Zero.
-        reserved: [u8; 1],
+        /// Whether the sender's state is known not to be a copy of a single, possibly wrong one.
+        is_state_independent: bool,
     }
 }
 

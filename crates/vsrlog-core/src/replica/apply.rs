@@ -108,6 +108,7 @@ impl Replica {
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission.forget_session_request();
         }
+        self.determinism.record_restore(checkpoint.manifest);
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 

@@ -3,6 +3,7 @@
 //! One checkpoint passes through these stages at a time. That gives the two orderings on which the
 //! stored state depends: the superblock names a checkpoint only after its chunks are synced, and
 //! chunks are freed only when neither the superblock, the executor nor a running job refers to them.
+//! After a reset of the log, the last two do not count: the transfer replaces their state.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,6 +85,7 @@ impl Replica {
         match event {
             ChunkEvent::Served { replica, id, body } => self.send_chunk(replica, id, body),
             ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
+            ChunkEvent::Reread { id, is_intact } => self.handle_chunk_reread(id, is_intact),
             ChunkEvent::Listed { manifest, missing, total_bytes } => {
                 self.handle_missing_listed(manifest, missing, total_bytes)
             }

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::Replica;
 use super::action::{Action, TraceEvent};
+use super::{Replica, ResendTimer};
 use crate::checkpoint::{ChunkCommand, ChunkId};
 use crate::entry::Body;
 use crate::message::{ChunkRequest, Payload};
@@ -59,6 +59,10 @@ pub(super) struct ChunkFetcher {
     queue: VecDeque<ChunkId>,
     requests: BTreeMap<ChunkId, Request>,
     progress_at: Instant,
+    /// The chunk that was last read again from the local disk, and whether that read is in flight.
+    reread_chunk: ChunkId,
+    is_rereading: bool,
+    reread_timer: ResendTimer,
 }
 
 impl ChunkFetcher {
@@ -113,13 +117,34 @@ impl ChunkFetcher {
         let Some(request) = self.requests.get_mut(&id) else { return };
         let RequestState::Storing { source } = request.state else { return };
         if is_stored {
-            self.requests.remove(&id);
-            self.missing.remove(&id);
-            self.missing_bytes -= id.size;
-            self.progress_at = now;
+            self.remove_chunk(id, now);
         } else {
             request.fail_source(source, retry_at);
         }
+    }
+
+    fn remove_chunk(&mut self, id: ChunkId, now: Instant) {
+        if self.missing.remove(&id) {
+            if self.requests.remove(&id).is_none() {
+                self.queue.retain(|&other| other != id);
+            }
+            self.missing_bytes -= id.size;
+            self.progress_at = now;
+        }
+    }
+
+    /// Returns each missing chunk in turn, one per `timeout`, while no peer supplies any.
+    fn poll_reread(&mut self, now: Instant, timeout: Duration) -> Option<ChunkId> {
+        if self.is_rereading
+            || self.get_idle_time(now) < timeout
+            || !self.reread_timer.poll_due(now, timeout)
+        {
+            return None;
+        }
+        let mut later = self.missing.range(self.reread_chunk..);
+        self.reread_chunk = *later.find(|&&id| id != self.reread_chunk).or(self.missing.first())?;
+        self.is_rereading = true;
+        Some(self.reread_chunk)
     }
 
     fn fill_window(&mut self, max_bytes: usize, now: Instant) {
@@ -158,6 +183,9 @@ impl Replica {
     /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
     pub(super) fn request_chunks(&mut self, fetcher: &mut ChunkFetcher, op: OpNumber) {
         let now = self.get_now();
+        if let Some(id) = fetcher.poll_reread(now, self.peers.get_timeout()) {
+            self.actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
+        }
         fetcher.fill_window(self.config.transfer_window_bytes, now);
         let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
         for id in ids {
@@ -255,6 +283,16 @@ impl Replica {
         }
         self.iter_chunk_fetchers()
             .for_each(|fetcher| fetcher.record_stored(id, is_stored, now, retry_at));
+    }
+
+    pub(super) fn handle_chunk_reread(&mut self, id: ChunkId, is_intact: bool) {
+        let now = self.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            fetcher.is_rereading &= fetcher.reread_chunk != id;
+            if is_intact {
+                fetcher.remove_chunk(id, now);
+            }
+        }
     }
 
     pub(super) fn handle_request_chunk(&mut self, replica: ReplicaId, id: ChunkId) {

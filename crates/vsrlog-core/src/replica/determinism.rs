@@ -2,7 +2,11 @@
 //!
 //! Heartbeats carry a running checksum of all replies, and the root of the latest manifest. A replica
 //! that differs from an agreeing majority stops, because its answers would be wrong. If there is no
-//! such majority, nobody can tell which is right, and every replica reports the divergence.
+//! such majority, nobody can tell which is right, and the divergence is only reported.
+//!
+//! A restored state may be a copy of another replica's, and would repeat its error. It therefore
+//! counts towards a majority only after its checkpoint has equalled those of an independent
+//! majority, or of all replicas. Otherwise a wrong replica and its copies would stop the correct one.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +16,7 @@ use super::Replica;
 use super::action::{Action, FatalError, TraceEvent};
 use crate::checkpoint::ChunkId;
 use crate::message::{Heartbeat, ReplyMark};
-use crate::quorum::MAX_REPLICA_COUNT;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{OpNumber, ReplicaId};
 
 /// The number of recent ops for which reports are kept.
@@ -39,16 +43,24 @@ pub enum Divergence {
     Checkpoint { first_op: OpNumber, last_op: OpNumber },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Verdict {
+    /// An independent majority, or every replica, has the same value.
     Agreed,
     Outvoted,
     Split,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Report<T> {
+    value: T,
+    is_independent: bool,
+}
+
 /// The values that replicas reported for recent ops.
 #[derive(Clone, Debug, Default)]
 struct Comparison<T> {
-    reports: BTreeMap<OpNumber, [Option<T>; MAX_REPLICA_COUNT]>,
+    reports: BTreeMap<OpNumber, [Option<Report<T>>; MAX_REPLICA_COUNT]>,
 }
 
 impl<T: Copy + Eq> Comparison<T> {
@@ -56,27 +68,33 @@ impl<T: Copy + Eq> Comparison<T> {
     fn record_report(
         &mut self,
         replica: ReplicaId,
-        (op, value): (OpNumber, T),
+        (op, report): (OpNumber, Report<T>),
         own_id: ReplicaId,
-        majority: usize,
+        membership: &Membership,
     ) -> Option<Verdict> {
         if op == OpNumber(0) {
             return None;
         }
-        let values = self.reports.entry(op).or_insert([None; MAX_REPLICA_COUNT]);
-        let is_new = values[replica.to_index()].replace(value) != Some(value);
-        let values = *values;
+        let reports = self.reports.entry(op).or_insert([None; MAX_REPLICA_COUNT]);
+        let is_new = reports[replica.to_index()].replace(report) != Some(report);
+        let reports = *reports;
         if self.reports.len() > MAX_COMPARED_OPS {
             self.reports.pop_first();
         }
-        let own_value = values[own_id.to_index()].filter(|_| is_new)?;
-        let iter_values = || values.iter().flatten();
-        match iter_values()
-            .find(|&value| iter_values().filter(|&other| other == value).count() >= majority)
-        {
-            Some(&value) if value == own_value => Some(Verdict::Agreed),
+        let own_value = reports[own_id.to_index()].filter(|_| is_new)?.value;
+        let (majority, iter_reports) =
+            (membership.get_view_change_quorum(), || reports.iter().flatten());
+        let has_majority = |report: &&Report<T>| {
+            report.is_independent
+                && iter_reports().filter(|other| other == report).count() >= majority
+        };
+        let report_count = iter_reports().count();
+        match iter_reports().find(has_majority) {
+            Some(report) if report.value == own_value => Some(Verdict::Agreed),
             Some(_) => Some(Verdict::Outvoted),
-            None => (iter_values().count() >= majority).then_some(Verdict::Split),
+            None if report_count < majority => None,
+            None if iter_reports().any(|report| report.value != own_value) => Some(Verdict::Split),
+            None => (report_count == membership.get_replica_count()).then_some(Verdict::Agreed),
         }
     }
 }
@@ -97,11 +115,21 @@ pub(super) struct Determinism {
     manifests: Comparison<ChunkId>,
     replies: Agreement,
     checkpoints: Agreement,
+    /// The checkpoint that was last restored, until the state is confirmed.
+    unconfirmed_manifest: Option<ChunkId>,
 }
 
 impl Determinism {
     pub(super) fn set_own_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
         self.own_marks = [latest, periodic];
+    }
+
+    pub(super) fn record_restore(&mut self, manifest: ChunkId) {
+        (self.own_marks, self.unconfirmed_manifest) = (Default::default(), Some(manifest));
+    }
+
+    pub(super) fn is_independent(&self) -> bool {
+        self.unconfirmed_manifest.is_none()
     }
 
     pub(super) fn get_own_marks(&self) -> [ReplyMark; 2] {
@@ -124,23 +152,29 @@ impl Determinism {
 impl Replica {
     /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
     pub(super) fn compare_results(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
-        let (own_id, majority) = (self.id, self.membership.get_view_change_quorum());
-        let Determinism { marks, manifests, replies, checkpoints, .. } = &mut self.determinism;
+        let (own_id, membership) = (self.id, &self.membership);
+        let Determinism { marks, manifests, replies, checkpoints, unconfirmed_manifest, .. } =
+            &mut self.determinism;
         let mut divergence = None;
         for (comparison, ReplyMark { op, checksum }) in marks.iter_mut().zip(heartbeat.reply_marks)
         {
-            let verdict = comparison.record_report(sender, (op, checksum), own_id, majority);
+            let report = Report { value: checksum, is_independent: heartbeat.is_state_independent };
+            let verdict = comparison.record_report(sender, (op, report), own_id, membership);
             let first_op = replies.record_verdict(op, verdict);
             divergence = divergence
                 .or(first_op.map(|first_op| Divergence::Replies { first_op, last_op: op }));
         }
         let op = heartbeat.checkpoint.head.op;
         // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
-        // Counting it would form a majority against replicas that are as correct as the source.
-        let is_evidence = heartbeat.is_checkpoint_captured || sender == own_id;
-        let report = is_evidence.then_some((op, heartbeat.checkpoint.manifest));
-        let verdict =
-            report.and_then(|report| manifests.record_report(sender, report, own_id, majority));
+        let is_independent = heartbeat.is_state_independent && heartbeat.is_checkpoint_captured;
+        let report = Report { value: heartbeat.checkpoint.manifest, is_independent };
+        let verdict = manifests.record_report(sender, (op, report), own_id, membership);
+        let saved = self.log.get_checkpoint();
+        let is_own_state = *unconfirmed_manifest == Some(saved.manifest)
+            || self.checkpoints.captured == Some(*saved);
+        if verdict == Some(Verdict::Agreed) && heartbeat.checkpoint == *saved && is_own_state {
+            *unconfirmed_manifest = None;
+        }
         let first_op = checkpoints.record_verdict(op, verdict);
         if let Some(divergence) =
             divergence.or(first_op.map(|first_op| Divergence::Checkpoint { first_op, last_op: op }))

@@ -38,7 +38,7 @@ impl Replica {
             has_space: self.has_space,
             is_lagging: self.is_lagging(),
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
-            reserved: [0; 1],
+            is_state_independent: self.determinism.is_independent(),
         }
     }
 

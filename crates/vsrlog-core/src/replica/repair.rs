@@ -37,9 +37,19 @@ struct Fetch {
     failed_sources: ReplicaSet,
     timeout_count: u32,
     not_before: Instant,
-    /// The first op that is needed, and since when.
-    waiting: (OpNumber, Instant),
+    /// The first op that is needed, and for how long linked peers have not supplied it.
+    waiting: (OpNumber, Duration),
+    /// When `waiting` was last updated, unless the op has been unneeded since.
+    waited_until: Option<Instant>,
     is_stalled: bool,
+}
+
+impl Fetch {
+    /// Ends the fetch. The waiting time stays, because views may change faster than it reaches its
+    /// limit, and the next view then needs the same op.
+    fn reset_transfer(&mut self) {
+        *self = Self { waiting: self.waiting, ..Self::default() };
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +89,7 @@ impl Repair {
 
     /// Forgets the transfer towards the previous target.
     pub(super) fn abandon_extension(&mut self) {
-        self.fetches[EXTENSION_SLOT] = Fetch::default();
+        self.fetches[EXTENSION_SLOT].reset_transfer();
     }
 
     pub(super) fn draw_op(&mut self, first_op: OpNumber, last_op: OpNumber) -> OpNumber {
@@ -120,7 +130,10 @@ impl Replica {
         self.log.find_missing_after(self.apply_feed.get_sent_op()).or_else(|| {
             self.log.find_missing_after(OpNumber(0))?;
             let trimmed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.trimmed_op);
-            self.log.find_missing_after(trimmed_ops.min().unwrap_or_default())
+            let trimmed_op = trimmed_ops.min().unwrap_or_default();
+            // Damage before the checkpoint may have no copy left, and must not delay the rest.
+            (self.log.find_missing_after(trimmed_op.max(self.log.get_checkpoint().head.op)))
+                .or_else(|| self.log.find_missing_after(trimmed_op))
         })
     }
 
@@ -196,17 +209,20 @@ impl Replica {
 
     fn advance_fetch(&mut self, slot: usize, demand: Option<Demand>) {
         let Some(demand) = demand else {
-            return self.repair.fetches[slot] = Fetch::default();
+            return self.repair.fetches[slot].reset_transfer();
         };
         let (now, first_op) = (self.get_now(), *demand.ops.start());
         let deadline = now + self.draw_transfer_timeout(slot);
         let is_disk_busy = self.log.get_unsynced_bytes() > self.config.repair_window_bytes;
         let fetch = &mut self.repair.fetches[slot];
+        let waited_until = fetch.waited_until.replace(now).unwrap_or(now);
         if fetch.waiting.0 != first_op || is_disk_busy {
-            fetch.waiting = (first_op, now);
+            fetch.waiting = (first_op, Duration::ZERO);
+        } else if self.peers.get_linked() != ReplicaSet::default() {
+            fetch.waiting.1 += now - waited_until;
         }
         let has_source = demand.sources.iter().any(|&(_, op)| op >= first_op);
-        fetch.is_stalled = now - fetch.waiting.1
+        fetch.is_stalled = fetch.waiting.1
             >= self.peers.get_timeout() * if has_source { STALL_TIMEOUTS } else { 1 };
         if let Some(transfer) = &mut fetch.transfer {
             if !(transfer.request.first_op..=transfer.request.last_op).contains(&first_op) {

@@ -112,6 +112,11 @@ impl Cluster {
         self.hosts[replica.to_index()].get_process().executor.get_state_machine().is_deviant()
     }
 
+    /// Returns whether the running `replica` has restored a checkpoint since its boot.
+    pub(crate) fn has_restored(&self, replica: ReplicaId) -> bool {
+        self.hosts[replica.to_index()].get_process().has_restored
+    }
+
     fn open_disk_copy(&self, replica: ReplicaId) -> Storage {
         let host = &self.hosts[replica.to_index()];
         host.disk.open_copy(&host.identity, &self.options.storage)

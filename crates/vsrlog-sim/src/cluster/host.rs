@@ -160,6 +160,7 @@ pub(super) struct Process {
     has_space: bool,
     trimmed_op: OpNumber,
     has_written_recently: bool,
+    pub(super) has_restored: bool,
     pub(super) is_paused: bool,
     /// Tasks that became due during a pause or a stall.
     pub(super) deferred_tasks: Vec<Task>,
@@ -188,6 +189,7 @@ impl Process {
             tick_time: None,
             has_space: true,
             has_written_recently: false,
+            has_restored: false,
             is_paused: false,
             deferred_tasks: Vec::new(),
         }
@@ -495,6 +497,7 @@ impl Cluster {
             self.hosts[replica.to_index()].process.as_mut().expect("the replica is running");
         let command = process.commands.pop_front().expect("each task has a command");
         self.protocol.record_execution(replica, &command);
+        process.has_restored |= matches!(command, ExecutorCommand::Restore(_));
         let mut outputs = Vec::new();
         process.executor.handle_command(command, &mut |output| outputs.push(output));
         for execution in process.executions.borrow_mut().drain(..) {
@@ -529,8 +532,10 @@ impl Cluster {
                         ExecutorEvent::Applied { .. } => {
                             self.history.check_restored_state(op, state)
                         }
+                        // A state that the log no longer continues is about to be replaced.
                         ExecutorEvent::Blocked(CheckpointError::Unavailable(id)) => assert!(
-                            self.get_disk(replica).may_have_lost_chunks(),
+                            self.get_disk(replica).may_have_lost_chunks()
+                                || op < self.get_status(replica).trimmed_op,
                             "the executor of {} lacks chunk {id}, without a disk fault",
                             Node::from(replica)
                         ),

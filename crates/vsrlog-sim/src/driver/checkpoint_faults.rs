@@ -6,6 +6,7 @@ use vsrlog_core::types::ReplicaId;
 
 use super::faults::{Fault, FaultEnd};
 use super::{Driver, Step};
+use crate::cluster::Stage;
 use crate::random::RngExt;
 use crate::state_machine::Nondeterminism;
 
@@ -33,6 +34,12 @@ impl Driver {
         let (count, duration) = (self.rng.usize(1..=max_count), self.draw_timeouts(3.0, 8.0));
         let group = self.draw_group(replica, count);
         self.cluster.isolate_replicas(&group);
+        // A transfer then overtakes the replica's own checkpoint.
+        if self.rng.draw_chance(0.3) {
+            let stage = self.rng.draw_element(&[Stage::Checkpoint, Stage::Apply, Stage::Chunk]);
+            self.cluster.stall_stage(replica, stage);
+            self.schedule_end_after(duration * 2, FaultEnd::ResumeStage(replica, stage));
+        }
         let mut links = Vec::new();
         for other in self.list_other_replicas(&group) {
             links.extend(group.iter().map(|&member| (member.into(), other.into())));

@@ -54,7 +54,10 @@ impl Driver {
     }
 
     pub(super) fn compute_expectation(&mut self, group: &[ReplicaId]) -> Expectation {
-        let holders = self.inspect_holders(group);
+        let mut holders = self.inspect_holders(group);
+        for (&replica, holder) in group.iter().zip(&mut holders) {
+            self.exclude_transient_damage(replica, holder);
+        }
         if !self.is_vote_quorum(holders.iter()) {
             return Expectation::WaitForReplicas;
         }
@@ -84,6 +87,20 @@ impl Driver {
                 || holder.damaged_ops.last().is_some_and(|&op| op > holder.checkpoint.head.op)
                 || holder.damaged_ops.first().is_some_and(has_copy)
         })
+    }
+
+    /// Counts the entries as intact that only a read error during the boot has hidden.
+    fn exclude_transient_damage(&self, replica: ReplicaId, holder: &mut Holder) {
+        if holder.damaged_ops.is_empty() {
+            return;
+        }
+        let log = &self.cluster.get_protocol_checker().log;
+        for entry in self.cluster.get_disk(replica).scan_log().into_iter().flatten().flatten() {
+            let header = entry.get_header();
+            if log.contains_entry(&holder.head, header.view, header.op) {
+                holder.damaged_ops.retain(|&op| op != header.op);
+            }
+        }
     }
 
     fn has_intact_entry(&self, holders: &[Holder], view: View, op: OpNumber) -> bool {

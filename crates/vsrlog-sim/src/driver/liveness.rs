@@ -239,17 +239,21 @@ impl Driver {
         Ok(())
     }
 
-    /// Checks that a replica with a wrong state stops if the majority has the correct one.
+    /// Checks that a replica with a wrong state stops if a majority has computed the correct one. If
+    /// that majority may consist of copies of one state, a report of the divergence suffices.
     fn require_outvoting(
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,
     ) -> Result<(), ReplicaStopped> {
-        let correct_count = group.iter().filter(|&&id| !self.cluster.has_deviant_state(id)).count();
-        if 2 * correct_count > self.get_replica_count() && correct_count < group.len() {
-            self.require_condition(group, deadline, "the stop of an outvoted replica", |_| false)?;
-        }
-        Ok(())
+        let (deviant, correct): (Vec<_>, Vec<_>) =
+            group.iter().partition(|&&id| self.cluster.has_deviant_state(id));
+        let computed_count = correct.iter().filter(|&&id| !self.cluster.has_restored(id)).count();
+        let must_stop = 2 * computed_count > self.get_replica_count();
+        self.require_condition(group, deadline, "the detection of a wrong state", |cluster| {
+            let is_reported = |&id: &ReplicaId| cluster.get_status(id).divergence.is_some();
+            correct.is_empty() || deviant.iter().all(|id| !must_stop && is_reported(id))
+        })
     }
 
     /// Checks that the log's time does not stay behind the correct clocks.

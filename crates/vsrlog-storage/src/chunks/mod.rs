@@ -60,6 +60,11 @@ impl SharedTable {
     }
 }
 
+enum BlockError {
+    Unreadable,
+    Invalid,
+}
+
 struct Files {
     index: IndexFiles,
     /// The size of the chunk file.
@@ -166,7 +171,7 @@ impl DiskChunkStore {
         id: ChunkId,
         range: &Range<usize>,
         start: u64,
-    ) -> Result<Option<Bytes>, StorageError> {
+    ) -> Result<Result<Bytes, BlockError>, StorageError> {
         // An empty range reads one block too, so that reading an empty chunk verifies it.
         let last_index = range.end.saturating_sub(1) / PAYLOAD_SIZE;
         let first_index = last_index.min(range.start / PAYLOAD_SIZE);
@@ -176,13 +181,19 @@ impl DiskChunkStore {
         read_surviving_blocks(&*self.disk, CHUNK_FILE_NAME, first_block, blocks)?;
         let mut bytes = Vec::with_capacity(range.len());
         for (index, block) in (first_index..).zip(&*blocks) {
-            let Some(payload) = decode_block(id, index, block) else { return Ok(None) };
+            let Some(payload) = decode_block(id, index, block) else {
+                return Ok(Err(if block.is_unreadable() {
+                    BlockError::Unreadable
+                } else {
+                    BlockError::Invalid
+                }));
+            };
             let offset = index * PAYLOAD_SIZE;
             let end = PAYLOAD_SIZE.min(range.end - offset);
             bytes.extend_from_slice(&payload[range.start.saturating_sub(offset)..end]);
         }
         READ_BUFFER.set(buffer);
-        Ok(Some(bytes.into()))
+        Ok(Ok(bytes.into()))
     }
 
     fn read_range(&self, id: ChunkId, range: &Range<usize>) -> Result<Bytes, CheckpointError> {
@@ -192,15 +203,26 @@ impl DiskChunkStore {
         loop {
             let found = self.table.lock_shared().find_chunk(id);
             let (handle, blocks) = found.ok_or(CheckpointError::Unavailable(id))?;
-            if let Some(bytes) = self.read_content(id, range, blocks.start)? {
-                return Ok(bytes);
-            }
+            // An unreadable chunk keeps its blocks, because it may be the only copy. It counts as
+            // stored again after a successful read of all of it.
+            let error = match self.read_content(id, range, blocks.start)? {
+                Ok(bytes) => {
+                    if handle.is_unreadable && range.len() as u64 == id.size {
+                        self.table.lock_exclusive().set_unreadable(id, handle, false);
+                    }
+                    return Ok(bytes);
+                }
+                Err(error) => error,
+            };
             // The chunk may have been removed, and even written again, during the read.
             let mut table = self.table.lock_exclusive();
-            if table.find_chunk(id).is_some_and(|(current, _)| current == handle) {
-                table.remove_chunk(id);
+            if table.set_unreadable(id, handle, true) {
+                if matches!(error, BlockError::Invalid) {
+                    table.remove_chunk(id);
+                }
                 drop(table);
                 tracing::warn!(%id, ?blocks, "a chunk is damaged");
+                return Err(CheckpointError::Unavailable(id));
             }
         }
     }
@@ -208,7 +230,7 @@ impl DiskChunkStore {
 
 impl ChunkStore for DiskChunkStore {
     fn contains_chunk(&self, id: ChunkId) -> bool {
-        self.table.lock_shared().find_chunk(id).is_some()
+        self.table.lock_shared().contains_chunk(id)
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {

@@ -38,6 +38,8 @@ pub(super) struct ChunkHandle {
     slot_index: u32,
     /// Distinguishes a chunk from a later copy of it in the same slot.
     write_number: u32,
+    /// Whether the last read failed with a medium error, which may be transient.
+    pub(super) is_unreadable: bool,
 }
 
 /// A slot and blocks that are set aside for a write in progress.
@@ -104,7 +106,9 @@ impl ChunkTable {
         }
         table.allocator.free_blocks(end..block_count);
         used.retain(|&(_, index)| is_kept[index as usize]);
-        let to_handle = |(id, slot_index)| (id, ChunkHandle { slot_index, write_number: 0 });
+        let to_handle = |(id, slot_index)| {
+            (id, ChunkHandle { slot_index, write_number: 0, is_unreadable: false })
+        };
         table.handles = used.into_iter().map(to_handle).collect();
         table.slots = slots;
         for (index, _) in (0..).zip(is_kept).filter(|(_, is_kept)| !is_kept) {
@@ -117,6 +121,21 @@ impl ChunkTable {
     pub(super) fn find_chunk(&self, id: ChunkId) -> Option<(ChunkHandle, Range<u64>)> {
         let handle = *self.handles.get(&id)?;
         Some((handle, self.slots[handle.slot_index as usize].get_blocks()))
+    }
+
+    pub(super) fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.handles.get(&id).is_some_and(|handle| !handle.is_unreadable)
+    }
+
+    /// Records the outcome of a read of chunk `id`, unless `handle` is outdated. Returns whether it did.
+    pub(super) fn set_unreadable(
+        &mut self,
+        id: ChunkId,
+        handle: ChunkHandle,
+        is_unreadable: bool,
+    ) -> bool {
+        let current = self.handles.get_mut(&id).filter(|current| **current == handle);
+        current.map(|current| current.is_unreadable = is_unreadable).is_some()
     }
 
     /// Returns the stored chunks after `previous` in ascending order.
@@ -156,12 +175,16 @@ impl ChunkTable {
 
     /// Adds chunk `id`, which is durable in the blocks of `reservation`, unless another thread has.
     pub(super) fn insert_chunk(&mut self, id: ChunkId, reservation: Reservation) {
-        if self.handles.contains_key(&id) {
+        if self.contains_chunk(id) {
             return self.cancel_reservation(reservation);
         }
+        self.remove_chunk(id);
         let Reservation { slot_index, blocks } = reservation;
         self.write_count = self.write_count.wrapping_add(1);
-        self.handles.insert(id, ChunkHandle { slot_index, write_number: self.write_count });
+        self.handles.insert(
+            id,
+            ChunkHandle { slot_index, write_number: self.write_count, is_unreadable: false },
+        );
         self.set_slot(slot_index, Slot { id, first_block: blocks.start });
     }
 
