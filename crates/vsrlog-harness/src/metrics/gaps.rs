@@ -35,11 +35,13 @@ impl CommitGaps {
         Self(gaps)
     }
 
-    /// Returns the whole length of the longest gap that overlaps `window`.
+    /// Returns the length of the longest gap that overlaps `window`. It includes any part before the
+    /// window, and none after it: the gap that a fault causes starts at the last reply before that
+    /// fault, and must not count for the previous one.
     pub(crate) fn get_longest(&self, window: Range<Duration>) -> Duration {
         let first_index = self.0.partition_point(|gap| gap.end <= window.start);
         let gaps = self.0[first_index..].iter().take_while(|gap| gap.start < window.end);
-        gaps.map(|gap| gap.end - gap.start).max().unwrap_or_default()
+        gaps.map(|gap| gap.end.min(window.end) - gap.start).max().unwrap_or_default()
     }
 
     /// Returns the longest gap of each fault, from its start until it has ended and the next

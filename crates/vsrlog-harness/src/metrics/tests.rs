@@ -90,6 +90,13 @@ fn each_fault_has_its_own_gap() {
 }
 
 #[test]
+fn gap_that_starts_just_before_a_fault_does_not_count_for_the_previous_fault() {
+    let timings = [create_timing(999, 1030, 1), create_timing(1999, 2090, 1)];
+    let faults = [1000, 2000].map(|start| ms(start)..ms(start + 10));
+    assert_eq!(CommitGaps::find(&timings, &[]).get_longest_per_fault(&faults), [ms(31), ms(91)]);
+}
+
+#[test]
 fn catch_up_needs_verification_and_recent_ops() {
     let timings: Vec<_> = (1..2000).map(|time| create_timing(time - 1, time, 1)).collect();
     let acknowledged = AcknowledgedOps::new(&timings);

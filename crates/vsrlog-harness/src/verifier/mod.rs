@@ -36,7 +36,7 @@ use vsrlog_core::entry::Entry;
 
 use crate::records::{Batch, ClientHistory, ReplicaState, Summary};
 use matching::{ExecutedWrite, History, MatchedWrite, Matcher};
-use reference::{IdClass, IdWindow, PREFETCH_ITEM_COUNT};
+use reference::{Balances, IdClass, IdWindow, PREFETCH_ITEM_COUNT};
 use replay::Replay;
 
 /// Writes pass between threads in chunks of about this many items.
@@ -81,7 +81,8 @@ pub fn verify_run<D: Sync, E: Display>(
     let trimmed_op = trimmed_op.min(head.head_op);
     let history = &History { clients, generator: &generate_batch };
     let mut matcher = Matcher::new(history, head.head_op)?;
-    let ReferenceLedger { mut ids, balances } = ReferenceLedger::default();
+    let mut ids = ReferenceLedger::default().ids;
+    let balances = Balances::with_capacity(head.summary.account_count as usize);
     let mut replay = Replay::new(clients, replicas, balances);
     let content_thread_count =
         thread::available_parallelism().map_or(1, usize::from).min(MAX_CONTENT_THREAD_COUNT);

@@ -24,9 +24,9 @@ pub(super) struct IdTable<R> {
     rows: Vec<R>,
 }
 
-impl<R> Default for IdTable<R> {
+impl<R: Row> Default for IdTable<R> {
     fn default() -> Self {
-        Self { slots: vec![Slot::default(); MIN_SLOT_COUNT], rows: Vec::new() }
+        Self::with_capacity(0)
     }
 }
 
@@ -46,6 +46,12 @@ fn prefetch_value<T>(value: &T) {
 fn prefetch_value<T>(_value: &T) {}
 
 impl<R: Row> IdTable<R> {
+    /// Returns a table that holds `row_count` rows without growing.
+    pub(super) fn with_capacity(row_count: usize) -> Self {
+        let slot_count = (row_count / 3 * 4).next_power_of_two().max(MIN_SLOT_COUNT);
+        Self { slots: vec![Slot::default(); slot_count], rows: Vec::with_capacity(row_count) }
+    }
+
     pub(super) fn get_rows(&self) -> &[R] {
         &self.rows
     }

@@ -26,6 +26,12 @@ pub(in crate::verifier) struct Balances {
 }
 
 impl Balances {
+    /// Returns an empty ledger half with room for `account_count` accounts.
+    pub(in crate::verifier) fn with_capacity(account_count: usize) -> Self {
+        let accounts = IdTable::with_capacity(account_count.min(MAX_ACCOUNT_COUNT));
+        Self { accounts, ..Self::default() }
+    }
+
     /// Applies `batch`, which has one of `classes` per transfer, and appends its result codes.
     pub(in crate::verifier) fn apply_batch(
         &mut self,

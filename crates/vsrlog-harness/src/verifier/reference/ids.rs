@@ -102,10 +102,10 @@ impl IdWindow {
                 classes.extend(run.iter().map(|_| IdClass::OutOfWindow));
                 continue;
             };
-            let period = self.periods.entry(key).or_insert_with(|| {
-                self.next_period_number += 1;
-                Period { number: self.next_period_number - 1, ids: IdTable::default() }
-            });
+            let period = match self.periods.get_mut(&key) {
+                Some(period) => period,
+                None => self.add_period(key),
+            };
             let previous_count = period.ids.get_rows().len();
             for group in run.chunks(PREFETCH_ITEM_COUNT) {
                 group.iter().for_each(|transfer| period.ids.prefetch_slot(transfer.id));
@@ -120,6 +120,15 @@ impl IdWindow {
         if let Some(period) = self.periods.get(&(get_id_time_ms(transfer.id) / PERIOD_MS)) {
             period.ids.prefetch_slot(transfer.id);
         }
+    }
+
+    /// Under a steady load, a period gets about as many ids as the one before it.
+    fn add_period(&mut self, key: u64) -> &mut Period {
+        let previous = self.periods.get(&key.wrapping_sub(1));
+        let id_count = previous.map_or(0, |period| period.ids.get_rows().len());
+        let ids = IdTable::with_capacity(id_count + id_count / 16);
+        self.next_period_number += 1;
+        self.periods.entry(key).or_insert(Period { number: self.next_period_number - 1, ids })
     }
 
     fn move_window(&mut self, now_ms: u64, item_count: usize) {

@@ -20,7 +20,7 @@ pub(super) const PREFETCH_ITEM_COUNT: usize = 64;
 /// A single-threaded, in-memory ledger.
 pub struct ReferenceLedger {
     pub(super) ids: IdWindow,
-    pub(super) balances: Balances,
+    balances: Balances,
 }
 
 impl Default for ReferenceLedger {
