@@ -44,7 +44,13 @@ fn c02_dropped_tail_of_a_pipeline_is_resent_in_order() {
     let (dropped_calls, dropped) = cluster.prepare_on(&[A], client, 3);
     cluster.crash_replica(A);
 
+    // The first request of the tail is lost again, so its successors reach the new primary before it.
+    let mut is_first_copy = true;
+    let lost = cluster.drop_packets(match_packets!(Payload::Request(request, _), |_p| {
+        request.number.0 == 5 && std::mem::take(&mut is_first_copy)
+    }));
     cluster.elect_primary(C, &[B, D, E]);
+    cluster.wait_for_packet(lost);
 
     let calls = kept_calls.into_iter().chain(dropped_calls);
     let answers: Vec<_> = calls.map(|call| cluster.wait_for_answer(call)).collect();

@@ -12,4 +12,5 @@ mod backlog;
 mod clients;
 mod progress;
 mod script;
+mod sizes;
 mod storage;

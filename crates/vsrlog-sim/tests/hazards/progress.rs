@@ -229,16 +229,18 @@ fn p11_client_retries_do_not_resonate_with_periodic_loss() {
     assert_eq!(cluster.count_committed_entries(EntryKind::Request), 11);
 }
 
-/// Timers expire at multiples of the heartbeat interval, so one of these periods matches each.
-fn iter_resonant_periods() -> impl Iterator<Item = Duration> {
-    (1..=26)
-        .map(|count| Duration::from_millis(count * ProtocolConfig::default().heartbeat_interval_ms))
+/// Returns the periods of the loss, each with two delays before it begins. Timers expire at ticks,
+/// so without jitter each timer would be in phase with one of these.
+fn iter_loss_schedules() -> impl Iterator<Item = (Duration, Duration)> {
+    let tick = Duration::from_millis(ProtocolConfig::default().heartbeat_interval_ms);
+    (1..=26).flat_map(move |count| [(tick * count, Duration::ZERO), (tick * count, tick / 2)])
 }
 
 #[test]
 fn p11_repair_does_not_resonate_with_periodic_loss() {
-    for period in iter_resonant_periods() {
+    for (period, delay) in iter_loss_schedules() {
         let (mut cluster, client) = start_cluster();
+        cluster.run_for(delay);
         cluster.commit_on(&[A, B, C], client);
         let is_range = |packet: &Packet| packet.message.payload.get_lane() == Lane::Bulk;
         // The next entry reveals the gap to D, E and F.
@@ -251,8 +253,9 @@ fn p11_repair_does_not_resonate_with_periodic_loss() {
 #[test]
 fn p11_control_messages_do_not_resonate_with_periodic_loss() {
     let is_control = |packet: &Packet| packet.message.payload.get_lane() == Lane::Control;
-    for period in iter_resonant_periods() {
+    for (period, delay) in iter_loss_schedules() {
         let (mut cluster, client) = start_cluster();
+        cluster.run_for(delay);
         let read = cluster.start_read(client, B);
         run_with_periodic_loss(&mut cluster, period, is_control, |c| c.get_result(read).is_some());
 

@@ -5,7 +5,9 @@ use vsrlog_core::message::{Payload, Role};
 use vsrlog_core::types::{OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_sim::{A, B, C, D, E, F};
-use vsrlog_sim::{Answer, CallId, ClientId, Cluster, ClusterOptions, LinkState, Packet, RuleId};
+use vsrlog_sim::{
+    Answer, CallId, ClientId, Cluster, ClusterOptions, LinkState, Node, Packet, RuleId,
+};
 
 pub(crate) const ALL: [ReplicaId; 6] = [A, B, C, D, E, F];
 
@@ -261,7 +263,7 @@ fn drop_all_but_entries(
     let holders = holders.to_vec();
     cluster.drop_packets(move |packet| {
         packet.source == primary
-            && is_sent_to(packet, &ALL)
+            && matches!(packet.destination, Node::Replica(_))
             && !(find_entries(packet).is_some() && is_sent_to(packet, &holders))
     })
 }
