@@ -25,7 +25,7 @@ use crate::error::{ConnectionError, TransportError};
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_addresses};
 use crate::mailbox::{Command, Mailbox};
 use crate::profile::{NetworkOptions, Profile};
-use crate::routing::{CLIENT_ROUTE_COUNT, FIRST_CLIENT_ROUTE};
+use crate::routing::allocate_client_route;
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
 
@@ -91,8 +91,6 @@ struct PoolState {
     sockets: Vec<(SocketKey, Weak<SharedSocket>)>,
     client_count: usize,
     next_link: LinkId,
-    /// Random, so that single clients in many processes spread over a replica's threads.
-    first_route: u8,
     counters: Arc<Counters>,
 }
 
@@ -122,14 +120,11 @@ impl Default for ClientSocketPool {
 impl ClientSocketPool {
     /// Returns a pool that assigns clients in turn to `socket_count` sockets (at least one).
     pub fn new(socket_count: usize) -> Self {
-        let mut first_route = [0];
-        aws_lc_rs::rand::fill(&mut first_route).expect("the system has a random number generator");
         Self(Arc::new(Mutex::new(PoolState {
             socket_count: socket_count.max(1),
             sockets: Vec::new(),
             client_count: 0,
             next_link: 0,
-            first_route: first_route[0],
             counters: Arc::default(),
         })))
     }
@@ -175,11 +170,10 @@ impl PoolState {
         let mailbox = Arc::new(Mailbox::new(move || notifier.notify_one()));
         // All connections of a socket have one route, because receive offload merges the packets
         // of one source and delivers them to one of the replica's sockets.
-        let route = (usize::from(self.first_route) + key.index) % usize::from(CLIENT_ROUTE_COUNT);
         let config = DriverConfig {
             profile: Profile::ClientDialer,
             options: key.options,
-            route: FIRST_CLIENT_ROUTE + route as u8,
+            route: allocate_client_route(),
             mailbox: mailbox.clone(),
             counters: self.counters.clone(),
             acceptor: None,

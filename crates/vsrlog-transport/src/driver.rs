@@ -35,6 +35,8 @@ const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
 /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
 const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
 const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
+/// The lowest valid `udp_payload_size`.
+const MIN_FULL_PACKET_BYTES: usize = 1200;
 
 /// Assigns a link to an authenticated peer, given the number of the driver's connected links.
 pub(crate) type AdmitPeer =
@@ -101,6 +103,7 @@ pub(crate) struct Driver {
     incoming: VecDeque<Incoming>,
     handshake_count: usize,
     queued_bytes: usize,
+    small_packet_count: usize,
     /// Allocations that are reused between turns.
     packets: Vec<Packet>,
     commands: Vec<Command>,
@@ -151,6 +154,7 @@ impl Driver {
             incoming: VecDeque::new(),
             handshake_count: 0,
             queued_bytes: 0,
+            small_packet_count: 0,
             packets: Vec::new(),
             commands: Vec::new(),
             send_buffer: Vec::new(),
@@ -161,12 +165,20 @@ impl Driver {
         &self.socket
     }
 
+    /// Returns the number of packets received since the last call, except those that may be part of
+    /// a large message, which arrive in batches anyway.
+    pub(crate) fn take_small_packet_count(&mut self) -> usize {
+        mem::take(&mut self.small_packet_count)
+    }
+
     pub(crate) fn run_turn(&mut self) -> NextStep {
         self.socket.retry_blocked_batch();
         // Packets come before timers, so that a stall of this thread does not look like silence.
         let mut packets = mem::take(&mut self.packets);
         let may_have_packets = self.socket.receive_packets(&mut packets);
         let now = Instant::now();
+        self.small_packet_count +=
+            packets.iter().filter(|packet| packet.bytes.len() < MIN_FULL_PACKET_BYTES).count();
         packets.drain(..).for_each(|packet| self.handle_packet(now, packet));
         self.packets = packets;
 
@@ -187,6 +199,7 @@ impl Driver {
             let handle = self.active.pop_front().expect("counted above");
             self.run_connection(handle);
         }
+        self.socket.flush_packets();
         // Handshakes come last and one per turn, so that a storm of them delays no request much.
         let has_accepted = self.accept_connection(now);
         self.run_dialer(now);

@@ -12,6 +12,7 @@
 mod body_pool;
 mod certificates;
 mod client;
+mod coalescer;
 mod congestion;
 mod connection;
 mod dialer;
@@ -19,6 +20,7 @@ mod driver;
 mod error;
 mod link;
 mod mailbox;
+mod moderation;
 mod profile;
 mod replica;
 mod routing;
@@ -32,6 +34,7 @@ pub use certificates::{
 pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig};
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
+pub use moderation::WakeModerator;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use statistics::TransportStatistics;

@@ -16,6 +16,11 @@ const MIB: usize = 1 << 20;
 /// which a larger window would reach under heavy loss.
 pub(crate) const STREAM_WINDOW_BYTES: usize = 4 * MIB;
 
+/// On a client connection an ACK waits this long for a reply or a request to carry it, unless more
+/// than [`MAX_UNACKNOWLEDGED_PACKET_COUNT`] packets or a gap make it due at once.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
+const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 3;
+
 /// Properties of the network and of the hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NetworkOptions {
@@ -81,6 +86,11 @@ impl Profile {
         Duration::from_millis(if self.is_between_replicas() { 10 } else { 50 })
     }
 
+    /// Returns the time for which the prober expects the peer to withhold an ACK.
+    pub(crate) fn get_expected_ack_delay(self) -> Duration {
+        if self.is_between_replicas() { Duration::ZERO } else { MAX_ACK_DELAY }
+    }
+
     /// Returns how often a dialer checks an idle destination for a restart.
     pub(crate) fn get_idle_probe_interval(self) -> Duration {
         Duration::from_millis(match self {
@@ -123,13 +133,14 @@ impl Profile {
         if self == Self::ClientDialer {
             config.keep_alive_interval(Some(Duration::from_secs(20)));
         }
-        // Heartbeats keep a `Replica` connection's ACKs flowing. Elsewhere a delayed ACK would
-        // cause a probe, which costs more than the ACK.
+        // Heartbeats keep a `Replica` connection's ACKs flowing.
         if self != Self::Replica {
             let mut acknowledgements = AckFrequencyConfig::default();
+            let threshold = if self == Self::Bulk { 0 } else { MAX_UNACKNOWLEDGED_PACKET_COUNT };
             acknowledgements
-                .ack_eliciting_threshold(0u32.into())
-                .max_ack_delay(Some(Duration::from_millis(5)));
+                .ack_eliciting_threshold(threshold.into())
+                .reordering_threshold(1u32.into())
+                .max_ack_delay(Some(MAX_ACK_DELAY));
             config.ack_frequency_config(Some(acknowledgements));
         }
         Arc::new(config)

@@ -9,6 +9,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
@@ -23,8 +25,8 @@ use crate::socket::PacketSocket;
 /// Lower routes are the ids of dialing replicas.
 pub(crate) const BULK_ROUTE: u8 = 15;
 const _: () = assert!(MAX_REPLICA_COUNT <= BULK_ROUTE as usize);
-pub(crate) const FIRST_CLIENT_ROUTE: u8 = 16;
-pub(crate) const CLIENT_ROUTE_COUNT: u8 = 240;
+const FIRST_CLIENT_ROUTE: u8 = 16;
+const CLIENT_ROUTE_COUNT: u8 = 240;
 
 const CONNECTION_ID_SIZE: usize = 9;
 const LONG_HEADER_FLAG: u8 = 0x80;
@@ -109,6 +111,18 @@ impl RoutingTable {
             k: k.into(),
         })
     }
+}
+
+/// Returns the route of a new client socket. Routes are consecutive within a process and start at
+/// random, so that the sockets of one process and those of many spread over a replica's threads.
+pub(crate) fn allocate_client_route() -> u8 {
+    static NEXT_INDEX: LazyLock<AtomicUsize> = LazyLock::new(|| {
+        let mut first_index = [0];
+        aws_lc_rs::rand::fill(&mut first_index).expect("the system has a random number generator");
+        AtomicUsize::new(first_index[0].into())
+    });
+    let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
+    FIRST_CLIENT_ROUTE + (index % usize::from(CLIENT_ROUTE_COUNT)) as u8
 }
 
 pub(crate) fn read_route(packet: &[u8]) -> Option<u8> {

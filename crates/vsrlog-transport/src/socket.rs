@@ -9,6 +9,7 @@ use quinn_proto::Transmit;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
+use crate::coalescer::Coalescer;
 use crate::error::TransportError;
 use crate::profile::NetworkOptions;
 
@@ -32,6 +33,7 @@ pub(crate) struct PacketSocket {
     receive_buffer: Vec<u8>,
     /// The batch for which the send buffer had no room.
     blocked_batch: Option<(Transmit, Vec<u8>)>,
+    coalescer: Coalescer,
 }
 
 impl PacketSocket {
@@ -57,6 +59,7 @@ impl PacketSocket {
                 udp_payload_size: options.udp_payload_size.into(),
                 receive_buffer: vec![0; RECEIVE_BATCH_COUNT << 16],
                 blocked_batch: None,
+                coalescer: Coalescer::default(),
             })
         };
         open_socket().map_err(|source| match source.kind() {
@@ -103,8 +106,29 @@ impl PacketSocket {
         batch_count == RECEIVE_BATCH_COUNT.min(quinn_udp::BATCH_SIZE)
     }
 
-    /// Sends a batch. If the send buffer is full, one batch is retained and further ones are lost.
+    /// Holds a single packet until [`Self::flush_packets`] at the latest, so that it can share a
+    /// system call with those of other connections. Queued packets may be reordered.
+    pub(crate) fn queue_packet(&mut self, transmit: &Transmit, buffer: &[u8]) {
+        let max_segment_count = self.get_max_segment_count();
+        if self.coalescer.push_packet(transmit, &buffer[..transmit.size], max_segment_count) {
+            self.flush_packets();
+        }
+    }
+
+    pub(crate) fn flush_packets(&mut self) {
+        let mut coalescer = std::mem::take(&mut self.coalescer);
+        coalescer.drain_groups(|transmit, buffer| self.write_batch(transmit, buffer));
+        self.coalescer = coalescer;
+    }
+
+    /// Sends the queued packets and then a batch.
     pub(crate) fn send_batch(&mut self, transmit: &Transmit, buffer: &[u8]) {
+        self.flush_packets();
+        self.write_batch(transmit, buffer);
+    }
+
+    /// If the send buffer is full, one batch is retained and further ones are lost.
+    fn write_batch(&mut self, transmit: &Transmit, buffer: &[u8]) {
         let contents = &buffer[..transmit.size];
         let Transmit { destination, segment_size, src_ip, size, .. } = *transmit;
         let batch = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
@@ -125,7 +149,7 @@ impl PacketSocket {
 
     pub(crate) fn retry_blocked_batch(&mut self) {
         if let Some((transmit, buffer)) = self.blocked_batch.take() {
-            self.send_batch(&transmit, &buffer);
+            self.write_batch(&transmit, &buffer);
         }
     }
 

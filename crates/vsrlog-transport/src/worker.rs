@@ -8,13 +8,18 @@ use std::os::fd::OwnedFd;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox};
+use crate::moderation::WakeModerator;
+
+/// A thread that receives this many small packets per second wakes once per interval.
+const MODERATION_PACKETS_PER_S: u32 = 20_000;
+const MODERATION_INTERVAL: Duration = Duration::from_micros(200);
 
 /// A thread and the mailbox of its driver. Dropping it stops and joins the thread.
 pub(crate) struct Worker {
@@ -46,10 +51,13 @@ impl Worker {
     ) -> Result<(), TransportError> {
         let wake_event = self.wake_event.clone();
         let run_driver = move || {
+            let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
             loop {
                 match driver.run_turn() {
                     NextStep::RunTurn => {}
                     NextStep::Wait(deadline) => {
+                        moderator.record_events(driver.take_small_packet_count());
+                        moderator.pause_if_active();
                         if let Err(error) = wait_for_event(&driver, &wake_event, deadline) {
                             tracing::debug!(%error, "the wait for network events ended early");
                         }

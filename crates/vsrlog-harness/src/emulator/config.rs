@@ -27,7 +27,8 @@ pub struct EmulatorConfig {
     pub zone_count: usize,
     /// The seed of all random decisions.
     pub seed: u64,
-    /// The number of relay threads. Client flows are spread over all of them.
+    /// The number of relay threads. Half of them relay between replicas, and client flows are
+    /// spread over the others.
     pub thread_count: usize,
     /// The bound on upstream sockets, lowered to fit the hard limit on open files. Each thread has
     /// an equal share, and evicts its least recently active flow to stay within it.
@@ -43,11 +44,11 @@ impl EmulatorConfig {
     pub fn new(replica_addresses: Vec<SocketAddr>, zone_count: usize, seed: u64) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            thread_count: core_count.min(replica_addresses.len() + zone_count),
+            thread_count: core_count.min(2 * replica_addresses.len()),
             replica_addresses,
             zone_count,
             seed,
-            max_flow_count: 18_000,
+            max_flow_count: 36_000,
             flow_idle_timeout: Duration::from_secs(60),
             max_queued_bytes_per_thread: 256 << 20,
         }

@@ -87,16 +87,20 @@ fn reserve_descriptors(config: &EmulatorConfig) -> Result<usize, EmulatorError> 
 fn bind_routes(config: &EmulatorConfig) -> std::io::Result<(Vec<Vec<Route>>, RouteAddresses)> {
     let mut routes_by_thread: Vec<_> = (0..config.thread_count).map(|_| Vec::new()).collect();
     let mut addresses = vec![Vec::new(); config.count_nodes()];
+    // Given two threads or more, a flood from clients cannot delay a heartbeat.
+    let replica_threads = 0..config.thread_count.div_ceil(2);
+    let client_threads = replica_threads.end.min(config.thread_count - 1)..config.thread_count;
     for (source_index, addresses) in addresses.iter_mut().enumerate() {
         for (replica_index, address) in config.replica_addresses.iter().enumerate() {
             let socket = RelaySocket::bind_free_port(address.ip(), &config.replica_addresses)?;
             addresses.push(socket.get_address()?);
             // The sum differs for each peer of a replica, so whichever replica is primary, its
             // links are on different threads.
-            let thread_index = (source_index + replica_index) % config.thread_count;
+            let mut thread_index = (source_index + replica_index) % replica_threads.end;
             // All clients of a zone send to the primary, which is more than one thread can relay.
             if source_index >= config.replica_addresses.len() {
-                for other_index in (0..config.thread_count).filter(|&index| index != thread_index) {
+                thread_index = client_threads.start;
+                for other_index in client_threads.clone().skip(1) {
                     let socket = socket.bind_same_port()?;
                     routes_by_thread[other_index].push(Route {
                         source_index,

@@ -16,6 +16,7 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
+use vsrlog_transport::WakeModerator;
 
 use super::EmulatorConfig;
 use super::counters::WorkerCounters;
@@ -32,6 +33,11 @@ const FIRST_FLOW_TOKEN: u64 = TIMER_TOKEN + 2;
 
 const MAX_EVENT_COUNT: usize = 64;
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A thread that relays this many small packets per second wakes once per interval. The delay is
+/// reported as lateness.
+const MODERATION_EVENTS_PER_S: u32 = 30_000;
+const MODERATION_INTERVAL: Duration = Duration::from_micros(100);
+const MAX_SMALL_PACKET_BYTES: usize = 1024;
 
 /// What all threads share.
 pub(super) struct SharedState {
@@ -92,6 +98,7 @@ pub(super) struct Worker {
     timer: OwnedFd,
     timer_deadline_ns: u64,
     next_expiry_ns: u64,
+    small_packet_count: usize,
     _control_event: Arc<OwnedFd>,
 }
 
@@ -131,6 +138,7 @@ impl Worker {
             reported_processor_time: Duration::ZERO,
             timer_deadline_ns: 0,
             next_expiry_ns: 0,
+            small_packet_count: 0,
             _control_event: Arc::clone(&control_event),
             shared,
             routes,
@@ -145,7 +153,10 @@ impl Worker {
     pub(super) fn relay_packets(mut self) -> io::Result<()> {
         let mut buffer = ReceiveBuffer::default();
         let mut events = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
+        let mut moderator = WakeModerator::new(MODERATION_EVENTS_PER_S, MODERATION_INTERVAL);
         loop {
+            moderator.record_events(std::mem::take(&mut self.small_packet_count));
+            moderator.pause_if_active();
             self.expire_flows()?;
             self.arm_timer()?;
             let events = match epoll::wait(&self.epoll, &mut events, None) {
@@ -246,6 +257,9 @@ impl Worker {
     ) {
         let flow = self.flows.get_flow(id).expect("the caller found the flow");
         flow.last_arrival_ns = batch.arrival_ns;
+        if batch.segment_size <= MAX_SMALL_PACKET_BYTES {
+            self.small_packet_count += batch.count_packets();
+        }
         let Route { source_index, replica_index, .. } = self.routes[flow.route_index];
         let (sender, receiver) = match direction {
             Direction::ToReplica => (source_index, replica_index),

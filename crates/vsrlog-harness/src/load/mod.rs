@@ -1,35 +1,34 @@
 //! The load: accounts and id history first, at full speed, and then the open-loop schedule.
 //!
 //! ```text
-//! per shard:  generator thread --(batches, ahead of time)--> sender thread --> client
-//! per reply:  a task reads the clock --> recorder thread
+//! a generator thread per shard --(batches, ahead of time)--> a sender task per client thread
+//! a task per reply reads the clock --> recorder thread
 //! ```
 //!
-//! Sender threads sleep in the kernel until each intended send time, because tokio's timers are
-//! up to a millisecond late. They never wait for a reply.
+//! Senders sleep until each intended send time. They never wait for a reply.
 
 mod recorder;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod workload;
 
-use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use vsrlog::ReplicaId;
 
 use self::recorder::ScheduledSend;
 pub(crate) use self::recorder::{RecordedClient, Recorder};
 use self::schedule::{Arrival, Schedule};
+pub(crate) use self::threads::ClientThreads;
+use self::threads::PreciseTimer;
 pub(crate) use self::workload::{BatchDescription, Workload};
 use crate::driver::{Driver, DriverError};
 use crate::scenario::{MAX_BATCH_SIZE, REPLICA_COUNT, Scenario};
@@ -38,12 +37,17 @@ use crate::scenario::{MAX_BATCH_SIZE, REPLICA_COUNT, Scenario};
 pub(crate) const LOOKAHEAD: Duration = Duration::from_millis(250);
 /// The generator sleeps at least this long, so that it wakes once for many small batches.
 const MIN_GENERATOR_SLEEP: Duration = Duration::from_millis(5);
-const MAX_QUEUED_BATCH_COUNT: usize = 16_384;
+const MAX_QUEUED_BATCH_COUNT: usize = 4096;
+/// Far below [`LOOKAHEAD`], so a batch is late only if its generator is.
+const EMPTY_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// At these rates, the threads of a shard are idle most of the time.
 const TRANSFERS_PER_S_PER_SHARD: f64 = 1_000_000.0;
 const REQUESTS_PER_S_PER_SHARD: f64 = 40_000.0;
 const MAX_SHARD_COUNT: usize = 8;
+/// Above the request rate of one shard, a sleep per request costs more than the request. Send times
+/// are then rounded up to a multiple of this, and the delay counts as latency.
+const SEND_TICK: Duration = Duration::from_micros(250);
 
 const PRELOAD_BATCHES_IN_FLIGHT: usize = 32;
 const ID_HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
@@ -112,19 +116,27 @@ pub(crate) struct OpenLoop<D> {
     pub(crate) clients: Vec<RecordedClient<D>>,
     /// The start of the warm-up. It should be at least [`LOOKAHEAD`] in the future.
     pub(crate) origin: Instant,
-    /// Runs the tasks that wait for replies.
-    pub(crate) runtime: Handle,
+    pub(crate) threads: Arc<ClientThreads>,
 }
 
 type PreparedBatch<D> = (Arrival, BatchDescription, <D as Driver>::Request);
 
-/// Tells the threads of a load to return when it is dropped.
-#[derive(Default)]
-struct StopOnDrop(Arc<AtomicBool>);
+/// The batches of one shard for the clients of one thread, in order of time.
+struct ShardQueue<D: Driver> {
+    batches: Receiver<PreparedBatch<D>>,
+    next_batch: Option<PreparedBatch<D>>,
+}
 
-impl Drop for StopOnDrop {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
+impl<D: Driver> ShardQueue<D> {
+    /// Fills `next_batch` if a batch is ready. Returns false after the last one.
+    fn fetch_batch(&mut self) -> bool {
+        if self.next_batch.is_none() {
+            match self.batches.try_recv() {
+                Ok(batch) => self.next_batch = Some(batch),
+                Err(error) => return error == TryRecvError::Empty,
+            }
+        }
+        true
     }
 }
 
@@ -132,28 +144,33 @@ impl<D: Driver> OpenLoop<D> {
     /// Sends every request of the schedule, and reads beside them. Returns the number of requests,
     /// without waiting for their replies. Dropping the future stops the load.
     pub(crate) async fn send_requests(self: &Arc<Self>) -> u64 {
-        let stop = StopOnDrop::default();
-        let mut threads = JoinSet::new();
         let shard_count = count_shards(&self.scenario);
-        for shard in 0..shard_count {
-            let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
+        let mut queues_by_shard = vec![Vec::new(); shard_count];
+        let mut senders = JoinSet::new();
+        for thread_index in 0..self.threads.count_threads() {
+            let open_queue = |queues: &mut Vec<_>| {
+                let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
+                queues.push(queue);
+                ShardQueue { batches, next_batch: None }
+            };
+            let queues = queues_by_shard.iter_mut().map(open_queue).collect();
+            let sender = Arc::clone(self).send_batches(queues);
+            senders.spawn_on(sender, self.threads.get_runtime(thread_index));
+        }
+        let spawn_generator = |(shard, queues): (usize, Vec<_>)| {
             let (load, schedule) =
                 (Arc::clone(self), Schedule::new(&self.scenario, shard, shard_count));
-            let generator =
-                spawn_thread("generator", move || load.generate_batches(schedule, &queue));
-            let (load, is_stopped) = (Arc::clone(self), Arc::clone(&stop.0));
-            let sender = spawn_thread("sender", move || load.send_batches(batches, &is_stopped));
-            threads.spawn_blocking(|| {
-                let request_count = join_thread(sender);
-                join_thread(generator);
-                request_count
-            });
-        }
-        let (request_counts, ()) = tokio::join!(threads.join_all(), self.send_reads());
+            spawn_thread("generator", move || load.generate_batches(schedule, &queues))
+        };
+        let generators: Vec<_> =
+            queues_by_shard.into_iter().enumerate().map(spawn_generator).collect();
+        let (request_counts, ()) = tokio::join!(senders.join_all(), self.send_reads());
+        // The senders have seen every queue close, so this does not block for long.
+        generators.into_iter().for_each(join_thread);
         request_counts.into_iter().sum()
     }
 
-    fn generate_batches(&self, schedule: Schedule, queue: &SyncSender<PreparedBatch<D>>) {
+    fn generate_batches(&self, schedule: Schedule, queues: &[SyncSender<PreparedBatch<D>>]) {
         let unix_origin = get_unix_time() + self.origin.saturating_duration_since(Instant::now());
         for arrival in schedule {
             let lead = (self.origin + arrival.intended).saturating_duration_since(Instant::now());
@@ -166,29 +183,53 @@ impl<D: Driver> OpenLoop<D> {
                 count: arrival.transfer_count,
             };
             let request = D::prepare_request(&self.workload.generate_batch(&description));
+            let queue = &queues[self.threads.get_thread_index(arrival.client as usize)];
             if queue.send((arrival, description, request)).is_err() {
                 return;
             }
         }
     }
 
-    fn send_batches(&self, batches: Receiver<PreparedBatch<D>>, is_stopped: &AtomicBool) -> u64 {
-        // The default slack lets each sleep end 50 microseconds late.
-        let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    /// Sends the batches of one thread's clients, and returns their number.
+    async fn send_batches(self: Arc<Self>, mut queues: Vec<ShardQueue<D>>) -> u64 {
+        let timer = PreciseTimer::new().expect("cannot create a timer");
+        let is_rate_high = compute_peak_rates(&self.scenario).1 > REQUESTS_PER_S_PER_SHARD;
+        let tick_ns = if is_rate_high { SEND_TICK.as_nanos() as u64 } else { 1 };
         let mut request_count = 0;
-        for (arrival, description, request) in batches {
-            let Arrival { intended, transfer_count, is_duplicate, client, .. } = arrival;
-            std::thread::sleep((self.origin + intended).saturating_duration_since(Instant::now()));
-            if is_stopped.load(Ordering::Relaxed) {
-                break;
+        loop {
+            let elapsed = Instant::now().checked_duration_since(self.origin);
+            queues.retain_mut(|queue| {
+                while queue.fetch_batch() {
+                    let is_due = |batch: &mut PreparedBatch<D>| Some(batch.0.intended) <= elapsed;
+                    let Some(batch) = queue.next_batch.take_if(is_due) else { return true };
+                    self.send_batch(batch);
+                    request_count += 1;
+                }
+                false
+            });
+            let compute_wake_time = |queue: &ShardQueue<D>| match &queue.next_batch {
+                Some((arrival, ..)) => {
+                    let intended_ns = arrival.intended.as_nanos() as u64;
+                    self.origin + Duration::from_nanos(intended_ns.next_multiple_of(tick_ns))
+                }
+                None => Instant::now() + EMPTY_QUEUE_POLL_INTERVAL,
+            };
+            let Some(wake_time) = queues.iter().map(compute_wake_time).min() else {
+                return request_count;
+            };
+            if wake_time <= Instant::now() {
+                tokio::task::yield_now().await;
             }
-            let scheduled =
-                ScheduledSend { origin: self.origin, intended, transfer_count, is_duplicate };
-            let client = &self.clients[client as usize];
-            self.runtime.spawn(client.submit_request(description, request, Some(scheduled)));
-            request_count += 1;
+            timer.sleep_until(wake_time).await.expect("cannot wait for the timer");
         }
-        request_count
+    }
+
+    fn send_batch(&self, (arrival, description, request): PreparedBatch<D>) {
+        let Arrival { intended, transfer_count, is_duplicate, client, .. } = arrival;
+        let scheduled =
+            ScheduledSend { origin: self.origin, intended, transfer_count, is_duplicate };
+        let client = &self.clients[client as usize];
+        tokio::spawn(client.submit_request(description, request, Some(scheduled)));
     }
 
     /// Half of the reads go to a random replica, whatever its state, and half to the primary.
@@ -202,7 +243,7 @@ impl<D: Driver> OpenLoop<D> {
             let replica = rng.random_bool(0.5).then_some(replica);
             let ids = [(); ACCOUNTS_PER_READ].map(|()| self.workload.draw_account_id(&mut rng));
             let load = Arc::clone(self);
-            self.runtime.spawn(async move {
+            self.threads.get_runtime(client).spawn(async move {
                 let read = load.clients[client].read_accounts(replica, &ids);
                 tokio::time::timeout(READ_TIMEOUT, read).await
             });
@@ -210,11 +251,16 @@ impl<D: Driver> OpenLoop<D> {
     }
 }
 
-/// Depends only on the scenario, so that a seed gives the same schedule on every machine.
-fn count_shards(scenario: &Scenario) -> usize {
+/// Returns the highest offered transfers per second and requests per second.
+fn compute_peak_rates(scenario: &Scenario) -> (f64, f64) {
     let peak_factor = scenario.get_load_steps().iter().map(|step| step.1).fold(1.0, f64::max);
     let transfers_per_s = scenario.load.transfers_per_s * peak_factor;
-    let requests_per_s = transfers_per_s / scenario.load.get_mean_batch_size();
+    (transfers_per_s, transfers_per_s / scenario.load.get_mean_batch_size())
+}
+
+/// Depends only on the scenario, so that a seed gives the same schedule on every machine.
+fn count_shards(scenario: &Scenario) -> usize {
+    let (transfers_per_s, requests_per_s) = compute_peak_rates(scenario);
     let shard_count = (transfers_per_s / TRANSFERS_PER_S_PER_SHARD)
         .max(requests_per_s / REQUESTS_PER_S_PER_SHARD);
     (shard_count.ceil() as usize).clamp(1, MAX_SHARD_COUNT)

@@ -56,7 +56,7 @@ async fn whole_schedule_is_sent_and_timed_although_nothing_replies() {
         workload: Arc::new(Workload::new(&scenario)),
         clients: (0..3).map(|index| recorder.wrap_driver(index, create_driver())).collect(),
         origin: Instant::now(),
-        runtime: Handle::current(),
+        threads: Arc::new(ClientThreads::start_threads(2).unwrap()),
     });
     let request_count = load.send_requests().await;
     let released = load.origin.elapsed();

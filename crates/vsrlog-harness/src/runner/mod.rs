@@ -1,9 +1,9 @@
 //! Runs a scenario: starts a cluster, loads the accounts, applies the load and the faults, verifies
 //! every answer, and returns the report.
 //!
-//! There are two tokio runtimes. The clients have one to themselves. The other one polls the
-//! replicas and injects faults, so that it keeps its schedule under any load, and so that its
-//! blocking calls delay no reply.
+//! The clients have threads to themselves. Another tokio runtime polls the replicas and injects
+//! faults, so that it keeps its schedule under any load, and so that its blocking calls delay no
+//! reply.
 
 mod cluster;
 mod figures;
@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
@@ -31,7 +31,7 @@ use crate::emulator::Counters;
 use crate::faults::{FaultRecord, Injector};
 use crate::launcher::{GIB, is_in_memory, watch_termination_signals};
 use crate::load::{
-    BatchDescription, LOOKAHEAD, OpenLoop, RecordedClient, Recorder, Workload,
+    BatchDescription, ClientThreads, LOOKAHEAD, OpenLoop, RecordedClient, Recorder, Workload,
     list_preload_batches, submit_batches,
 };
 use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
@@ -45,7 +45,8 @@ const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
 const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
-const MAX_CLIENT_THREAD_COUNT: usize = 12;
+/// A multiple of the number of zones, so that a thread's clients usually share one socket.
+const MAX_CLIENT_THREAD_COUNT: usize = 6;
 
 /// How to run a scenario.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -86,16 +87,13 @@ pub fn run_scenario<D: Driver>(
         ..Report::default()
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let build_runtime = |name: &str, thread_count: usize| {
-        Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name(name)
-            .enable_all()
-            .build()
-    };
-    let client_runtime =
-        build_runtime("clients", (core_count / 3).clamp(2, MAX_CLIENT_THREAD_COUNT))?;
-    let control_runtime = build_runtime("control", 2)?;
+    let thread_count = (core_count / 2).clamp(1, MAX_CLIENT_THREAD_COUNT);
+    let client_threads = Arc::new(ClientThreads::start_threads(thread_count)?);
+    let control_runtime = Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_name("control")
+        .enable_all()
+        .build()?;
     let signal = control_runtime.block_on(async { watch_termination_signals() })?;
 
     let progress = Arc::new(Progress::new());
@@ -106,7 +104,7 @@ pub fn run_scenario<D: Driver>(
         workload: Arc::new(Workload::new(&scaled)),
         scenario: scaled,
         cluster,
-        client_runtime: client_runtime.handle().clone(),
+        client_threads,
         create_driver,
         progress,
         peak_disk_bytes: AtomicU64::new(0),
@@ -119,7 +117,6 @@ pub fn run_scenario<D: Driver>(
         }
     });
     run.progress.clear_status();
-    client_runtime.shutdown_background();
     control_runtime.shutdown_background();
     report.failures.extend(result.ok_or(Interrupted)?.err().map(|error| format!("{error:#}")));
     if !report.failures.is_empty() {
@@ -144,6 +141,7 @@ fn create_connector(config: &Config) -> anyhow::Result<Connector> {
     let options = ClientOptions {
         timeout: REQUEST_TIMEOUT,
         connect_timeout: REQUEST_TIMEOUT,
+        socket_count: 1,
         ..ClientOptions::default()
     };
     Ok(Connector::new(config, options)?)
@@ -153,7 +151,7 @@ struct Run<D> {
     scenario: Arc<Scenario>,
     workload: Arc<Workload>,
     cluster: Cluster,
-    client_runtime: Handle,
+    client_threads: Arc<ClientThreads>,
     create_driver: fn(Client) -> D,
     progress: Arc<Progress>,
     peak_disk_bytes: AtomicU64,
@@ -170,10 +168,9 @@ impl<D: Driver> Run<D> {
 
         // The last history is that of the client that loads the accounts.
         let recorder = Recorder::start_thread(self.scenario.load.clients + 1);
-        let connectors = self.cluster.client_configs.iter().map(create_connector);
-        let connectors = connectors.collect::<anyhow::Result<Vec<_>>>()?;
+        let connectors = self.create_connectors()?;
         // Dropping a client appends to the log, so all are kept until the replicas have stopped.
-        let _loader = self.preload_ledger(&connectors[0], &recorder).await?;
+        let _loader = self.preload_ledger(&connectors, &recorder).await?;
         let clients = self.connect_clients(&connectors, &recorder).await?;
         // The replicas outside the replication quorum may still be working on the preload.
         let preloaded_op = monitor.get_highest_commit();
@@ -186,7 +183,7 @@ impl<D: Driver> Run<D> {
             workload: Arc::clone(&self.workload),
             clients,
             origin: Instant::now() + LOOKAHEAD,
-            runtime: self.client_runtime.clone(),
+            threads: Arc::clone(&self.client_threads),
         });
         let (faults, counters) = self.apply_load(&load, &recorder, &monitor).await?;
         let mut recording = recorder.finish_recording();
@@ -228,20 +225,29 @@ impl<D: Driver> Run<D> {
         Ok(())
     }
 
+    /// Returns a connector for each client thread and zone. Each opens a socket when first used.
+    fn create_connectors(&self) -> anyhow::Result<Vec<Vec<Connector>>> {
+        (0..self.client_threads.count_threads())
+            .map(|_| self.cluster.client_configs.iter().map(create_connector).collect())
+            .collect()
+    }
+
     fn create_client(
         &self,
-        connector: &Connector,
+        connectors: &[Vec<Connector>],
         recorder: &Recorder,
         index: usize,
     ) -> anyhow::Result<RecordedClient<D>> {
-        let _guard = self.client_runtime.enter();
+        let zone = self.scenario.load.get_client_zone(index);
+        let connector = &connectors[self.client_threads.get_thread_index(index)][zone];
+        let _guard = self.client_threads.get_runtime(index).enter();
         Ok(recorder.wrap_driver(index, (self.create_driver)(connector.connect_in_background()?)))
     }
 
     /// Creates the accounts and the id history, and returns the client that did.
     async fn preload_ledger(
         &self,
-        connector: &Connector,
+        connectors: &[Vec<Connector>],
         recorder: &Recorder,
     ) -> anyhow::Result<RecordedClient<D>> {
         let load = &self.scenario.load;
@@ -254,7 +260,7 @@ impl<D: Driver> Run<D> {
             self.progress.show_status(index as f64 / batch_count, &step);
             batch
         });
-        let client = self.create_client(connector, recorder, load.clients)?;
+        let client = self.create_client(connectors, recorder, load.clients)?;
         submit_batches(&client, &self.workload, batches)
             .await
             .context("cannot load the accounts")?;
@@ -264,7 +270,7 @@ impl<D: Driver> Run<D> {
     /// Returns the scenario's clients, each with a registered session.
     async fn connect_clients(
         &self,
-        connectors: &[Connector],
+        connectors: &[Vec<Connector>],
         recorder: &Recorder,
     ) -> anyhow::Result<Vec<RecordedClient<D>>> {
         let load = &self.scenario.load;
@@ -274,8 +280,7 @@ impl<D: Driver> Run<D> {
         while clients.len() < load.clients {
             let index = clients.len() + tasks.len();
             if index < load.clients && tasks.len() < MAX_CONNECTING_CLIENT_COUNT {
-                let client =
-                    self.create_client(&connectors[load.get_client_zone(index)], recorder, index)?;
+                let client = self.create_client(connectors, recorder, index)?;
                 let workload = Arc::clone(&self.workload);
                 tasks.spawn(async move {
                     // A session is registered by its first request. This one changes nothing.

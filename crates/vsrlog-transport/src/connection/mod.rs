@@ -99,10 +99,9 @@ impl Connection {
         profile: Profile,
         now: Instant,
     ) -> Self {
-        let probe_interval = profile.get_max_probe_interval();
-        let ping_at = now + probe_interval;
+        let ping_at = now + profile.get_max_probe_interval();
         Self {
-            prober: Prober::new(get_path_signals(&quic), probe_interval, now),
+            prober: Prober::new(get_path_signals(&quic), profile, now),
             quic,
             owner,
             target,
@@ -220,7 +219,7 @@ impl Connection {
         for writer in &mut self.writers {
             writer.write_queue(&mut self.quic);
         }
-        for _ in 0..SEND_QUANTUM_BATCH_COUNT {
+        for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {
             if socket.is_send_blocked() {
                 break;
             }
@@ -231,7 +230,11 @@ impl Connection {
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
             let Some(transmit) = transmit else { return false };
-            socket.send_batch(&transmit, buffer);
+            if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
+                socket.queue_packet(&transmit, buffer);
+            } else {
+                socket.send_batch(&transmit, buffer);
+            }
             self.prober.handle_sent(now, &self.quic.stats());
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
             if is_dialing || self.prober.should_duplicate(transmit.size) {

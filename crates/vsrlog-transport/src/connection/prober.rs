@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::ConnectionStats;
 
 use crate::congestion::PathSignals;
+use crate::profile::Profile;
 
 /// A peer is given up after this much silence and [`MIN_UNANSWERED_PROBE_COUNT`] probes. The count
 /// keeps a local stall from being blamed on the peer.
@@ -29,6 +30,7 @@ const MAX_DUPLICATED_BATCH_BYTES: usize = 24 << 10;
 pub(super) struct Prober {
     signals: Arc<PathSignals>,
     max_interval: Duration,
+    ack_delay: Duration,
     /// The last packet that must be acknowledged, unless it or a later one has been.
     awaited_packet: Option<u64>,
     is_next_packet_awaited: bool,
@@ -50,10 +52,11 @@ pub(super) enum ProbeAction {
 }
 
 impl Prober {
-    pub(super) fn new(signals: Arc<PathSignals>, max_interval: Duration, now: Instant) -> Self {
+    pub(super) fn new(signals: Arc<PathSignals>, profile: Profile, now: Instant) -> Self {
         Self {
             signals,
-            max_interval,
+            max_interval: profile.get_max_probe_interval(),
+            ack_delay: profile.get_expected_ack_delay(),
             awaited_packet: None,
             is_next_packet_awaited: false,
             silent_since: now,
@@ -127,7 +130,7 @@ impl Prober {
         let min_interval = if self.is_lossy() {
             (rtt / 4).max(MIN_LOSSY_PROBE_INTERVAL)
         } else {
-            compute_ack_timeout(rtt)
+            compute_ack_timeout(rtt) + self.ack_delay
         };
         let silence = self.last_sent_at.saturating_duration_since(self.silent_since);
         Some(self.last_sent_at + (silence / 4).max(min_interval).min(self.max_interval))

@@ -2,7 +2,8 @@
 //! logging, and its sends never block.
 //!
 //! It handles every event that is ready before it polls for actions, so batches grow with load and
-//! need no timer.
+//! need no timer. Only at a high rate of client messages does it pause between batches: each batch
+//! becomes a `Prepare`, which wakes several threads of every backup.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
 use vsrlog_core::types::{ClientAddress, Instant};
 use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, ReplicaStatus, TraceEvent};
-use vsrlog_transport::{ReplicaEvent, ReplicaTransport};
+use vsrlog_transport::{ReplicaEvent, ReplicaTransport, WakeModerator};
 
 use super::lifecycle::Lifecycle;
 use crate::clock::Clock;
@@ -22,6 +23,9 @@ use crate::clock::Clock;
 const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
 /// The age that the published status may reach, and the time that a stop request may wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
+/// From this rate of client messages on, a batch starts once per interval.
+const MODERATION_MESSAGES_PER_S: u32 = 25_000;
+const MODERATION_INTERVAL: Duration = Duration::from_micros(300);
 
 pub(super) enum Event {
     Transport(ReplicaEvent),
@@ -46,8 +50,10 @@ pub(super) struct ProtocolThread {
 impl ProtocolThread {
     pub(super) fn run_loop(mut self, lifecycle: &Lifecycle) {
         let mut status_time = Instant(0);
+        let mut moderator = WakeModerator::new(MODERATION_MESSAGES_PER_S, MODERATION_INTERVAL);
         while !lifecycle.is_stopping() {
             self.perform_actions();
+            moderator.pause_if_active();
             let deadline = self.replica.get_next_deadline().min(status_time);
             let mut next_event =
                 self.events.recv_deadline(self.clock.convert_instant(deadline)).ok();
@@ -55,6 +61,9 @@ impl ProtocolThread {
             self.replica.handle_time(now);
             let mut message_count = 0;
             while let Some(event) = next_event.take() {
+                if let Event::Transport(ReplicaEvent::ClientMessages(_, messages)) = &event {
+                    moderator.record_events(messages.len());
+                }
                 message_count += self.handle_event(event).max(1);
                 if message_count < MAX_BATCH_MESSAGE_COUNT {
                     next_event = self.events.try_recv().ok();

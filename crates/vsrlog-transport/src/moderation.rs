@@ -1,0 +1,81 @@
+//! Interrupt moderation for an event loop.
+//!
+//! Waking a thread costs several times as much as handling a small message. A loop that wakes for
+//! each event batches only once it is saturated, and then has no reserve. Above a threshold rate a
+//! moderated loop instead wakes once per interval, and everything downstream of it gets batches.
+//! Below the threshold it adds no delay. See `journal/small-requests.md`.
+
+use std::time::{Duration, Instant};
+
+/// The rate is measured over this period, so that a single burst does not start moderation.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+
+/// Limits how often an event loop wakes while its event rate is high.
+#[derive(Clone, Debug)]
+pub struct WakeModerator {
+    min_events_per_s: f64,
+    interval: Duration,
+    sample_started_at: Instant,
+    sample_event_count: usize,
+    is_active: bool,
+    resumed_at: Instant,
+}
+
+impl WakeModerator {
+    /// From `min_events_per_s` on, pauses will end at least `interval` apart.
+    pub fn new(min_events_per_s: u32, interval: Duration) -> Self {
+        let now = Instant::now();
+        Self {
+            min_events_per_s: min_events_per_s.into(),
+            interval,
+            sample_started_at: now,
+            sample_event_count: 0,
+            is_active: false,
+            resumed_at: now,
+        }
+    }
+
+    /// Adds `event_count` events to the measured rate.
+    pub fn record_events(&mut self, event_count: usize) {
+        self.sample_event_count += event_count;
+    }
+
+    /// Sleeps for the remainder of the interval if the rate is high. A loop calls this when it has
+    /// no more work, before it waits for events.
+    pub fn pause_if_active(&mut self) {
+        std::thread::sleep(self.compute_pause(Instant::now()));
+    }
+
+    fn compute_pause(&mut self, now: Instant) -> Duration {
+        let elapsed = now.saturating_duration_since(self.sample_started_at);
+        if elapsed >= SAMPLE_PERIOD {
+            let event_count = std::mem::take(&mut self.sample_event_count);
+            self.is_active = event_count as f64 >= self.min_events_per_s * elapsed.as_secs_f64();
+            self.sample_started_at = now;
+        }
+        if !self.is_active {
+            return Duration::ZERO;
+        }
+        self.resumed_at = now.max(self.resumed_at + self.interval);
+        self.resumed_at - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pauses_only_while_the_rate_is_high() {
+        let interval = Duration::from_micros(200);
+        let mut moderator = WakeModerator::new(10_000, interval);
+        let mut now = moderator.sample_started_at;
+        for (event_count, is_active) in [(199, false), (201, true), (199, false)] {
+            moderator.record_events(event_count);
+            now += SAMPLE_PERIOD;
+            assert_eq!(moderator.compute_pause(now), Duration::ZERO, "the interval has passed");
+            let expected = if is_active { interval * 3 / 4 } else { Duration::ZERO };
+            assert_eq!(moderator.compute_pause(now + interval / 4), expected);
+        }
+    }
+}
