@@ -276,7 +276,20 @@ impl ProtocolChecker {
             Payload::PrepareOk(prepare_ok) => {
                 self.check_acknowledgement(status, view, prepare_ok.op)
             }
-            Payload::Prepare(_, entries) => self.observe_entries(now, status, entries),
+            Payload::Prepare(prepare, entries) => {
+                self.observe_entries(now, status, entries);
+                // The receiver may take the entries as committed, by the sender's commit number.
+                let head = &self.replicas[status.id.to_index()].issued_head;
+                assert!(
+                    prepare.transfer_id == 0
+                        || self.log.contains_entry(
+                            head,
+                            entries.get_head().view,
+                            entries.get_last_op()
+                        ),
+                    "{name} serves {entries:?}, which are not in its log"
+                );
+            }
             Payload::DoViewChange(vote, _) => {
                 let record = &self.replicas[status.id.to_index()];
                 assert!(

@@ -81,6 +81,8 @@ pub(super) enum FaultEnd {
     Boot(ReplicaId),
     Resume(ReplicaId),
     ResumeStage(ReplicaId, Stage),
+    /// Like `ResumeStage`, but the stall does not count as an active fault.
+    ResumeReads(ReplicaId),
     ResetClockRate(ReplicaId),
     RestoreDeterminism(ReplicaId),
     RestoreLinks(Vec<(Node, Node)>),
@@ -98,7 +100,13 @@ pub(super) enum FaultEnd {
 impl FaultEnd {
     /// Returns whether the cluster is impaired until this end.
     fn is_active(&self) -> bool {
-        !matches!(self, Self::ReplayPackets(_) | Self::RollBack(_) | Self::RestoreDeterminism(_))
+        !matches!(
+            self,
+            Self::ReplayPackets(_)
+                | Self::RollBack(_)
+                | Self::ResumeReads(_)
+                | Self::RestoreDeterminism(_)
+        )
     }
 }
 
@@ -205,6 +213,7 @@ impl Driver {
             FaultEnd::Boot(replica) => self.boot_replica(replica),
             FaultEnd::Resume(replica) => self.cluster.resume_replica(replica),
             FaultEnd::ResumeStage(replica, stage) => self.cluster.resume_stage(replica, stage),
+            FaultEnd::ResumeReads(replica) => self.cluster.resume_stage(replica, Stage::Read),
             FaultEnd::ResetClockRate(replica) => self.cluster.set_clock_rate(replica, 100),
             FaultEnd::RestoreDeterminism(replica) => self.cluster.set_nondeterminism(replica, None),
             FaultEnd::RestoreLinks(links) => {

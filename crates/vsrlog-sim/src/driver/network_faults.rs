@@ -5,6 +5,7 @@ use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
 use super::faults::FaultEnd;
+use crate::cluster::Stage;
 use crate::network::{LinkState, Node, Packet};
 use crate::random::RngExt;
 
@@ -181,6 +182,14 @@ impl Driver {
             matches!(packet.message.payload, Payload::Prepare(..))
                 && matches!(packet.destination, Node::Replica(other) if !holders.contains(other))
         });
+        // A read of the suffix for a peer then spans its truncation.
+        if self.rng.draw_chance(0.2) {
+            for holder in holders.iter() {
+                self.cluster.stall_stage(holder, Stage::Read);
+                let duration = self.draw_timeouts(4.0, 16.0);
+                self.schedule_end_after(duration, FaultEnd::ResumeReads(holder));
+            }
+        }
         self.start_calls();
         let delay = self.draw_timeouts(0.1, 1.0);
         self.schedule_end_after(delay, FaultEnd::FailPrimary(rule, primary));

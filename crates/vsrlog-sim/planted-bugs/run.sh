@@ -1,0 +1,80 @@
+#!/usr/bin/env bash
+# Applies each patch of this directory in turn to a temporary copy of the checkout, and reports how
+# many seeds the simulator took to catch it. Fails if one survives, does not apply or does not build.
+#
+# usage: run.sh [NAME...]   only these patches; the default is all
+#        run.sh --check     only checks that every patch applies
+#
+# MAX_SEEDS  the number of seeds per patch (default: 50000)
+# THREADS    the number of threads of the simulator (default: all cores)
+set -euo pipefail
+
+patch_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+checkout=$(cd "$patch_directory/../../.." && pwd)
+max_seeds=${MAX_SEEDS:-50000}
+
+copy=$(mktemp -d)
+trap 'rm -rf "$copy"' EXIT
+cp -R "$checkout/Cargo.toml" "$checkout/Cargo.lock" "$checkout/crates" "$copy"
+cd "$copy"
+# Inside another repository, git would skip the paths of a patch without an error.
+export GIT_CEILING_DIRECTORIES=${copy%/*}
+unset GIT_DIR GIT_WORK_TREE
+patches=("$copy"/crates/vsrlog-sim/planted-bugs/*.patch)
+
+if [[ ${1:-} == --check ]]; then
+    status=0
+    for patch in "${patches[@]}"; do
+        git apply --check "$patch" || { echo "${patch##*/} no longer applies" >&2; status=1; }
+    done
+    exit $status
+elif (($# > 0)); then
+    patches=()
+    for name in "$@"; do
+        patches+=("$copy/crates/vsrlog-sim/planted-bugs/$name.patch")
+    done
+fi
+
+export CARGO_TARGET_DIR=$copy/target CARGO_INCREMENTAL=1
+export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
+
+build_simulator() {
+    cargo build --release --locked -p vsrlog-sim --bin vsrlog-sim 2>build.log ||
+        { cat build.log >&2; return 1; }
+}
+
+# Prints the lowest failing seed below $1 and its violation, or nothing if all of them pass.
+find_failure() {
+    local output
+    output=$(target/release/vsrlog-sim --seed-count "$1" ${THREADS:+--threads "$THREADS"} \
+        2>/dev/null) && return
+    awk '/^seed [0-9]+ failed: / && !count++ { sub(/^seed /, ""); sub(/ failed:/, ""); print }' <<<"$output"
+}
+
+failure_count=0
+needed_seed_count=0
+printf '%-44s %8s  %s\n' "planted bug" seeds violation
+for patch in "${patches[@]}"; do
+    git apply "$patch"
+    build_simulator
+    read -r seed violation <<<"$(find_failure "$max_seeds")"
+    git apply --reverse "$patch"
+    if [[ -n $seed ]]; then
+        printf '%-44s %8d  %.110s\n' "$(basename "$patch" .patch)" $((seed + 1)) "$violation"
+        needed_seed_count=$((seed >= needed_seed_count ? seed + 1 : needed_seed_count))
+    else
+        printf '%-44s SURVIVED %d seeds\n' "$(basename "$patch" .patch)" "$max_seeds"
+        failure_count=$((failure_count + 1))
+    fi
+done
+
+# A seed that fails without a patch proves nothing about the patch.
+build_simulator
+if ! target/release/vsrlog-sim --seed-count $needed_seed_count ${THREADS:+--threads "$THREADS"} \
+    >unpatched.log 2>/dev/null; then
+    cat unpatched.log
+    echo "the first $needed_seed_count seeds do not pass without a patch"
+    exit 1
+fi
+echo "$((${#patches[@]} - failure_count)) of ${#patches[@]} planted bugs were caught"
+((failure_count == 0))
