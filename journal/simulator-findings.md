@@ -12,7 +12,7 @@ entry was in the selected log and had no other copy, so every view change waited
 although the disk had long been able to read it again.
 
 Fix: `replica/salvage.rs` reads unrepaired entries again once per timeout, and rewrites them if that
-succeeds. A read error during the boot scan is still remembered by storage until the next restart.
+succeeds. Findings 5 and 6 are the same mistake in two other places.
 
 Test: `entries_are_read_again_after_a_transient_error_on_every_replica`.
 
@@ -66,3 +66,76 @@ restarts.
 
 Tests: `p11_repair_does_not_resonate_with_periodic_loss` and
 `p11_control_messages_do_not_resonate_with_periodic_loss`.
+
+## 4. A state transfer never began, because views changed faster than its timeout
+
+Seed 2,645; no progress.
+
+Two of five replicas were empty, and one entry before the checkpoint was damaged on the other three.
+The empty ones needed the checkpoint, and fall back to it after waiting 16 timeouts for an entry. A
+commit needed four replicas, so every primary resigned after one timeout, and each new view restarted
+the wait.
+
+Fix: the waiting time belongs to the op and not to the view. It accumulates only while the op is
+needed and a peer is linked, so a replica that returns from a partition still tries the log first.
+
+Test: `state_transfer_begins_although_views_change_faster_than_its_timeout`.
+
+## 5. A transient read error deleted a chunk
+
+Found by reading, while defining what counts as an intact copy. The seeds had excused it: the chunk
+was really gone afterwards, so waiting looked correct.
+
+The store freed any chunk that it failed to read. With one replica, or with errors on every holder,
+that destroyed the only copy of a checkpoint whose log was already trimmed.
+
+Fix: a chunk with a wrong checksum is still freed, but one with a medium error keeps its blocks and is
+only reported as missing. While no peer supplies a chunk, the replica reads it again once per timeout.
+
+Test: `only_copy_of_a_chunk_survives_a_transient_read_error`.
+
+## 6. A transient read error during the boot hid entries until the next boot
+
+Known from finding 1, and excused in the same way: the simulator asked the running storage what it
+could read. It now asks a fresh scan of the disk too.
+
+The scan left a gap in the index, so reading again never reached the disk. Options: more attempts at
+boot only move the limit, and failing the boot turns permanent damage into a crash loop. The choice
+(`rescan.rs`): storage remembers the unreadable blocks and retries one per step of its scrubber. When
+one succeeds, it scans the log as of the boot again and rewrites the entries that fill the gaps.
+
+Not covered: a superblock or a page of the chunk index whose every copy fails at boot counts as lost,
+and is overwritten.
+
+Test: `only_copy_of_an_entry_survives_a_transient_read_error_during_the_boot`.
+
+## 7. A wrong replica and its copy stopped the correct one
+
+Found by reading, when the checker had to say which replica may stop. The planted bug
+`checkpoint-copy-outvotes-correct-replica` is the old behavior.
+
+Of three replicas, B has a wrong state, and C fetches B's checkpoint. From then on B and C agree, and A
+stopped with the advice to erase its disk: the only correct one. Ignoring the transferred manifest was
+not enough, because C's replies and its next checkpoint repeat B's error.
+
+Options: fetching only a checkpoint that a majority announces would end transfers for a state machine
+that serializes a `HashMap`. Storing the origin of a checkpoint in the superblock would keep the vote
+of a restarted replica, at the price of a format field. The choice: a restored state counts towards a
+majority only after its manifest has equalled those of an independent majority, or of all replicas,
+which normally takes one heartbeat. The cost: if a divergence arises while a replica is down, and the
+majority depends on that replica, the divergence is reported and nobody stops.
+
+The first version of the fix treated two equal reports without dissent as agreement. Seed 10,551
+showed that this hid the third, different report for the same op.
+
+Test: `wrong_replica_and_its_copy_do_not_outvote_the_correct_one`.
+
+## 8. A lost entry before the checkpoint blocked the repair of later ones
+
+Found by reading. Damaged entries that were already applied were repaired lowest first. One before the
+checkpoint, which nobody needs, may have no copy left; entries after the checkpoint, which a restart
+needs, then stayed damaged until the next checkpoint.
+
+Fix: entries after the checkpoint come first.
+
+Test: `lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones`.

@@ -56,13 +56,14 @@ impl Cluster {
             return self.crash_replica(replica);
         };
         let mut stages = vec![
-            (Stage::Write, process.writes.len(), 4),
-            (Stage::Checkpoint, process.workers.jobs.len(), 16),
-            (Stage::Chunk, process.workers.chunk_commands.len(), 4),
+            (Stage::Write, process.writes.len(), 1),
+            (Stage::Checkpoint, process.workers.jobs.len(), 4),
+            (Stage::Chunk, process.workers.chunk_commands.len(), 1),
         ];
         stages.retain(|&(_, queued_count, _)| queued_count > 0);
-        if let Some((stage, _, max_operation_count)) = self.rng.choice(stages) {
-            let operation_count = self.rng.draw_scaled(0, max_operation_count);
+        if let Some((stage, _, scale)) = self.rng.choice(stages) {
+            let operation_count =
+                self.rng.draw_element(&[0, 0, 0, 1, 1, 2, 3, 4]) * scale + self.rng.u64(..scale);
             self.get_disk(replica).get_memory().schedule_power_loss(operation_count);
             let mark = match stage {
                 Stage::Checkpoint => {
