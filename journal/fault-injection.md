@@ -34,6 +34,21 @@ at 250 MiB/s.
 | Truncate the log afterwards | Depends on the format, and is wrong once segments are recycled. |
 | Copy the replica that the target stands for at `copy_at_s` | Chosen. If the target has moved by `at_s`, the run fails instead of passing an easier test. |
 
+Once space is recycled, copying the files one by one is wrong in two ways. A segment can be renamed and a
+chunk overwritten under the copy. And a spare that fills meanwhile holds records that are newer than the
+copied superblock, so the replica would notice the rollback and start empty, which is the `erase` test again.
+
+| Option | Verdict |
+|---|---|
+| SIGSTOP during the copy | About 2 GB at 250 MiB/s stops the primary for 8 s. |
+| Hold back renames and chunk writes in the `Disk` wrapper | Delays checkpoints, and with them apply. |
+| Start again whenever a checkpoint completes | Never ends if the copy takes longer than the interval. |
+| List the used blocks, copy them, list again, and copy only the difference | Chosen. Each pass is shorter while the copy is faster than the replica's writes. |
+
+`corrupt` used to take any nonzero block as used. Recycled segments and freed chunks are nonzero too, so it
+now draws from the same list, `vsrlog_storage::list_used_blocks`. That reads the metadata and the last segment;
+opening the log would read all of it at full speed beside the other replicas' writes.
+
 ## Overlapping faults
 
 Undoing a fault by its inverse breaks when two overlap, as in `loss_30_failover.toml`. Each fault
