@@ -12,7 +12,6 @@ use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, Ch
 use vsrlog_core::checkpoint::{Manifest, MemoryChunkStore};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::types::{OpNumber, ReplicaId};
-use vsrlog_storage::DiskChunkStore;
 
 use super::bounds::check_bound;
 use super::log::LogChecker;
@@ -38,8 +37,8 @@ pub(crate) struct CheckpointChecker {
 
 impl CheckpointChecker {
     /// Returns a store that passes every call to `store`, and checks what it reads.
-    pub(crate) fn observe_store(&self, store: &Arc<DiskChunkStore>) -> Arc<dyn ChunkStore> {
-        Arc::new(ObservedStore { store: Arc::clone(store), archive: Arc::clone(&self.archive) })
+    pub(crate) fn observe_store(&self, store: Arc<dyn ChunkStore>) -> Arc<dyn ChunkStore> {
+        Arc::new(ObservedStore { store, archive: Arc::clone(&self.archive) })
     }
 
     /// Checks a checkpoint that `replica` saves, resets its log to, or finds at a boot.
@@ -107,7 +106,7 @@ impl CheckpointChecker {
 }
 
 struct ObservedStore {
-    store: Arc<DiskChunkStore>,
+    store: Arc<dyn ChunkStore>,
     archive: Arc<MemoryChunkStore>,
 }
 

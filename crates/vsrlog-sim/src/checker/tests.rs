@@ -1,5 +1,10 @@
 //! Each test feeds a checker one violation that the real code cannot be made to commit.
 
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointWriter, MemoryChunkStore,
+};
 use vsrlog_core::client::{CallError, Execution as Effect, Reply};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, Standing, StartView};
@@ -13,12 +18,13 @@ use vsrlog_core::{
 };
 
 use super::bounds::QueueSizes;
+use super::checkpoints::CheckpointChecker;
 use super::history::{CallKind, HistoryChecker};
 use super::log::LogChecker;
 use super::protocol::ProtocolChecker;
 use super::restart::RestartChecker;
 use crate::disk::SimulatedDisk;
-use crate::state_machine::{CallId, HashChain, encode_call};
+use crate::state_machine::{CallId, HashChain, State, encode_call};
 use crate::{A, B, C, ClientId};
 
 const ZONES: [u8; 3] = [0, 1, 2];
@@ -293,4 +299,49 @@ fn reply_with_a_wrong_op_is_caught() {
     let (mut history, [first, _]) = create_history();
     let reply = execute_calls(&mut history, &[first]).unwrap();
     history.record_result(first, Ok(Reply { op: OpNumber(2), ..reply }));
+}
+
+#[test]
+#[should_panic(expected = "is not the state at op 1")]
+fn wrong_restored_state_is_caught() {
+    let (mut history, [first, _]) = create_history();
+    execute_calls(&mut history, &[first]);
+    history.check_restored_state(OpNumber(1), State::default());
+}
+
+/// Commits a `Checkpoint` entry, and checks one checkpoint of it for each of `values`.
+fn check_checkpoints(values: &[u8]) -> (CheckpointChecker, CheckpointDescriptor) {
+    let (mut log, [start, request]) = create_log(&ZONES);
+    let head = append_entry(&mut log, &request, 1, EntryKind::Checkpoint, 0);
+    acknowledge_head(&mut log, &[A, B], &head);
+    let mut checker = CheckpointChecker::default();
+    let previous = Checkpoint::new(checker.observe_store(Arc::new(MemoryChunkStore::default())));
+    let mut descriptor =
+        CheckpointDescriptor { head, view_start_op: start.op, ..Default::default() };
+    for value in values {
+        let mut writer = CheckpointWriter::new(&previous);
+        writer.write_value(value).unwrap();
+        descriptor.manifest = writer.finish_checkpoint().unwrap().1;
+        checker.check_descriptor(&log, A, &descriptor);
+    }
+    (checker, descriptor)
+}
+
+#[test]
+#[should_panic(expected = "the checkpoint of A at op 3 differs")]
+fn different_manifests_at_one_op_are_caught() {
+    check_checkpoints(&[1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "of its checkpoint at op 3, without a disk fault")]
+fn missing_chunk_is_caught() {
+    let (checker, descriptor) = check_checkpoints(&[1, 1]);
+    checker.check_stored_chunks(A, &descriptor, &MemoryChunkStore::default());
+}
+
+#[test]
+#[should_panic(expected = "A trims op 1, which no checkpoint covers")]
+fn trimming_without_a_checkpoint_is_caught() {
+    ProtocolChecker::new(&ZONES, ProtocolConfig::default()).check_trimmed_op(A, OpNumber(1));
 }

@@ -147,7 +147,7 @@ impl Cluster {
         host.boot_count += 1;
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (self.membership.clone(), self.options.protocol.clone());
-        let store = self.protocol.checkpoints.observe_store(&storage.chunks);
+        let store = self.protocol.checkpoints.observe_store(Arc::clone(&storage.chunks) as _);
         let executor = Executor::new(
             id,
             &config,
