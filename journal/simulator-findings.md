@@ -139,3 +139,17 @@ needs, then stayed damaged until the next checkpoint.
 Fix: entries after the checkpoint come first.
 
 Test: `lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones`.
+
+## 9. A new checkpoint relied on a damaged copy of a chunk that it had just computed
+
+Seed 22,716; no progress.
+
+One chunk was damaged on all five replicas. One of them lost its superblock, applied the log from op 1
+and computed that chunk again. The store skipped the write because it listed a chunk of that name, so
+the only correct bytes in the cluster were dropped. Garbage is not scrubbed, so the same can happen to
+any chunk that returns to a checkpoint.
+
+Fix: `write_chunk` reads an existing copy before it relies on it. A chunk that a snapshot leaves alone
+still costs nothing.
+
+Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.

@@ -53,17 +53,17 @@ find_failure() {
 
 failure_count=0
 needed_seed_count=0
-printf '%-44s %8s  %s\n' "planted bug" seeds violation
+printf '%-48s %8s  %s\n' "planted bug" seeds violation
 for patch in "${patches[@]}"; do
     git apply "$patch"
     build_simulator
     read -r seed violation <<<"$(find_failure "$max_seeds")"
     git apply --reverse "$patch"
     if [[ -n $seed ]]; then
-        printf '%-44s %8d  %.110s\n' "$(basename "$patch" .patch)" $((seed + 1)) "$violation"
+        printf '%-48s %8d  %.110s\n' "$(basename "$patch" .patch)" $((seed + 1)) "$violation"
         needed_seed_count=$((seed >= needed_seed_count ? seed + 1 : needed_seed_count))
     else
-        printf '%-44s SURVIVED %d seeds\n' "$(basename "$patch" .patch)" "$max_seeds"
+        printf '%-48s SURVIVED %d seeds\n' "$(basename "$patch" .patch)" "$max_seeds"
         failure_count=$((failure_count + 1))
     fi
 done

@@ -8,7 +8,7 @@ use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_sim::{
     A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, get_true_wall_time,
 };
-use vsrlog_storage::BLOCK_SIZE;
+use vsrlog_storage::{BLOCK_SIZE, SUPERBLOCK_FILE_NAMES};
 
 fn start_three_replicas(protocol: ProtocolConfig) -> Cluster {
     Cluster::start(ClusterOptions { zones: vec![0, 1, 2], protocol, ..Default::default() })
@@ -202,4 +202,23 @@ fn lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones() {
     cluster.run_for(Duration::from_secs(1));
 
     assert_eq!(cluster.list_damaged_ops(C), [lost_op]);
+}
+
+#[test]
+fn recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk() {
+    let mut cluster = Cluster::start(create_retaining_options(vec![0, 1, 2]));
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.wait_for_convergence();
+    let root = cluster.get_status(A).checkpoint.manifest;
+    assert!([A, B, C].into_iter().all(|replica| cluster.corrupt_chunk(replica, root)));
+
+    // Without its superblock, C keeps its chunks and applies the log from op 1.
+    cluster.crash_replica(C);
+    SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| cluster.get_disk(C).remove_file(name));
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint_count == 1);
+
+    assert_eq!(cluster.get_status(C).checkpoint.manifest, root);
+    assert_eq!(cluster.list_damaged_chunks(C), []);
 }

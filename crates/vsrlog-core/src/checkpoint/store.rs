@@ -87,8 +87,8 @@ pub trait ChunkStore: Send + Sync {
     /// Returns whether the chunk is stored and not known to be damaged. Does no I/O.
     fn contains_chunk(&self, id: ChunkId) -> bool;
 
-    /// Stores `bytes`, whose name is `id`, unless the store contains them already. The chunk can be
-    /// read on return.
+    /// Stores `bytes`, whose name is `id`, unless the store has a copy that it finds intact. The
+    /// chunk can be read on return.
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError>;
 
     /// Reads a range of bytes from each of several chunks, in parallel where that is faster. Every

@@ -35,6 +35,8 @@ struct ReplicaRecord {
     view: View,
     commit: OpNumber,
     is_verified: bool,
+    /// The op of the last checkpoint that the executor was told to restore.
+    restored_op: OpNumber,
     /// Whether its state or a checkpoint that it saved has differed from the correct one.
     has_deviated: bool,
     queues: QueueSizes,
@@ -162,6 +164,7 @@ impl ProtocolChecker {
             view: stored.durable_state.view,
             commit: stored.commit,
             is_verified: false,
+            restored_op: OpNumber(0),
             queues: QueueSizes::default(),
         };
     }
@@ -240,6 +243,9 @@ impl ProtocolChecker {
                 Action::Execute(ExecutorCommand::Apply(entries)) => {
                     entries.iter().for_each(|entry| self.log.check_applied_entry(status.id, entry));
                 }
+                Action::Execute(ExecutorCommand::Restore(checkpoint)) => {
+                    self.replicas[status.id.to_index()].restored_op = checkpoint.head.op;
+                }
                 Action::Execute(ExecutorCommand::Read { .. }) => require_verified(status, "a read"),
                 _ => {}
             }
@@ -257,6 +263,11 @@ impl ProtocolChecker {
             assert!(is_committed, "{name} takes op {commit} as committed, which it is not");
             check_commit_view(&self.log, status.id, commit, view);
         }
+        assert!(
+            !(OpNumber(1)..record.restored_op).contains(&status.applied_op),
+            "{name} reports op {} as applied, from a state that it has replaced",
+            status.applied_op
+        );
         let is_verified = status.standing == Standing::Verified;
         if is_verified && !record.is_verified {
             require_complete(status.id, record, "becomes verified");

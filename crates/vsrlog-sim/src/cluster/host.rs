@@ -426,7 +426,10 @@ impl Cluster {
     fn check_log_size(&self, replica: ReplicaId) {
         let (host, options) = (&self.hosts[replica.to_index()], &self.options.storage);
         let (total_size, max_file_size) = host.disk.measure_log_files();
-        let limit = host.max_log_size + (options.spare_segment_count as u64 + 3) * max_file_size;
+        // A segment that was enlarged for one entry keeps its size when it is recycled.
+        let max_file_count =
+            host.max_log_size / options.segment_size + options.spare_segment_count as u64 + 3;
+        let limit = max_file_count * max_file_size;
         check_bound("the WAL on disk", total_size as usize, limit as usize);
         let trimmed_op = host.get_process().storage.writer.get_trimmed_op();
         let checkpoint_op = self.protocol.get_saved_checkpoint(replica).head.op;

@@ -240,8 +240,10 @@ impl ChunkStore for DiskChunkStore {
                 "cannot store {size} bytes as {id:?}; a chunk has at most {MAX_CHUNK_SIZE} bytes"
             )));
         }
-        if self.contains_chunk(id) {
-            return Ok(());
+        // A stored copy may have latent damage, and `bytes` may be the last chance to replace it.
+        match self.read_range(id, &(0..size)) {
+            Err(CheckpointError::Unavailable(_)) => {}
+            result => return result.map(drop),
         }
         let reservation = self.reserve_space(count_chunk_blocks(id))?;
         let result = self.write_content(id, bytes, reservation.blocks.start);
