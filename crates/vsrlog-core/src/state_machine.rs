@@ -24,7 +24,8 @@ impl ApplyContext {
 ///
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
 /// applies the log from there. A state that fits in memory needs only the four required methods.
-/// The others let a state machine leave most of its state in the checkpoint's chunks.
+/// The others let a state machine leave most of its state in the checkpoint's chunks, and move work
+/// off the path from commit to reply.
 pub trait StateMachine {
     /// Applies a committed request and returns its reply.
     ///
@@ -54,6 +55,10 @@ pub trait StateMachine {
     ///
     /// The time of this call differs between replicas and must not affect any reply or snapshot.
     fn finish_checkpoint(&mut self) {}
+
+    /// Follows each [`StateMachine::apply`], after its reply has been sent and before any other call.
+    /// Work on which the reply does not depend can be left until here.
+    fn finish_request(&mut self) {}
 
     /// Shows a large request while it waits for its commit and the state machine is idle, so that
     /// lookups can be done ahead. It may change only caches: the request may never be applied, others

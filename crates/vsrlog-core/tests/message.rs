@@ -109,7 +109,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::Register(Register { nonce }),
         Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),
-        Payload::AwaitReply(AwaitReply { session, number }),
+        Payload::AwaitReply(AwaitReply { session }),
         Payload::CloseSession(CloseSession { session }),
         Payload::Read(Read { read_id: 1 }, body.clone()),
         Payload::RequestStatus(StatusQuery { query_id: 1 }),

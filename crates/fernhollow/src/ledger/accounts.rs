@@ -12,6 +12,9 @@ use crate::table::{
     AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
 };
 
+/// The number of postings whose totals are prefetched together.
+const POSTING_GROUP_SIZE: usize = 256;
+
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
 
@@ -37,12 +40,36 @@ pub(super) struct FoundAccount {
     pub(super) row: AccountRow,
 }
 
+impl FoundAccount {
+    #[inline(always)]
+    pub(super) fn is_limited(&self) -> bool {
+        self.fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
+    }
+}
+
+/// An amount to add to one of the totals of an account.
+#[derive(Clone, Copy)]
+pub(super) struct Posting {
+    pub(super) row: AccountRow,
+    pub(super) is_debit: bool,
+    pub(super) amount: u64,
+}
+
 /// A lookup on its way through the stages of the pipeline.
 #[derive(Clone, Copy, Default)]
 pub(super) struct AccountLookup {
     pub(super) hash: IdHash,
     /// A row whose id has `hash`.
     candidate: Option<AccountRow>,
+    skips_totals: bool,
+}
+
+impl AccountLookup {
+    /// Returns a lookup that loads only the account's fields.
+    #[inline(always)]
+    pub(super) fn without_totals(self) -> Self {
+        Self { skips_totals: true, ..self }
+    }
 }
 
 pub(super) struct AccountTable {
@@ -50,6 +77,8 @@ pub(super) struct AccountTable {
     totals: Column<Totals>,
     index: HashIndex,
     index_pool: IndexPool,
+    /// Postings of the current request that are not yet in `totals`.
+    deferred_postings: Vec<Posting>,
 }
 
 impl AccountTable {
@@ -60,6 +89,7 @@ impl AccountTable {
             totals: Column::new(capacity)?,
             index: HashIndex::new(&mut index_pool, capacity),
             index_pool,
+            deferred_postings: Vec::new(),
         })
     }
 
@@ -81,7 +111,7 @@ impl AccountTable {
         load_fields: impl FnOnce(&mut [AccountFields]) -> Result<(), E> + Send,
         load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
     ) -> Result<(), E> {
-        let Self { fields, totals, index, index_pool } = self;
+        let Self { fields, totals, index, index_pool, .. } = self;
         let (fields, totals) =
             (fields.append_rows(account_count), totals.append_rows(account_count));
         thread::scope(|scope| {
@@ -98,7 +128,7 @@ impl AccountTable {
     #[inline(always)]
     pub(super) fn begin_lookup(&self, hash: IdHash, queue: &mut PrefetchQueue) -> AccountLookup {
         self.index.prefetch_bucket(&self.index_pool, hash, queue);
-        AccountLookup { hash, candidate: None }
+        AccountLookup { hash, ..AccountLookup::default() }
     }
 
     /// The second stage: reads the bucket, and starts loading the row or the next bucket.
@@ -106,7 +136,7 @@ impl AccountTable {
     pub(super) fn probe_first_bucket(&self, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
         lookup.candidate =
             self.index.probe_first_bucket(&self.index_pool, lookup.hash, queue, |row, queue| {
-                self.prefetch_row(row, queue)
+                self.prefetch_row(row, lookup.skips_totals, queue)
             });
     }
 
@@ -119,7 +149,7 @@ impl AccountTable {
     ) {
         if lookup.candidate.is_none() {
             lookup.candidate = self.index.find_row(&self.index_pool, lookup.hash, |row| {
-                self.prefetch_row(row, queue);
+                self.prefetch_row(row, lookup.skips_totals, queue);
                 true
             });
         }
@@ -141,12 +171,14 @@ impl AccountTable {
     }
 
     #[inline(always)]
-    fn prefetch_row(&self, row: AccountRow, queue: &mut PrefetchQueue) {
+    fn prefetch_row(&self, row: AccountRow, skips_totals: bool, queue: &mut PrefetchQueue) {
         let fields = self.fields.as_ptr().wrapping_add(row as usize);
         queue.push_address(fields);
         // A quarter of the rows end in the next cache line.
         queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
-        self.prefetch_totals(row, queue);
+        if !skips_totals {
+            self.prefetch_totals(row, queue);
+        }
     }
 
     pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {
@@ -172,9 +204,33 @@ impl AccountTable {
         &self.totals[row as usize]
     }
 
+    /// No total can overflow, because the caller has checked the sum of all amounts.
     #[inline]
-    pub(super) fn get_totals_mut(&mut self, row: AccountRow) -> &mut Totals {
-        &mut self.totals[row as usize]
+    pub(super) fn apply_posting(&mut self, Posting { row, is_debit, amount }: Posting) {
+        let totals = &mut self.totals[row as usize];
+        let total = if is_debit { &mut totals.debits } else { &mut totals.credits };
+        *total =
+            total.checked_add(amount.into()).expect("a total is at most the sum of all amounts");
+    }
+
+    #[inline]
+    pub(super) fn defer_posting(&mut self, posting: Posting) {
+        self.deferred_postings.push(posting);
+    }
+
+    pub(super) fn apply_deferred_postings(&mut self) {
+        if self.deferred_postings.is_empty() {
+            return;
+        }
+        let (mut postings, mut queue) =
+            (std::mem::take(&mut self.deferred_postings), PrefetchQueue::new());
+        for group in postings.chunks(POSTING_GROUP_SIZE) {
+            group.iter().for_each(|posting| self.prefetch_totals(posting.row, &mut queue));
+            queue.issue_prefetches();
+            group.iter().for_each(|&posting| self.apply_posting(posting));
+        }
+        postings.clear();
+        self.deferred_postings = postings;
     }
 
     pub(super) fn get_account(&self, row: AccountRow) -> Account {

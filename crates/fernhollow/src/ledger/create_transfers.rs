@@ -3,11 +3,12 @@
 use vsrlog::OpNumber;
 use zerocopy::Unalign;
 
-use super::accounts::{AccountLookup, AccountRow, FoundAccount};
+use super::accounts::{AccountLookup, AccountRow, Posting};
 use super::history::TransferRecord;
 use super::pipeline::{Stages, run_stages};
+use super::preview::AccountPair;
 use super::{Ledger, digest};
-use crate::records::{Account, Transfer};
+use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::table::IdHash;
 use crate::table::PrefetchQueue;
@@ -52,11 +53,14 @@ impl Ledger {
         if let Some(record) = self.history.find_record(transfer.id, lookup.id_hash) {
             return self.compare_with_record(transfer, record);
         }
-        let (result, (debit_row, credit_row)) =
-            match self.move_amount(transfer, self.find_accounts(item_index, transfer, lookup)) {
-                Ok(rows) => (TransferResult::Ok, rows),
-                Err(failure) => (failure, (0, 0)),
-            };
+        let (result, (debit_row, credit_row)) = match self.move_amount(
+            transfer,
+            self.find_accounts(item_index, transfer, lookup),
+            lookup.accounts.is_none(),
+        ) {
+            Ok(rows) => (TransferResult::Ok, rows),
+            Err(failure) => (failure, (0, 0)),
+        };
         let record = TransferRecord {
             id: transfer.id,
             op: op.0,
@@ -99,7 +103,7 @@ impl Ledger {
         item_index: usize,
         transfer: &Transfer,
         lookup: &TransferLookup,
-    ) -> [Option<FoundAccount>; 2] {
+    ) -> AccountPair {
         match &lookup.accounts {
             None => self.previewed_accounts[item_index],
             Some([debit, credit]) => [
@@ -114,7 +118,8 @@ impl Ledger {
     fn move_amount(
         &mut self,
         transfer: &Transfer,
-        [debit, credit]: [Option<FoundAccount>; 2],
+        [debit, credit]: AccountPair,
+        is_previewed: bool,
     ) -> Result<(AccountRow, AccountRow), TransferResult> {
         let &Transfer { debit_account_id, credit_account_id, .. } = transfer;
         if transfer.flags != 0 {
@@ -127,31 +132,35 @@ impl Ledger {
             return Err(TransferResult::AmountMustNotBeZero);
         }
         let accounts = &mut self.accounts;
-        let FoundAccount { fields: debit_account, row: debit_row } =
-            debit.ok_or(TransferResult::DebitAccountNotFound)?;
-        let FoundAccount { fields: credit_account, row: credit_row } =
-            credit.ok_or(TransferResult::CreditAccountNotFound)?;
-        if debit_account.ledger != transfer.ledger || credit_account.ledger != transfer.ledger {
+        let debit = debit.ok_or(TransferResult::DebitAccountNotFound)?;
+        let credit = credit.ok_or(TransferResult::CreditAccountNotFound)?;
+        if debit.fields.ledger != transfer.ledger || credit.fields.ledger != transfer.ledger {
             return Err(TransferResult::LedgerMismatch);
         }
-        let add_amount =
-            |total: u128| total.checked_add(transfer.amount.into()).ok_or(TransferResult::Overflow);
-        let total_amount = add_amount(self.counters.total_amount)?;
-        let debits = add_amount(accounts.get_totals(debit_row).debits)?;
-        let credits = add_amount(accounts.get_totals(credit_row).credits)?;
-        let is_limited = debit_account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
-        if is_limited & (debits > accounts.get_totals(debit_row).credits) {
-            return Err(TransferResult::ExceedsCredits);
+        let amount = transfer.amount;
+        let total_amount = (self.counters.total_amount.checked_add(amount.into()))
+            .ok_or(TransferResult::Overflow)?;
+        if debit.is_limited() {
+            let totals = accounts.get_totals(debit.row);
+            if u128::from(amount) > totals.credits.saturating_sub(totals.debits) {
+                return Err(TransferResult::ExceedsCredits);
+            }
         }
 
-        accounts.get_totals_mut(debit_row).debits = debits;
-        accounts.get_totals_mut(credit_row).credits = credits;
+        for (account, is_debit) in [(debit, true), (credit, false)] {
+            let posting = Posting { row: account.row, is_debit, amount };
+            if is_previewed && !account.is_limited() {
+                accounts.defer_posting(posting);
+            } else {
+                accounts.apply_posting(posting);
+            }
+        }
         self.counters.total_amount = total_amount;
         self.counters.ok_transfer_count = self.counters.ok_transfer_count.saturating_add(1);
         let term =
             digest::compute_transfer_term(debit_account_id, credit_account_id, transfer.amount);
         self.counters.balance_digest = self.counters.balance_digest.wrapping_add(term);
-        Ok((debit_row, credit_row))
+        Ok((debit.row, credit.row))
     }
 }
 
@@ -175,8 +184,11 @@ impl Stages for TransferBatch<'_> {
         if let Some([Some(debit), Some(credit)]) = previewed_accounts.get(item_index)
             && (debit.fields.id, credit.fields.id) == (debit_account_id, credit_account_id)
         {
-            accounts.prefetch_totals(debit.row, queue);
-            accounts.prefetch_totals(credit.row, queue);
+            for account in [debit, credit] {
+                if account.is_limited() {
+                    accounts.prefetch_totals(account.row, queue);
+                }
+            }
             return TransferLookup { id_hash, accounts: None };
         }
         let debit = accounts.begin_lookup(hasher.hash_id(debit_account_id), queue);

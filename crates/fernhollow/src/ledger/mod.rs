@@ -22,7 +22,7 @@ use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Snapshot, StateMachine};
 use self::accounts::AccountTable;
 use self::checkpoint::CaptureMark;
 use self::history::IdHistory;
-use self::preview::PreviewedAccounts;
+use self::preview::AccountPair;
 use crate::table::IdHasher;
 use crate::wire::{LedgerTime, Query, Write, encode_refusal};
 
@@ -60,13 +60,14 @@ struct Counters {
 /// The ledger state machine.
 ///
 /// Once it has finished or restored a checkpoint, each `apply` and `read` must follow its prefetch
-/// method, as it does in a replica.
+/// method, and once it has previewed a request, `finish_request` must follow each `apply`, as in a replica.
 pub struct Ledger {
     limits: LedgerLimits,
     id_cache_size: usize,
     hasher: IdHasher,
     accounts: AccountTable,
-    previewed_accounts: PreviewedAccounts,
+    /// The accounts of each transfer of the last previewed batch.
+    previewed_accounts: Vec<AccountPair>,
     history: IdHistory,
     counters: Counters,
     capture_mark: CaptureMark,
@@ -149,6 +150,10 @@ impl StateMachine for Ledger {
 
     fn finish_checkpoint(&mut self) {
         self.history.evict_frozen_partitions();
+    }
+
+    fn finish_request(&mut self) {
+        self.accounts.apply_deferred_postings();
     }
 
     fn preview_request(&mut self, request: &[u8]) {

@@ -92,7 +92,9 @@ impl TestLedger {
         }
         let context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
-        self.ledger.apply(&context, request)
+        let reply = self.ledger.apply(&context, request);
+        self.ledger.finish_request();
+        reply
     }
 
     pub(crate) fn create_accounts(&mut self, accounts: &[Account]) -> Vec<AccountResult> {

@@ -6,9 +6,12 @@ use std::time::Duration;
 use super::primary::PrimaryTracker;
 use super::{CallError, CallId, ClientAction, ClientConfig, Reply};
 use crate::entry::Body;
-use crate::message::{CLIENT, HEADER_SIZE, Message, Payload};
+use crate::message::{AwaitReply, CLIENT, HEADER_SIZE, Message, Payload};
 use crate::quorum::Membership;
-use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet};
+use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet, SessionId};
+
+/// A replica that is catching up ignores `AwaitReply`, so the client repeats it.
+const AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An accepted call. It counts against `max_pending_bytes` until it is released.
 #[derive(Clone, Debug)]
@@ -34,6 +37,8 @@ pub(super) struct Context {
     pub(super) pending_count: usize,
     pending_bytes: usize,
     connected: ReplicaSet,
+    /// The session for which `AwaitReply` was last sent, and when to send it again.
+    awaited: Option<(SessionId, Instant)>,
     seed: u128,
 }
 
@@ -48,6 +53,7 @@ impl Context {
             actions: VecDeque::new(),
             pending_count: 0,
             pending_bytes: 0,
+            awaited: None,
             seed,
         }
     }
@@ -82,6 +88,7 @@ impl Context {
     }
 
     pub(super) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
+        self.awaited = None;
         let is_in_set =
             |&other: &_| if other == replica { is_connected } else { self.is_connected(other) };
         self.connected = self.primary.get_membership().iter_replicas().filter(is_in_set).collect();
@@ -112,10 +119,15 @@ impl Context {
         self.send(self.primary.get_replica(), payload);
     }
 
-    pub(super) fn send_to_backups(&mut self, payload: &Payload) {
-        let primary = self.primary.get_replica();
-        for replica in self.connected.iter().filter(|&replica| replica != primary) {
-            self.send(replica, payload.clone());
+    /// Asks every replica to answer the large requests of `session`, unless that was done recently.
+    pub(super) fn await_backup_replies(&mut self, session: SessionId) {
+        if self.awaited.is_none_or(|(awaited_session, renew_at)| {
+            awaited_session != session || self.now >= renew_at
+        }) {
+            self.awaited = Some((session, self.now + AWAIT_RENEWAL_INTERVAL));
+            for replica in self.connected.iter() {
+                self.send(replica, Payload::AwaitReply(AwaitReply { session }));
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::context::{Call, Context};
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
-    AwaitReply, CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
+    CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
 };
 use crate::types::{Instant, RegistrationNonce, RequestNumber, SessionId};
 
@@ -415,7 +415,7 @@ impl RequestPipeline {
             let request = Request { session, number, acknowledged };
             context.send_to_primary(Payload::Request(request, call.body.clone()));
             if call.body.get_bytes().len() >= registered.large_request_bytes as usize {
-                context.send_to_backups(&Payload::AwaitReply(AwaitReply { session, number }));
+                context.await_backup_replies(session);
             }
         }
     }

@@ -174,8 +174,8 @@ impl<S: StateMachine> Executor<S> {
                 self.repeat_reply(session, number, emit);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
-            ExecutorCommand::AwaitReply { session, number, client } => {
-                self.await_reply(session, number, client);
+            ExecutorCommand::AwaitReply { session, client } => {
+                self.await_replies(session, client);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
             ExecutorCommand::Preview(ref request) => self.state_machine.preview_request(request),
@@ -262,6 +262,7 @@ impl<S: StateMachine> Executor<S> {
         // A boxed slice has no spare capacity that the reply budget would not count.
         let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
         self.send_first_reply(header, reply.as_ref(), emit);
+        self.state_machine.finish_request();
         self.state.sessions.record_reply(header, reply);
         Ok(())
     }
@@ -291,7 +292,7 @@ impl<S: StateMachine> Executor<S> {
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
         self.state_machine.restore(&self.checkpoint)?;
         self.routes.advance_view(state.applied.view);
-        self.routes.forget_awaited();
+        self.routes.retain_awaited(&state.sessions);
         self.state = state;
         Ok(())
     }

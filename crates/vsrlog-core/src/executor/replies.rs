@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Executor, ExecutorEvent, ExecutorOutput};
 use crate::entry::{Body, EntryHeader, LogHead};
 use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionReason, Reply};
-use crate::session::RequestState;
+use crate::session::{RequestState, SessionTable};
 use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
 /// A backup sends a reply only if the request is this many times larger, which bounds the traffic.
@@ -20,15 +20,16 @@ pub(super) struct Routes {
     view: View,
     /// At the primary: the connection of each session.
     connections: BTreeMap<SessionId, ConnectionId>,
-    /// At a backup: the live sessions that await replies, and up to which request.
-    awaited: BTreeMap<SessionId, (ConnectionId, RequestNumber)>,
+    /// At a backup: the live sessions that await replies to their large requests.
+    awaited: BTreeMap<SessionId, ConnectionId>,
 }
 
 impl Routes {
     /// Forgets the routes of views before `view`, in which a session id may have had another owner.
     pub(super) fn advance_view(&mut self, view: View) {
         if view > self.view {
-            *self = Self { view, ..Self::default() };
+            self.view = view;
+            self.connections.clear();
         }
     }
 
@@ -49,25 +50,20 @@ impl Routes {
         self.awaited.remove(&session);
     }
 
-    pub(super) fn forget_awaited(&mut self) {
-        self.awaited.clear();
+    pub(super) fn retain_awaited(&mut self, sessions: &SessionTable) {
+        self.awaited.retain(|&session, _| sessions.find_registration(session).is_some());
     }
 }
 
 impl<S> Executor<S> {
-    pub(super) fn await_reply(
-        &mut self,
-        session: SessionId,
-        number: RequestNumber,
-        client: ClientAddress,
-    ) {
+    pub(super) fn await_replies(&mut self, session: SessionId, client: ClientAddress) {
         if self
             .state
             .sessions
             .find_registration(session)
             .is_some_and(|it| it.owner == client.identity)
         {
-            self.routes.awaited.insert(session, (client.connection, number));
+            self.routes.awaited.insert(session, client.connection);
         }
     }
 
@@ -82,10 +78,9 @@ impl<S> Executor<S> {
         let request_size = header.body_size as usize;
         if request_size >= self.config.large_request_bytes
             && !self.routes.connections.contains_key(&reply.session)
-            && let Some(&(connection, last_number)) = self.routes.awaited.get(&reply.session)
+            && let Some(&connection) = self.routes.awaited.get(&reply.session)
             && let Some(body) =
                 body.filter(|body| body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO)
-            && reply.number <= last_number
         {
             emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
         }

@@ -24,7 +24,7 @@ define_wire_struct! {
         session_timeout_ms: u64,
         /// The largest request that the primary admits, in bytes.
         max_request_bytes: u32,
-        /// The size from which a request is accompanied by [`AwaitReply`].
+        /// The size from which [`AwaitReply`] applies to a request.
         large_request_bytes: u32,
         /// The largest allowed value of `number - acknowledged` in a [`Request`].
         max_requests_in_flight: u64,
@@ -57,13 +57,11 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Asks a backup to send the [`Reply`] too, if it is much smaller than the request. A backup in
+    /// Asks a backup to answer large requests too, if the [`Reply`] is much smaller. A backup in
     /// the client's zone learns of the commit a round trip before the primary's reply can arrive.
     AwaitReply {
         /// The session.
         session: SessionId,
-        /// The last request to answer.
-        number: RequestNumber,
     }
 }
 

@@ -88,12 +88,12 @@ impl Replica {
     pub(super) fn handle_await_reply(
         &mut self,
         client: ClientAddress,
-        AwaitReply { session, number }: AwaitReply,
+        AwaitReply { session }: AwaitReply,
     ) {
         if self.standing == Standing::Verified
             && self.apply_feed.session_command_count < self.config.max_pipeline_ops
         {
-            self.send_session_command(ExecutorCommand::AwaitReply { session, number, client });
+            self.send_session_command(ExecutorCommand::AwaitReply { session, client });
         }
     }
 

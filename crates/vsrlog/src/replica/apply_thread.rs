@@ -69,6 +69,11 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::finish_checkpoint", None, call);
     }
 
+    fn finish_request(&mut self) {
+        self.tracker
+            .track_call("StateMachine::finish_request", None, || self.inner.finish_request());
+    }
+
     fn preview_request(&mut self, request: &[u8]) {
         self.tracker.track_call("StateMachine::preview_request", None, || {
             self.inner.preview_request(request)
