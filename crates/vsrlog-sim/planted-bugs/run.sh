@@ -39,7 +39,7 @@ export CARGO_TARGET_DIR=$copy/target CARGO_INCREMENTAL=1
 export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
 
 build_simulator() {
-    cargo build --release --locked -p vsrlog-sim --bin vsrlog-sim 2>build.log ||
+    cargo build --release -p vsrlog-sim --bin vsrlog-sim 2>build.log ||
         { cat build.log >&2; return 1; }
 }
 

@@ -4,8 +4,8 @@
 use vsrlog_core::FatalError;
 use vsrlog_core::types::ReplicaId;
 
+use super::Driver;
 use super::faults::{Fault, FaultEnd};
-use super::{Driver, Step};
 use crate::cluster::Stage;
 use crate::random::RngExt;
 use crate::state_machine::Nondeterminism;
@@ -33,30 +33,34 @@ impl Driver {
         let max_count = ((self.get_replica_count() - 1) / 2).max(1);
         let (count, duration) = (self.rng.usize(1..=max_count), self.draw_timeouts(3.0, 8.0));
         let group = self.draw_group(replica, count);
-        self.cluster.isolate_replicas(&group);
+        self.separate_groups(&group, &self.list_other_replicas(&group), duration);
         // A transfer then overtakes the replica's own checkpoint.
         if self.rng.draw_chance(0.3) {
             let stage = self.rng.draw_element(&[Stage::Checkpoint, Stage::Apply, Stage::Chunk]);
             self.cluster.stall_stage(replica, stage);
             self.schedule_end_after(duration * 2, FaultEnd::ResumeStage(replica, stage));
         }
-        let mut links = Vec::new();
-        for other in self.list_other_replicas(&group) {
-            links.extend(group.iter().map(|&member| (member.into(), other.into())));
-            links.extend(group.iter().map(|&member| (other.into(), member.into())));
-        }
-        self.schedule_end_after(duration, FaultEnd::RestoreLinks(links));
         // The calls continue afterwards, so that checkpoints advance during the transfer.
-        for index in 1..=6 {
-            self.schedule_step(duration * index / 4, Step::StartFault(Fault::Calls, replica));
-        }
+        self.schedule_bursts(Fault::Calls, duration * 3 / 2);
     }
 
     pub(super) fn start_nondeterminism(&mut self) {
-        if let Some(replica) = self.parameters.nondeterministic_replica {
-            let kind = self.rng.draw_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
-            self.cluster.set_nondeterminism(replica, Some(kind));
-            self.schedule_end(FaultEnd::RestoreDeterminism(replica));
+        let Some(replica) = self.parameters.nondeterministic_replica else { return };
+        let kind = self.rng.draw_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
+        self.cluster.set_nondeterminism(replica, Some(kind));
+        self.schedule_end(FaultEnd::RestoreDeterminism(replica));
+        // Another replica falls behind, and then reaches only the wrong state.
+        if let Some(other) = self.rng.choice(self.list_other_replicas(&[replica]))
+            && self.rng.bool()
+        {
+            let duration = self.draw_timeouts(3.0, 8.0);
+            self.separate_groups(&[other], &[replica], duration);
+            self.separate_groups(
+                &[other],
+                &self.list_other_replicas(&[other, replica]),
+                duration * 2,
+            );
+            self.schedule_bursts(Fault::Calls, duration);
         }
     }
 

@@ -44,6 +44,8 @@ define_faults! {
     Repartition = 2,
     /// The primary's next entries reach few replicas, and then it fails.
     DivergentSuffix = 3,
+    /// A replaced primary receives reads, and old packets of its backups.
+    StalePrimary = 1,
     /// A replica restarts on the other side of a partition, perhaps with an empty or old disk.
     RestartAcrossPartition = 2,
     /// A replica receives packets of its past again.
@@ -92,6 +94,8 @@ pub(super) enum FaultEnd {
     ReplayPackets(RuleId),
     /// Ends the rule, and fails the primary whose entries it has dropped.
     FailPrimary(RuleId, ReplicaId),
+    /// Ends the rule, isolates the primary and replays the packets to it.
+    IsolateAndReplay(RuleId, ReplicaId),
     /// Restores the snapshot with this index.
     RollBack(usize),
     RepairDevice(ReplicaId),
@@ -130,6 +134,13 @@ impl Driver {
     pub(super) fn schedule_end_after(&mut self, delay: Duration, end: FaultEnd) {
         self.active_fault_count += usize::from(end.is_active());
         self.schedule_step(delay, Step::EndFault(end));
+    }
+
+    /// Starts `calls`, which is [`Fault::Calls`] or [`Fault::Reads`], a few times within `duration`.
+    pub(super) fn schedule_bursts(&mut self, calls: Fault, duration: Duration) {
+        for index in 1..=6 {
+            self.schedule_step(duration * index / 7, Step::StartFault(calls, ReplicaId(0)));
+        }
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault, replica: ReplicaId) {
@@ -181,6 +192,7 @@ impl Driver {
             Fault::Repartition => self.replace_partition(replica),
             Fault::DivergentSuffix => self.create_divergent_suffix(replica),
             Fault::RestartAcrossPartition => self.restart_across_partition(replica),
+            Fault::StalePrimary => self.create_stale_primary(replica),
             Fault::Replay => self.replay_old_packets(replica),
             Fault::ClientPartition => self.partition_client(replica),
             Fault::SelectiveLoss => self.drop_selected_packets(replica),
@@ -237,6 +249,7 @@ impl Driver {
                 ]);
                 self.schedule_step(Duration::ZERO, Step::StartFault(fault, primary));
             }
+            FaultEnd::IsolateAndReplay(rule, primary) => self.isolate_and_replay(rule, primary),
             FaultEnd::RollBack(index) => self.restore_snapshot(index),
             FaultEnd::RepairDevice(replica) => {
                 let disk = self.cluster.get_disk(replica);

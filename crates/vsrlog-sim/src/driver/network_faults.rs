@@ -1,12 +1,14 @@
 //! Partitions, and the selective loss and delay of packets.
 
+use std::time::Duration;
+
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
-use super::faults::FaultEnd;
+use super::faults::{Fault, FaultEnd};
 use crate::cluster::Stage;
-use crate::network::{LinkState, Node, Packet};
+use crate::network::{LinkState, Node, Packet, RuleId};
 use crate::random::RngExt;
 
 const COMMAND_CLASS_COUNT: u32 = 12;
@@ -70,6 +72,41 @@ impl Driver {
             _ => list_links(&group, &others),
         };
         self.interrupt_links(links);
+    }
+
+    /// Cuts both directions of the links between `group` and `others` for `duration`.
+    pub(super) fn separate_groups(
+        &mut self,
+        group: &[ReplicaId],
+        others: &[ReplicaId],
+        duration: Duration,
+    ) {
+        self.cluster.cut_links(group, others);
+        self.cluster.cut_links(others, group);
+        let links = [list_links(group, others), list_links(others, group)].concat();
+        self.schedule_end_after(duration, FaultEnd::RestoreLinks(links));
+    }
+
+    /// Isolates the primary while clients read from it, and repeats what it last received.
+    pub(super) fn create_stale_primary(&mut self, replica: ReplicaId) {
+        let primary = self.cluster.find_primary().unwrap_or(replica);
+        let rule = self.cluster.copy_packets(move |packet| {
+            packet.destination == primary && matches!(packet.source, Node::Replica(_))
+        });
+        self.read_from_all_replicas();
+        let delay = self.cluster.get_options().network.max_delay * 8;
+        self.schedule_end_after(delay, FaultEnd::IsolateAndReplay(rule, primary));
+    }
+
+    pub(super) fn isolate_and_replay(&mut self, rule: RuleId, primary: ReplicaId) {
+        let duration = self.draw_timeouts(4.0, 8.0);
+        self.cluster.remove_rule(rule);
+        self.separate_groups(&[primary], &self.list_other_replicas(&[primary]), duration);
+        self.schedule_bursts(Fault::Calls, duration);
+        self.schedule_bursts(Fault::Reads, duration);
+        for index in 5..8 {
+            self.schedule_end_after(duration * index / 8, FaultEnd::ReplayPackets(rule));
+        }
     }
 
     pub(super) fn partition_client(&mut self, replica: ReplicaId) {
