@@ -1,7 +1,7 @@
-//! Six replica processes: commit, failover after SIGKILL, and restart.
+//! Six replica processes: commit, failover after SIGKILL, restart, and state transfer.
 
 use fernhollow::{Account, AccountResult, LedgerClient, MAX_BATCH_SIZE, Transfer, TransferResult};
-use fernhollow::{TransferState, generate_transfer_id};
+use fernhollow::{TransferState, compose_transfer_id, generate_transfer_id};
 use vsrlog::ReplicaId;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
@@ -77,6 +77,51 @@ async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
         [TransferState::Found { op: first_reply.op, item_index: 7, result: TransferResult::Ok }]
     );
     check_all_replicas(&client, MAX_BATCH_SIZE + 10_000).await;
+    processes.check_for_exit().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() {
+    let mut cluster = TestCluster::create(6);
+    cluster.config.storage.checkpoint_interval_mib = Some(1);
+    cluster.config.storage.log_retention_mib = 0;
+    cluster.config.save(cluster.get_directory().join("cluster.toml")).unwrap();
+    let processes = cluster.start_replicas();
+    let backup = (cluster.wait_until_ready(&processes, 6) + 1) % 6;
+    processes.kill_replica(backup);
+
+    let client = cluster.connect_client().await;
+    let accounts = [1, 2].map(|id| Account { id, ..Account::default() });
+    client.create_accounts(&accounts).await.unwrap();
+    let mut old_batch = build_batch(MAX_BATCH_SIZE);
+    old_batch.iter_mut().for_each(|transfer| transfer.id -= compose_transfer_id(20 * 3_600_000, 0));
+    let op = client.create_transfers(&old_batch).await.unwrap().op;
+    for _ in 0..8 {
+        client.create_transfers(&build_batch(MAX_BATCH_SIZE)).await.unwrap();
+    }
+    wait_until("the running replicas have trimmed the old batch from their logs", || {
+        let status = cluster.get_status();
+        let is_trimmed = |replica: usize| {
+            status["replicas"][replica]["status"]["trimmed_op"].as_u64() >= Some(op.0)
+        };
+        (0..6).all(|replica| replica == backup || is_trimmed(replica)).then_some(())
+    });
+    processes.start_replica(backup).unwrap();
+    cluster.wait_until_ready(&processes, 6);
+    let reader = client.with_read_replica(Some(ReplicaId(backup as u8)));
+    let states = reader.lookup_transfers(&[old_batch[7].id]).await.unwrap().results;
+    assert_eq!(states, [TransferState::Found { op, item_index: 7, result: TransferResult::Ok }]);
+    let status = &cluster.get_status()["replicas"][backup]["status"];
+    assert!(status["transfer_count"].as_u64() > Some(0), "{status}");
+    let table = cluster.run_client("status");
+    let checkpoint_op = table.lines().nth(1 + backup).and_then(|row| row.split(' ').next_back());
+    assert!(checkpoint_op.unwrap().parse::<u64>().unwrap() >= op.0, "{table}");
+
+    (0..6).for_each(|replica| processes.kill_replica(replica));
+    (0..6).for_each(|replica| processes.start_replica(replica).unwrap());
+    let reply = client.create_transfers(&old_batch).await.unwrap();
+    assert_eq!(reply.results, [TransferResult::Exists; MAX_BATCH_SIZE]);
+    check_all_replicas(&client, 9 * MAX_BATCH_SIZE).await;
     processes.check_for_exit().unwrap();
 }
 
