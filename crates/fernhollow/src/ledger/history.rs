@@ -22,9 +22,9 @@ use zerocopy::FromZeros;
 
 use super::accounts::AccountRow;
 use super::checkpoint::find_records;
-use super::partition::{Partition, PartitionPool};
+use super::partition::{PREFETCH_DISTANCE, Partition, PartitionPool};
 use crate::records::get_id_time_ms;
-use crate::table::{Column, IdHash, IdHasher, PrefetchQueue};
+use crate::table::{Column, IdHash, IdHasher, PrefetchQueue, prefetch};
 
 const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How far an id's time may be ahead of log time.
@@ -57,7 +57,7 @@ pub(super) struct TransferRecord {
 const _: () = assert!(size_of::<TransferRecord>() == 48);
 
 /// The part of the history that is the same on every replica, apart from the records.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct IdWindow {
     pub(super) start_ms: u64,
     pub(super) end_ms: u64,
@@ -67,6 +67,18 @@ pub(super) struct IdWindow {
 }
 
 impl IdWindow {
+    fn new() -> Self {
+        let period_record_counts = vec![0; RING_SIZE].into();
+        Self { start_ms: 0, end_ms: 0, record_count: 0, period_record_counts }
+    }
+
+    /// Allocates nothing: the first touch of fresh memory can take longer than a batch.
+    fn copy_from(&mut self, other: &Self) {
+        let mut period_record_counts = std::mem::take(&mut self.period_record_counts);
+        period_record_counts.copy_from_slice(&other.period_record_counts);
+        *self = Self { period_record_counts, ..*other };
+    }
+
     pub(super) fn get_first_period(&self) -> u64 {
         self.start_ms / PERIOD_MS
     }
@@ -75,6 +87,13 @@ impl IdWindow {
     pub(super) fn contains_id(&self, id: u128) -> bool {
         (self.start_ms..=self.end_ms).contains(&get_id_time_ms(id))
     }
+}
+
+/// What a snapshot needs of the history. Each capture reuses its memory.
+pub(super) struct CapturedHistory {
+    pub(super) window: IdWindow,
+    /// The records since the capture before, those of expired periods included.
+    pub(super) new_records: Column<TransferRecord>,
 }
 
 /// Where the records of one period are.
@@ -93,10 +112,9 @@ pub(super) struct IdHistory {
     /// The periods that the latest capture froze. Some may have expired since.
     frozen_periods: BTreeSet<u64>,
     pool: PartitionPool,
-    /// The records since the latest capture, those of expired periods included.
+    /// The records since the latest capture, which swaps this buffer with that of `captured`.
     new_records: Column<TransferRecord>,
-    /// The `new_records` of the latest capture. The two buffers alternate, so their memory is reused.
-    captured_records: Arc<Mutex<Column<TransferRecord>>>,
+    captured: Arc<Mutex<CapturedHistory>>,
     /// The evicted records that the current request needs, sorted by id.
     fetched_records: Vec<TransferRecord>,
 }
@@ -114,16 +132,22 @@ pub(super) fn get_ring_slot(period: u64) -> usize {
 impl IdHistory {
     /// Creates a history that remembers at most `budget` ids, or one batch if that is larger.
     pub(super) fn new(budget: u64) -> io::Result<Self> {
-        let period_record_counts = vec![0; RING_SIZE].into();
+        let mut captured = CapturedHistory {
+            window: IdWindow::new(),
+            new_records: Column::new(MAX_MEMORY_RECORDS)?,
+        };
+        let window = IdWindow::new();
+        // This faults in the copy's memory before the first capture.
+        captured.window.copy_from(&window);
         Ok(Self {
-            window: IdWindow { start_ms: 0, end_ms: 0, record_count: 0, period_record_counts },
+            window,
             budget,
             periods: (0..RING_SIZE).map(|_| PeriodRecords::default()).collect(),
             active_periods: BTreeSet::new(),
             frozen_periods: BTreeSet::new(),
             pool: PartitionPool::new(MAX_MEMORY_RECORDS, 2 * RING_SIZE)?,
             new_records: Column::new(MAX_MEMORY_RECORDS)?,
-            captured_records: Arc::new(Mutex::new(Column::new(MAX_MEMORY_RECORDS)?)),
+            captured: Arc::new(Mutex::new(captured)),
             fetched_records: Vec::new(),
         })
     }
@@ -218,7 +242,10 @@ impl IdHistory {
             Box::new(Partition::new(&mut self.pool))
         });
         partition.insert_record(&mut self.pool, record, hash);
-        self.new_records.append_rows(1)[0] = record;
+        let row = &mut self.new_records.append_rows(1)[0];
+        *row = record;
+        // Stores that miss the cache would fill the store buffer.
+        prefetch(std::ptr::from_ref(row).wrapping_add(PREFETCH_DISTANCE));
         self.window.period_record_counts[slot] += 1;
         self.window.record_count += 1;
     }
@@ -246,12 +273,9 @@ impl IdHistory {
         result
     }
 
-    /// Returns the records since the previous capture, and freezes all partitions but those of the
+    /// Returns the changes since the previous capture, and freezes all partitions but those of the
     /// latest periods that together have at most `cache_size` records.
-    pub(super) fn capture_records(
-        &mut self,
-        cache_size: usize,
-    ) -> Arc<Mutex<Column<TransferRecord>>> {
+    pub(super) fn capture_changes(&mut self, cache_size: usize) -> Arc<Mutex<CapturedHistory>> {
         assert!(self.frozen_periods.is_empty(), "the previous checkpoint is not finished");
         let mut record_count = 0;
         let last_frozen_period = self.active_periods.iter().copied().rfind(|&period| {
@@ -267,11 +291,11 @@ impl IdHistory {
             let records = &mut self.periods[get_ring_slot(period)];
             records.frozen = records.active.take();
         }
-        let mut captured_records =
-            self.captured_records.lock().expect("the previous snapshot has been written");
-        std::mem::swap(&mut self.new_records, &mut captured_records);
+        let mut captured = self.captured.lock().expect("the previous snapshot has been written");
+        captured.window.copy_from(&self.window);
+        std::mem::swap(&mut self.new_records, &mut captured.new_records);
         self.new_records.clear_rows();
-        Arc::clone(&self.captured_records)
+        Arc::clone(&self.captured)
     }
 
     /// Evicts the frozen partitions, whose records the latest checkpoint now holds.

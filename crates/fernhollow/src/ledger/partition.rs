@@ -3,9 +3,11 @@
 use std::io;
 
 use super::history::TransferRecord;
-use crate::table::{HashIndex, IdHash, IndexPool, PageId, PagePool, PrefetchQueue};
+use crate::table::{HashIndex, IdHash, IndexPool, PageId, PagePool, PrefetchQueue, prefetch};
 
 const PAGE_RECORDS: usize = 64;
+/// How many records ahead of an append the memory is prefetched.
+pub(super) const PREFETCH_DISTANCE: usize = 16;
 
 /// The memory of all partitions.
 pub(super) struct PartitionPool {
@@ -94,6 +96,7 @@ impl Partition {
         }
         let page = self.record_pages[self.record_count / PAGE_RECORDS];
         pool.records[page][offset] = record;
+        prefetch(pool.records[page].as_ptr().wrapping_add(offset + PREFETCH_DISTANCE));
         self.index.insert_row(&mut pool.indexes, hash, page * PAGE_RECORDS as u32 + offset as u32);
         self.record_count += 1;
     }

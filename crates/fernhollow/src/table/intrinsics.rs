@@ -4,7 +4,7 @@
 
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline(always)]
-pub(super) fn prefetch<T>(address: *const T) {
+pub(crate) fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch has no effect on memory and cannot fault. Every x86-64 processor has SSE.
     unsafe {

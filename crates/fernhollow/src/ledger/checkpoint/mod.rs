@@ -22,79 +22,69 @@ use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
 pub(super) use self::id_chunks::find_records;
 use super::accounts::AccountFields;
-use super::history::{IdWindow, TransferRecord};
+use super::history::{CapturedHistory, IdWindow};
 use super::{Counters, Ledger, LedgerLimits};
-use crate::table::{Column, SharedRows};
+use crate::table::SharedRows;
 
 const FORMAT_VERSION: u32 = 1;
 /// The threads that load each column of the account table.
 const MAX_LOAD_THREAD_COUNT: usize = 4;
 
-/// The checkpoint's value.
+/// The checkpoint's value is this and an [`IdWindow`].
 #[derive(Serialize, Deserialize)]
 struct Header {
     format_version: u32,
     limits: LedgerLimits,
     counters: Counters,
-    account_count: u32,
-    checkpoint_count: u64,
-    window: IdWindow,
+    mark: CaptureMark,
 }
 
-/// What the latest capture or restore covers.
-#[derive(Clone, Copy, Default)]
+/// What a checkpoint covers. The next one writes what lies beyond it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct CaptureMark {
     checkpoint_count: u64,
     account_count: usize,
     first_period: u64,
 }
 
-impl Header {
-    fn get_mark(&self) -> CaptureMark {
-        CaptureMark {
-            checkpoint_count: self.checkpoint_count,
-            account_count: self.account_count as usize,
-            first_period: self.window.get_first_period(),
-        }
-    }
-}
-
 struct LedgerSnapshot {
     header: Header,
     previous: CaptureMark,
     fields: SharedRows<AccountFields>,
-    new_records: Arc<Mutex<Column<TransferRecord>>>,
+    history: Arc<Mutex<CapturedHistory>>,
 }
 
 impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
-        let mut records = self.new_records.lock().map_err(CheckpointError::from_cause)?;
-        writer.write_value(&self.header)?;
-        field_chunks::write_fields(writer, &self.fields, self.previous.account_count)?;
-        total_chunks::write_totals(writer, &records, self.header.checkpoint_count)?;
-        let expired_periods = self.previous.first_period..self.header.window.get_first_period();
-        id_chunks::write_records(writer, &mut records, expired_periods)
+        let mut history = self.history.lock().map_err(CheckpointError::from_cause)?;
+        let CapturedHistory { window, new_records } = &mut *history;
+        let (previous, mark) = (self.previous, self.header.mark);
+        writer.write_value(&(&self.header, window))?;
+        field_chunks::write_fields(writer, &self.fields, previous.account_count)?;
+        total_chunks::write_totals(writer, new_records, mark.checkpoint_count)?;
+        id_chunks::write_records(writer, new_records, previous.first_period..mark.first_period)
     }
 }
 
 impl Ledger {
     pub(super) fn capture_snapshot(&mut self) -> Box<dyn Snapshot> {
         let fields = self.accounts.share_fields();
-        let header = Header {
-            format_version: FORMAT_VERSION,
-            limits: self.limits,
-            counters: self.counters,
-            account_count: fields.len() as u32,
+        let mark = CaptureMark {
             checkpoint_count: self.capture_mark.checkpoint_count + 1,
-            window: self.history.get_window().clone(),
+            account_count: fields.len(),
+            first_period: self.history.get_window().get_first_period(),
         };
-        let previous = std::mem::replace(&mut self.capture_mark, header.get_mark());
-        let new_records = self.history.capture_records(self.id_cache_size);
-        Box::new(LedgerSnapshot { header, previous, fields, new_records })
+        let Self { limits, counters, .. } = *self;
+        Box::new(LedgerSnapshot {
+            header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
+            previous: std::mem::replace(&mut self.capture_mark, mark),
+            fields,
+            history: self.history.capture_changes(self.id_cache_size),
+        })
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let header: Header = checkpoint.read_value()?;
+        let (header, window): (Header, IdWindow) = checkpoint.read_value()?;
         if header.format_version != FORMAT_VERSION {
             return Err(CheckpointError::Fatal(format!(
                 "the ledger's checkpoint has format version {}, expected {FORMAT_VERSION}",
@@ -105,11 +95,11 @@ impl Ledger {
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;
         *self = ledger.with_id_cache_size(self.id_cache_size);
-        self.capture_mark = header.get_mark();
+        self.capture_mark = header.mark;
         self.counters = header.counters;
-        self.history.restore_window(header.window);
+        self.history.restore_window(window);
         self.accounts.load_accounts(
-            header.account_count as usize,
+            header.mark.account_count,
             &self.hasher,
             |fields| field_chunks::read_fields(checkpoint, fields),
             |totals| total_chunks::read_totals(checkpoint, totals),
