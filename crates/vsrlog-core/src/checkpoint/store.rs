@@ -81,13 +81,14 @@ impl CheckpointError {
 /// A set of chunks on disk. Calls block, and come from several threads at once.
 ///
 /// A read never returns wrong bytes: it fails with [`CheckpointError::Unavailable`], and the store
-/// no longer contains that chunk until it is written again.
+/// no longer contains that chunk until it is written again, or until a read of all of it succeeds
+/// because the error was transient.
 pub trait ChunkStore: Send + Sync {
     /// Returns whether the chunk is stored and not known to be damaged. Does no I/O.
     fn contains_chunk(&self, id: ChunkId) -> bool;
 
-    /// Stores `bytes`, whose name is `id`, unless the store contains them already. The chunk can be
-    /// read on return.
+    /// Stores `bytes`, whose name is `id`, unless the store has a copy that it finds intact. The
+    /// chunk can be read on return.
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError>;
 
     /// Reads a range of bytes from each of several chunks, in parallel where that is faster. Every

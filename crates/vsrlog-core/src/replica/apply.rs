@@ -88,12 +88,12 @@ impl Replica {
     pub(super) fn handle_await_reply(
         &mut self,
         client: ClientAddress,
-        AwaitReply { session, number }: AwaitReply,
+        AwaitReply { session }: AwaitReply,
     ) {
         if self.standing == Standing::Verified
             && self.apply_feed.session_command_count < self.config.max_pipeline_ops
         {
-            self.send_session_command(ExecutorCommand::AwaitReply { session, number, client });
+            self.send_session_command(ExecutorCommand::AwaitReply { session, client });
         }
     }
 
@@ -108,6 +108,7 @@ impl Replica {
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission.forget_session_request();
         }
+        self.determinism.record_restore(checkpoint.manifest);
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 

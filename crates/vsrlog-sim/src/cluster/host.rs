@@ -160,6 +160,7 @@ pub(super) struct Process {
     has_space: bool,
     trimmed_op: OpNumber,
     has_written_recently: bool,
+    pub(super) has_restored: bool,
     pub(super) is_paused: bool,
     /// Tasks that became due during a pause or a stall.
     pub(super) deferred_tasks: Vec<Task>,
@@ -188,6 +189,7 @@ impl Process {
             tick_time: None,
             has_space: true,
             has_written_recently: false,
+            has_restored: false,
             is_paused: false,
             deferred_tasks: Vec::new(),
         }
@@ -424,7 +426,10 @@ impl Cluster {
     fn check_log_size(&self, replica: ReplicaId) {
         let (host, options) = (&self.hosts[replica.to_index()], &self.options.storage);
         let (total_size, max_file_size) = host.disk.measure_log_files();
-        let limit = host.max_log_size + (options.spare_segment_count as u64 + 3) * max_file_size;
+        // A segment that was enlarged for one entry keeps its size when it is recycled.
+        let max_file_count =
+            host.max_log_size / options.segment_size + options.spare_segment_count as u64 + 3;
+        let limit = max_file_count * max_file_size;
         check_bound("the WAL on disk", total_size as usize, limit as usize);
         let trimmed_op = host.get_process().storage.writer.get_trimmed_op();
         let checkpoint_op = self.protocol.get_saved_checkpoint(replica).head.op;
@@ -495,6 +500,7 @@ impl Cluster {
             self.hosts[replica.to_index()].process.as_mut().expect("the replica is running");
         let command = process.commands.pop_front().expect("each task has a command");
         self.protocol.record_execution(replica, &command);
+        process.has_restored |= matches!(command, ExecutorCommand::Restore(_));
         let mut outputs = Vec::new();
         process.executor.handle_command(command, &mut |output| outputs.push(output));
         for execution in process.executions.borrow_mut().drain(..) {
@@ -529,8 +535,10 @@ impl Cluster {
                         ExecutorEvent::Applied { .. } => {
                             self.history.check_restored_state(op, state)
                         }
+                        // A state that the log no longer continues is about to be replaced.
                         ExecutorEvent::Blocked(CheckpointError::Unavailable(id)) => assert!(
-                            self.get_disk(replica).may_have_lost_chunks(),
+                            self.get_disk(replica).may_have_lost_chunks()
+                                || op < self.get_status(replica).trimmed_op,
                             "the executor of {} lacks chunk {id}, without a disk fault",
                             Node::from(replica)
                         ),
