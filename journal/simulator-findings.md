@@ -153,3 +153,16 @@ Fix: `write_chunk` reads an existing copy before it relies on it. A chunk that a
 still costs nothing.
 
 Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.
+
+## 10. A transfer tried only the latest checkpoint
+
+Seed 8,034; no progress.
+
+One chunk of the latest checkpoint was lost on all of its holders. Two replicas still had the previous
+checkpoint but had reset their logs, and a third had the log after that checkpoint but no state. Together
+they held everything, yet the third pinned the latest checkpoint again after each failure.
+
+Fix: after a failure, the announced checkpoints take turns in descending order until a newer one
+appears. A replica still never goes back before a reset of its log.
+
+Test: `transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vsrlog_core::message::Payload;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_sim::{
-    A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, get_true_wall_time,
+    A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, Stage, get_true_wall_time,
 };
 use vsrlog_storage::{BLOCK_SIZE, SUPERBLOCK_FILE_NAMES};
 
@@ -221,4 +221,28 @@ fn recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk() {
 
     assert_eq!(cluster.get_status(C).checkpoint.manifest, root);
     assert_eq!(cluster.list_damaged_chunks(C), []);
+}
+
+#[test]
+fn transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    let first_op = cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.stall_stage(B, Stage::Checkpoint);
+    let requests =
+        cluster.drop_packets(|packet| matches!(packet.message.payload, Payload::RequestChunk(_)));
+    cluster.erase_disk(C);
+    cluster.run_for(cluster.get_suspicion_timeout());
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).trimmed_op == first_op);
+    let second_op = cluster.commit_checkpoint(client, &[A]);
+    assert!(cluster.corrupt_chunk(A, cluster.get_status(A).checkpoint.manifest));
+    cluster
+        .wait_until(|cluster| cluster.get_status(C).transfer.is_some_and(|it| it.op == second_op));
+
+    cluster.remove_rule(requests);
+
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op == second_op);
+    assert_eq!(cluster.get_status(C).checkpoint_count, 1);
 }

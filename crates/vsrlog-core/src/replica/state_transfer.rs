@@ -54,6 +54,9 @@ struct Transfer {
 pub(super) struct StateTransfer {
     transfer: Option<Transfer>,
     last_manifest: ChunkId,
+    /// The checkpoint of the last transfer if that failed, and the highest op that was ever pinned.
+    abandoned: Option<CheckpointDescriptor>,
+    highest_op: OpNumber,
     /// The number of different checkpoints that this boot has begun to fetch.
     pub(super) begun_count: u64,
 }
@@ -98,7 +101,8 @@ impl Replica {
         let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
         let (now, manifest) = (self.get_now(), transfer.checkpoint.manifest);
         if transfer.fetcher.get_idle_time(now) >= self.get_stall_timeout() {
-            // The fetched chunks stay. If a transfer is still needed, the latest checkpoint is pinned.
+            // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
+            self.state_transfer.abandoned = Some(transfer.checkpoint);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);
         }
         if transfer.total_bytes > 0 && !transfer.has_collected {
@@ -144,13 +148,21 @@ impl Replica {
     fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
         let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
         let checkpoints = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.checkpoint);
-        let usable = checkpoints.filter(|checkpoint| {
-            checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
-        });
-        // Peers whose manifests differ at one op take turns, in case one cannot supply its own.
-        usable.max_by_key(|checkpoint| {
-            (checkpoint.head.op, checkpoint.manifest != self.state_transfer.last_manifest)
-        })
+        let mut usable: Vec<_> = checkpoints
+            .filter(|checkpoint| {
+                checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
+            })
+            .collect();
+        let get_rank =
+            |checkpoint: &CheckpointDescriptor| (checkpoint.head.op, checkpoint.manifest);
+        usable.sort_by_key(get_rank);
+        // After a failure, the checkpoints take turns until a newer one appears. A chunk of the
+        // latest may be lost everywhere, and an earlier one and the log can compute it again.
+        let (latest, state) = (usable.last()?, &self.state_transfer);
+        let abandoned = state.abandoned.filter(|_| latest.head.op <= state.highest_op);
+        let is_next =
+            |checkpoint: &&_| Some(get_rank(checkpoint)) < abandoned.as_ref().map(get_rank);
+        Some(*usable.iter().rfind(is_next).unwrap_or(latest))
     }
 
     /// `checkpoint` is committed in a view up to the current one, so it is part of any target log.
@@ -175,6 +187,7 @@ impl Replica {
         self.record_view_change_progress();
         self.trace_event(TraceEvent::BeganStateTransfer);
         let state = &mut self.state_transfer;
+        (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
         state.begun_count += u64::from(
             std::mem::replace(&mut state.last_manifest, checkpoint.manifest) != checkpoint.manifest,
         );
