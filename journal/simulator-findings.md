@@ -66,3 +66,15 @@ restarts.
 
 Tests: `p11_repair_does_not_resonate_with_periodic_loss` and
 `p11_control_messages_do_not_resonate_with_periodic_loss`.
+
+## 5. Backups with a full log refused the `ViewStart` entry
+
+Found by `p14_view_starts_with_every_log_full` in `tests/hazards/progress.rs`; no read in 60 s.
+
+A backup with a full log takes no entries while its checkpoint is being written, which bounds its log.
+That included the `ViewStart` of a new view. With every log full and the checkpoints slow or blocked by
+a full disk, a failover thus ended in a view that never committed, and reads stopped as well as requests.
+
+Fix: a backup that holds every committed entry takes the rest of the log up to `ViewStart` regardless
+of space, which is at most one pipeline. Exempting everything before `ViewStart` would let a lagging
+backup fetch any amount, so a backup that lacks committed entries still waits for its checkpoint.

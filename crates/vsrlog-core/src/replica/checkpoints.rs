@@ -122,8 +122,15 @@ impl Replica {
 
     /// Returns whether a backup takes more entries. With a full log it first lets its own progress
     /// free space. It then continues, because only a later entry can trigger the next checkpoint.
+    ///
+    /// The uncommitted entries up to `ViewStart` are exempt. They are at most one pipeline, and the
+    /// view answers no read without them.
     pub(super) fn can_extend_log(&self) -> bool {
+        let is_completing_view_change = self.find_view_start().is_some_and(|(start, _)| {
+            (self.known_commit..start.view_start_op).contains(&self.get_matched_op())
+        });
         self.has_space
+            || is_completing_view_change
             || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit()
     }
 
