@@ -3,7 +3,7 @@
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
+use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
 
 use crate::script::*;
 
@@ -394,6 +394,7 @@ fn a13_delayed_start_view_does_not_verify_a_rolled_back_voter() {
 
     cluster.partition_replicas(&[&[C, D, E, F]]);
     cluster.restore_disk(C, &old_image);
+    cluster.run_for_timeouts(2);
     cluster.restart_replica(C);
     assert_eq!(cluster.get_status(C).view, View(1));
     cluster.replay_packets(delayed);
@@ -476,6 +477,29 @@ fn a15_read_at_a_new_primary_sees_the_last_reply_of_the_old_one() {
     cluster.remove_rule(entries);
 
     assert_eq!(reads.map(|read| cluster.wait_for_answer(read).state), [answer.state; 2]);
+}
+
+/// Backups count the acknowledgements of a large request and reply to it themselves.
+#[test]
+fn a15_read_at_the_primary_sees_the_reply_of_a_backup() {
+    let (mut cluster, client) = start_cluster();
+    let acknowledgements = cluster
+        .drop_packets(match_packets!(Payload::PrepareOk(_) | Payload::Heartbeat(_), |p| p
+            .destination
+            == A));
+    let request_size = cluster.get_options().protocol.large_request_bytes;
+    let call =
+        cluster.submit_request_with(client, CallOptions { request_size, ..Default::default() });
+    let answer = cluster.wait_for_answer(call);
+    let confirmations = cluster.copy_packets(match_packets!(Payload::ConfirmViewOk(_)));
+
+    let read = cluster.start_read(client, A);
+    cluster.run_for(cluster.get_suspicion_timeout() / 4);
+    assert_eq!(cluster.list_senders(confirmations), [B, C, D, E, F]);
+    assert!(cluster.get_status(A).commit < answer.op);
+    cluster.remove_rule(acknowledgements);
+
+    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
 }
 
 #[test]

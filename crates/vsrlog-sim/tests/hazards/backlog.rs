@@ -9,7 +9,8 @@ use vsrlog_core::ProtocolConfig;
 use vsrlog_core::entry::ENTRY_HEADER_SIZE;
 use vsrlog_core::message::{Payload, Register, Request, Role};
 use vsrlog_core::types::{RequestNumber, SessionId, View};
-use vsrlog_sim::{A, C, CallId, ClientId, Cluster, ClusterOptions, D, MIN_PAYLOAD_SIZE};
+use vsrlog_sim::{A, B, C, D, E, F};
+use vsrlog_sim::{CallId, ClientId, Cluster, ClusterOptions, MIN_PAYLOAD_SIZE, Stage};
 
 use crate::script::*;
 
@@ -43,8 +44,8 @@ fn register_sessions(cluster: &mut Cluster, client: ClientId, op_count: usize) -
     (0..session_count).map(|index| SessionId(first_op.0 + index)).collect()
 }
 
-/// A prepares `op_count` requests, which C and D do not receive, and crashes before it receives any
-/// acknowledgement. C becomes the primary.
+/// A prepares `op_count` requests and crashes. B has synced them, E and F sync them only in the next
+/// view, and C and D have not received them. C becomes the primary.
 fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
     let mut options = ClusterOptions::default();
     options.storage.segment_size = 4 << 20;
@@ -55,7 +56,7 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
     let commit = cluster.get_commit();
     let last_op = commit + op_count as u64;
 
-    cluster.cut_links(&ALL, &[A]);
+    [E, F].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
     cluster.drop_packets(match_packets!(Payload::Prepare(..), |p| {
         p.source == A && is_sent_to(p, &[C, D])
     }));
@@ -67,7 +68,7 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
         cluster.inject_request(client, A, request, request_size)
     };
     let calls: Vec<CallId> = (0..op_count).map(inject_request).collect();
-    cluster.wait_until(|cluster| cluster.get_status(A).synced_op == last_op);
+    cluster.wait_until(|cluster| cluster.get_status(B).synced_op == last_op);
     let last_entry = cluster.get_status(A).head;
     cluster.crash_replica(A);
     let network = cluster.get_network_options_mut();
@@ -83,7 +84,10 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
     let responses = cluster.copy_packets(match_packets!(Payload::Prepare(_, entries), |_p| {
         entries.get_first_op() <= last_op
     }));
+    cluster.wait_until(|cluster| [E, F].iter().all(|&id| cluster.get_status(id).view == View(2)));
+    [E, F].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
     cluster.wait_for_primary_after(View(1));
+    assert_eq!(cluster.get_commit(), commit);
     let view_start = cluster.get_time();
     cluster.wait_until(|cluster| cluster.get_status(D).head.op >= last_op);
     let repair_end = cluster.get_time();

@@ -9,6 +9,7 @@
 
 mod agreement;
 mod backlog;
+mod checkpoints;
 mod clients;
 mod progress;
 mod script;

@@ -8,31 +8,10 @@ use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{Lane, Payload, Role, Standing};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F};
+use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F};
 use vsrlog_sim::{LinkState, Packet, Stage, get_true_wall_time};
 
 use crate::script::*;
-
-/// Commits one request per millisecond for `duration`, and returns the longest latency.
-#[track_caller]
-fn run_load(cluster: &mut Cluster, client: ClientId, duration: Duration) -> Duration {
-    let (end, mut max_latency) = (cluster.get_time() + duration, Duration::ZERO);
-    while cluster.get_time() < end {
-        let start = cluster.get_time();
-        cluster.commit_request(client);
-        let latency = cluster.get_time() - start;
-        max_latency = max_latency.max(latency);
-        cluster.run_for(Duration::from_millis(1).saturating_sub(latency));
-    }
-    max_latency
-}
-
-/// Returns the latency of a request that waits for no timer and no retry: four hops, two writes (a
-/// group commit may be in progress) and the executor.
-fn compute_latency_bound(cluster: &Cluster) -> Duration {
-    let ClusterOptions { network, delays, .. } = cluster.get_options();
-    4 * network.max_delay + 2 * *delays.write.end() + 2 * *delays.apply.end()
-}
 
 #[track_caller]
 fn assert_no_view_change(cluster: &Cluster) {
@@ -337,6 +316,7 @@ fn p14_view_starts_with_the_pipeline_at_its_limit() {
         assert_eq!(cluster.get_status(A).head, last_entry);
 
         cluster.crash_replica(A);
+        cluster.drop_packets(match_packets!(Payload::Prepare(..), |p| p.message.view == View(1)));
         cluster.elect_primary(C, &[D, E, F]);
 
         let status = cluster.get_status(C);
@@ -352,6 +332,8 @@ fn p14_view_starts_with_every_log_full() {
     let mut options = ClusterOptions::default();
     options.storage.max_log_size = 4 * options.storage.segment_size;
     let (mut cluster, client) = start_with_options(options);
+    // A checkpoint would free the logs.
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
     let timeout = Duration::from_secs(1);
     let request = CallOptions { request_size: 20_000, timeout, ..Default::default() };
     let answers = std::iter::from_fn(|| {
@@ -362,11 +344,14 @@ fn p14_view_starts_with_every_log_full() {
     assert_eq!(ALL.map(|id| cluster.get_status(id).wait_reason), [Some(WaitReason::LogSpace); 6]);
 
     cluster.crash_replica(A);
-    cluster.wait_for_primary_after(View(1));
-    cluster.wait_for_convergence();
+    let primary = cluster.wait_for_primary_after(View(1));
 
-    assert_eq!(cluster.get_commit(), last_answer.op + 1);
+    let view_start = cluster.get_status(primary).head;
     cluster.assert_state(client, last_answer);
+    assert!(cluster.is_committed(view_start));
+    assert_eq!(cluster.get_status(primary).wait_reason, Some(WaitReason::LogSpace));
+    ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    assert!(cluster.commit_request(client).op > view_start.op);
 }
 
 /// A and B are too few to answer a recovery, and nobody suspects A.

@@ -1,5 +1,7 @@
 //! The steps and queries that the scripts share.
 
+use std::time::Duration;
+
 use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_core::message::{Payload, Role};
 use vsrlog_core::types::{OpNumber, ReplicaId, View};
@@ -59,6 +61,27 @@ pub(crate) fn find_entries(packet: &Packet) -> Option<&EntryRange> {
 
 pub(crate) fn is_sent_to(packet: &Packet, replicas: &[ReplicaId]) -> bool {
     replicas.iter().any(|replica| packet.destination == *replica)
+}
+
+/// Commits one request per millisecond for `duration`, and returns the longest latency.
+#[track_caller]
+pub(crate) fn run_load(cluster: &mut Cluster, client: ClientId, duration: Duration) -> Duration {
+    let (end, mut max_latency) = (cluster.get_time() + duration, Duration::ZERO);
+    while cluster.get_time() < end {
+        let start = cluster.get_time();
+        cluster.commit_request(client);
+        let latency = cluster.get_time() - start;
+        max_latency = max_latency.max(latency);
+        cluster.run_for(Duration::from_millis(1).saturating_sub(latency));
+    }
+    max_latency
+}
+
+/// Returns the latency of a request that waits for no timer and no retry: four hops, two writes (a
+/// group commit may be in progress) and the executor.
+pub(crate) fn compute_latency_bound(cluster: &Cluster) -> Duration {
+    let ClusterOptions { network, delays, .. } = cluster.get_options();
+    4 * network.max_delay + 2 * *delays.write.end() + 2 * *delays.apply.end()
 }
 
 /// An entry is identified by the [`LogHead`] of the log that ends with it.
@@ -174,7 +197,9 @@ impl Script for Cluster {
         let answer = self.commit_request(client);
         self.remove_rule(rule);
         let entry = self.get_committed_entry(answer.op);
-        assert_eq!(self.list_holders(entry), holders);
+        let mut expected_holders = holders.to_vec();
+        expected_holders.sort();
+        assert_eq!(self.list_holders(entry), expected_holders);
         for &backup in holders.iter().filter(|&&holder| holder != primary) {
             assert!(self.get_status(backup).commit < entry.op, "{self}");
         }

@@ -2,7 +2,7 @@
 
 use vsrlog_core::message::Standing;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, B, ClientId, Cluster, ClusterOptions};
+use vsrlog_sim::{ClientId, Cluster, ClusterOptions};
 
 use crate::script::*;
 
@@ -40,7 +40,9 @@ fn read_rows() -> Vec<Row> {
 fn start_row(row: &Row) -> (Cluster, ClientId, Vec<ReplicaId>) {
     let zones = (0..row.replica_count).map(|replica| replica % 3).collect();
     let (cluster, client) = start_with_options(ClusterOptions { zones, ..Default::default() });
-    let replicas = cluster.iter_replicas().collect();
+    let mut replicas: Vec<_> = cluster.iter_replicas().collect();
+    // Either of two replicas can win the first election.
+    replicas.sort_by_key(|&replica| Some(replica) != cluster.find_primary());
     (cluster, client, replicas)
 }
 
@@ -89,8 +91,8 @@ fn sizes_continue_with_the_documented_number_of_replicas_down_or_erased() {
 #[test]
 fn sizes_survive_the_loss_of_their_largest_zone_as_documented() {
     for row in read_rows() {
-        let (mut cluster, client, replicas) = start_row(&row);
-        replicas.into_iter().step_by(3).for_each(|replica| cluster.crash_replica(replica));
+        let (mut cluster, client, _) = start_row(&row);
+        cluster.iter_replicas().step_by(3).for_each(|replica| cluster.crash_replica(replica));
         assert_eq!(can_commit(&mut cluster, client), row.survives_any_zone, "{cluster}");
     }
 }
@@ -112,11 +114,11 @@ fn sizes_resume_after_a_total_power_loss_with_the_documented_number_of_replicas(
 fn sizes_keep_a_committed_entry_through_the_documented_rollback() {
     for row in read_rows().iter().filter(|row| row.max_rollback_count == 1) {
         let (mut cluster, client, replicas) = start_row(row);
-        let (holders, old_image) = (&replicas[..row.quorums.0], cluster.copy_disk(A));
+        let (holders, old_image) = (&replicas[..row.quorums.0], cluster.copy_disk(replicas[0]));
         let (answer, _) = cluster.commit_on(holders, client);
         cluster.isolate_replicas(&holders[1..]);
-        cluster.restore_disk(A, &old_image);
-        cluster.restart_replica(A);
+        cluster.restore_disk(replicas[0], &old_image);
+        cluster.restart_replica(replicas[0]);
         cluster.run_for_timeouts(20);
         assert_eq!(cluster.count_started_views(), 1);
 
@@ -128,10 +130,10 @@ fn sizes_keep_a_committed_entry_through_the_documented_rollback() {
 
 #[test]
 fn size_two_recovers_an_erased_backup_while_the_primary_keeps_running() {
-    let (mut cluster, client, _) = start_row(&read_rows()[1]);
-    cluster.erase_disk(B);
-    cluster.restart_replica(B);
-    assert_eq!(cluster.get_status(B).standing, Standing::Empty);
+    let (mut cluster, client, replicas) = start_row(&read_rows()[1]);
+    cluster.erase_disk(replicas[1]);
+    cluster.restart_replica(replicas[1]);
+    assert_eq!(cluster.get_status(replicas[1]).standing, Standing::Empty);
 
     assert!(can_commit(&mut cluster, client), "{cluster}");
 }

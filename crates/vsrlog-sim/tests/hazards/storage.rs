@@ -29,9 +29,10 @@ fn s01_total_power_loss_with_torn_writes_loses_no_answered_request() {
             .wait_until(|cluster| ALL.iter().all(|&id| cluster.get_status(id).head.op == x.op + 4));
 
         for replica in ALL {
-            cluster.crash_during_write(replica);
+            cluster.get_disk(replica).get_memory().schedule_power_loss(0);
             cluster.resume_stage(replica, Stage::Write);
         }
+        cluster.wait_until(|cluster| ALL.iter().all(|&replica| !cluster.is_running(replica)));
         cluster.heal_cluster();
 
         let versions = calls.map(|call| cluster.wait_for_answer(call).state.version);
