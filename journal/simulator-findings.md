@@ -67,7 +67,7 @@ restarts.
 Tests: `p11_repair_does_not_resonate_with_periodic_loss` and
 `p11_control_messages_do_not_resonate_with_periodic_loss`.
 
-## 4. A state transfer never began, because views changed faster than its timeout
+## 5. A state transfer never began, because views changed faster than its timeout
 
 Seed 2,645; no progress.
 
@@ -81,7 +81,7 @@ needed and a peer is linked, so a replica that returns from a partition still tr
 
 Test: `state_transfer_begins_although_views_change_faster_than_its_timeout`.
 
-## 5. A transient read error deleted a chunk
+## 6. A transient read error deleted a chunk
 
 Found by reading, while defining what counts as an intact copy. The seeds had excused it: the chunk
 was really gone afterwards, so waiting looked correct.
@@ -94,7 +94,7 @@ only reported as missing. While no peer supplies a chunk, the replica reads it a
 
 Test: `only_copy_of_a_chunk_survives_a_transient_read_error`.
 
-## 6. A transient read error during the boot hid entries until the next boot
+## 7. A transient read error during the boot hid entries until the next boot
 
 Known from finding 1, and excused in the same way: the simulator asked the running storage what it
 could read. It now asks a fresh scan of the disk too.
@@ -109,7 +109,7 @@ and is overwritten.
 
 Test: `only_copy_of_an_entry_survives_a_transient_read_error_during_the_boot`.
 
-## 7. A wrong replica and its copy stopped the correct one
+## 8. A wrong replica and its copy stopped the correct one
 
 Found by reading, when the checker had to say which replica may stop. The planted bug
 `checkpoint-copy-outvotes-correct-replica` is the old behavior.
@@ -130,7 +130,7 @@ showed that this hid the third, different report for the same op.
 
 Test: `wrong_replica_and_its_copy_do_not_outvote_the_correct_one`.
 
-## 8. A lost entry before the checkpoint blocked the repair of later ones
+## 9. A lost entry before the checkpoint blocked the repair of later ones
 
 Found by reading. Damaged entries that were already applied were repaired lowest first. One before the
 checkpoint, which nobody needs, may have no copy left; entries after the checkpoint, which a restart
@@ -140,7 +140,8 @@ Fix: entries after the checkpoint come first.
 
 Test: `lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones`.
 
-## 9. Backups with a full log refused the `ViewStart` entry
+<<<<<<< HEAD
+## 10. Backups with a full log refused the `ViewStart` entry
 
 Found by `p14_view_starts_with_every_log_full` in `tests/hazards/progress.rs`; no read in 60 s.
 
@@ -151,3 +152,18 @@ a full disk, a failover thus ended in a view that never committed, and reads sto
 Fix: a backup that holds every committed entry takes the rest of the log up to `ViewStart` regardless
 of space, which is at most one pipeline. Exempting everything before `ViewStart` would let a lagging
 backup fetch any amount, so a backup that lacks committed entries still waits for its checkpoint.
+=======
+## 11. A new checkpoint relied on a damaged copy of a chunk that it had just computed
+
+Seed 22,716; no progress.
+
+One chunk was damaged on all five replicas. One of them lost its superblock, applied the log from op 1
+and computed that chunk again. The store skipped the write because it listed a chunk of that name, so
+the only correct bytes in the cluster were dropped. Garbage is not scrubbed, so the same can happen to
+any chunk that returns to a checkpoint.
+
+Fix: `write_chunk` reads an existing copy before it relies on it. A chunk that a snapshot leaves alone
+still costs nothing.
+
+Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.
+>>>>>>> 21a06af4ac155b664b9aa79d26402c06a877fe1c
