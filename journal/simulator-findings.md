@@ -12,7 +12,7 @@ entry was in the selected log and had no other copy, so every view change waited
 although the disk had long been able to read it again.
 
 Fix: `replica/salvage.rs` reads unrepaired entries again once per timeout, and rewrites them if that
-succeeds. Findings 5 and 6 are the same mistake in two other places.
+succeeds. Findings 6 and 7 are the same mistake in two other places.
 
 Test: `entries_are_read_again_after_a_transient_error_on_every_replica`.
 
@@ -140,7 +140,6 @@ Fix: entries after the checkpoint come first.
 
 Test: `lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones`.
 
-<<<<<<< HEAD
 ## 10. Backups with a full log refused the `ViewStart` entry
 
 Found by `p14_view_starts_with_every_log_full` in `tests/hazards/progress.rs`; no read in 60 s.
@@ -152,7 +151,7 @@ a full disk, a failover thus ended in a view that never committed, and reads sto
 Fix: a backup that holds every committed entry takes the rest of the log up to `ViewStart` regardless
 of space, which is at most one pipeline. Exempting everything before `ViewStart` would let a lagging
 backup fetch any amount, so a backup that lacks committed entries still waits for its checkpoint.
-=======
+
 ## 11. A new checkpoint relied on a damaged copy of a chunk that it had just computed
 
 Seed 22,716; no progress.
@@ -166,4 +165,3 @@ Fix: `write_chunk` reads an existing copy before it relies on it. A chunk that a
 still costs nothing.
 
 Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.
->>>>>>> 21a06af4ac155b664b9aa79d26402c06a877fe1c
