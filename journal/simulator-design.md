@@ -93,3 +93,35 @@ first. Nothing is known to catch the second.
   entry is damaged, which is harmless.
 - Scripts assumed that A wins the first election. Any replica can, so `Cluster::start` links the others
   only to A until view 1 has started.
+
+## Checkpoints
+
+The state machine keeps twelve cells in chunks. Each request hashes one cell, which it reads on demand,
+into its digest, so a wrong or stale chunk shows in every later reply without a checker of its own. The
+checker keeps every chunk ever written, and so knows what each manifest needs.
+
+The first 2,000 seeds passed at once, and 12,000 had one failure. That said little, because computing
+progress from the real state excuses every bug that destroys a copy: findings 5 and 6 in
+`simulator-findings.md` were hidden in that way. So the promise is checked at its source too: a disk that
+never had a fault in its chunk files must hold all chunks of its saved checkpoint after each save,
+collection and boot.
+
+Two checks were wrong at first:
+
+- The WAL's files were bounded by the largest retained log plus a few segments. A segment that is enlarged
+  for one entry keeps its size when it is recycled, so the bound is on the number of files.
+- The executor was never to lack a chunk without a disk fault. After a reset of the log, the collection
+  may free the chunks of the state that the transfer is about to replace, which is harmless.
+
+## Planted bugs as patches
+
+The scratch build above became `crates/vsrlog-sim/planted-bugs/`. Five bugs needed more than the driver
+had. Each row gives the seeds that it took, before and after the change in that row.
+
+| Planted bug | Before | Change | After |
+|---|---|---|---|
+| Use a read across a truncation | missed in 58,000 | Stall the reads of the holders of a divergent suffix, and check that a served range is in the sender's log (not measured separately) | 33 |
+| Count an acknowledgement of an earlier view | missed in 58,000 | None: backups now count acknowledgements too | 77 |
+| Accept an earlier round of reads | missed in 3,000 | Isolate a primary, read from it, and replay what it last received | 429 |
+| A copy outvotes the correct replica | missed in 3,000 | A lagging replica reaches only the nondeterministic one | 38 |
+| Use the executor's reports from before a restore | missed in 3,000 | Check that the applied op is never below the restored one | 262 |
