@@ -1,8 +1,8 @@
 //! The event loop of one socket, without the waiting, which a thread or a tokio task adds.
 //!
 //! A turn receives a batch of packets, takes the mailbox, fires timers, and then gives each
-//! connection that any of these touched one quantum of reading and sending. The cost of a turn
-//! does not depend on the number of idle connections.
+//! connection that any of these touched one quantum of reading and sending, in FIFO order and up to
+//! a limit. The cost of a turn does not depend on the number of idle connections.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
@@ -35,6 +35,11 @@ const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
 /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
 const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
 const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
+/// A turn can receive more packets than its connections send. Otherwise an overloaded driver would
+/// leave ACKs in the socket, and spend its time on the probes and retransmissions that this causes.
+const MAX_TURN_CONNECTION_COUNT: usize = 64;
+const MAX_TURN_PACKET_COUNT: usize = 256;
+const MAX_TURN_RECEIVE_COUNT: usize = 16;
 /// The lowest valid `udp_payload_size`.
 const MIN_FULL_PACKET_BYTES: usize = 1200;
 
@@ -79,6 +84,8 @@ struct Slot {
     deadline: Option<Instant>,
     /// The share of this slot in `Driver::queued_bytes`.
     queued_bytes: usize,
+    /// Whether this slot counts in `Context::awaiting_connection_count`.
+    is_awaiting_ack: bool,
     is_active: bool,
     is_blocked: bool,
 }
@@ -140,7 +147,13 @@ impl Driver {
         Self {
             socket,
             endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
-            context: Context { profile, counters, inbound_budget, body_pool },
+            context: Context {
+                profile,
+                counters,
+                inbound_budget,
+                body_pool,
+                awaiting_connection_count: 0,
+            },
             mailbox,
             acceptor,
             dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),
@@ -175,7 +188,13 @@ impl Driver {
         self.socket.retry_blocked_batch();
         // Packets come before timers, so that a stall of this thread does not look like silence.
         let mut packets = mem::take(&mut self.packets);
-        let may_have_packets = self.socket.receive_packets(&mut packets);
+        let mut may_have_packets = true;
+        for _ in 0..MAX_TURN_RECEIVE_COUNT {
+            may_have_packets = self.socket.receive_packets(&mut packets);
+            if !may_have_packets || packets.len() >= MAX_TURN_PACKET_COUNT {
+                break;
+            }
+        }
         let now = Instant::now();
         self.small_packet_count +=
             packets.iter().filter(|packet| packet.bytes.len() < MIN_FULL_PACKET_BYTES).count();
@@ -195,7 +214,7 @@ impl Driver {
             self.timers.pop_first();
             self.activate_slot(handle).deadline = None;
         }
-        for _ in 0..self.active.len() {
+        for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
             let handle = self.active.pop_front().expect("counted above");
             self.run_connection(handle);
         }
@@ -377,6 +396,10 @@ impl Driver {
         self.queued_bytes -= mem::replace(&mut slot.queued_bytes, queued_bytes);
 
         let is_drained = connection.quic.is_drained();
+        let is_awaiting_ack = connection.is_awaiting_ack() && !is_drained;
+        self.context.awaiting_connection_count += u32::from(is_awaiting_ack);
+        self.context.awaiting_connection_count -=
+            u32::from(mem::replace(&mut slot.is_awaiting_ack, is_awaiting_ack));
         let deadline = connection.get_deadline().filter(|_| !is_drained);
         if deadline != slot.deadline {
             if let Some(previous) = mem::replace(&mut slot.deadline, deadline) {
@@ -476,6 +499,7 @@ impl Driver {
             connection,
             deadline: None,
             queued_bytes: 0,
+            is_awaiting_ack: false,
             is_active: false,
             is_blocked: false,
         };

@@ -45,7 +45,7 @@ pub struct ReplicaTransportConfig {
     pub replica_addresses: Vec<SocketAddr>,
     /// The credentials of `replica_id`.
     pub credentials: Credentials,
-    /// The number of threads for clients, 1 to 16. The default is one per 8 cores, at most 4.
+    /// The number of threads for clients, 1 to 16. The default is one per 5 cores, at most 6.
     pub client_thread_count: u8,
     /// The limit of client connections on each client thread. The default is 16,384.
     pub max_clients_per_thread: usize,
@@ -69,7 +69,7 @@ impl ReplicaTransportConfig {
             listen_address,
             replica_addresses,
             credentials,
-            client_thread_count: (core_count / 8).clamp(1, 4) as u8,
+            client_thread_count: (core_count / 5).clamp(1, 6) as u8,
             max_clients_per_thread: 16_384,
             network: NetworkOptions::default(),
         }

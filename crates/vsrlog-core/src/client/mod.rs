@@ -62,7 +62,7 @@ impl Default for ClientConfig {
             max_reads_in_flight: 256,
             retry_timeout: Duration::from_millis(250),
             retry_timeout_per_mib: Duration::from_millis(500),
-            max_retry_bytes: 64 << 10,
+            max_retry_bytes: 1 << 10,
             rejection_backoff: Duration::from_millis(5),
             max_backoff: Duration::from_secs(1),
         }

@@ -46,7 +46,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
 const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
 /// A multiple of the number of zones, so that a thread's clients usually share one socket.
-const MAX_CLIENT_THREAD_COUNT: usize = 6;
+const CLIENT_THREAD_COUNT: usize = 6;
+/// With more clients a request costs twice as much in cache misses, so they get twice the threads.
+const MAX_CACHED_CLIENT_COUNT: usize = 2000;
 
 /// How to run a scenario.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -87,7 +89,9 @@ pub fn run_scenario<D: Driver>(
         ..Report::default()
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = (core_count / 2).clamp(1, MAX_CLIENT_THREAD_COUNT);
+    let max_thread_count =
+        CLIENT_THREAD_COUNT * if scaled.load.clients > MAX_CACHED_CLIENT_COUNT { 2 } else { 1 };
+    let thread_count = (core_count / 2).clamp(1, max_thread_count);
     let client_threads = Arc::new(ClientThreads::start_threads(thread_count)?);
     let control_runtime = Builder::new_multi_thread()
         .worker_threads(2)

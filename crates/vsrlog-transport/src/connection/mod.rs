@@ -52,6 +52,8 @@ pub(crate) struct Context {
     pub(crate) counters: Arc<Counters>,
     pub(crate) inbound_budget: Arc<Budget>,
     pub(crate) body_pool: Option<BodyPool>,
+    /// The number of connections for which [`Connection::is_awaiting_ack`] holds.
+    pub(crate) awaiting_connection_count: u32,
 }
 
 enum Phase {
@@ -126,6 +128,10 @@ impl Connection {
         matches!(self.phase, Phase::Opening { .. })
     }
 
+    pub(crate) fn is_awaiting_ack(&self) -> bool {
+        self.get_link().is_some() && self.prober.is_awaiting_ack()
+    }
+
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
     }
@@ -175,6 +181,7 @@ impl Connection {
         now: Instant,
         context: &Context,
     ) -> Option<Transition> {
+        self.prober.awaiting_connection_count = context.awaiting_connection_count;
         self.quic.handle_timeout(now);
         match self.handle_events().and_then(|()| self.advance_phase(now, context)) {
             Ok(peer) => peer.map(Transition::Authenticated),

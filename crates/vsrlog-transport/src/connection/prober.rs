@@ -5,6 +5,10 @@
 //! costs about one round trip, and a connection resumes within one interval after an outage of
 //! any length. A restarted peer answers a PING with a stateless reset. On a lossy path the probes
 //! start earlier, and small batches are sent twice; the receiver discards duplicate packets.
+//!
+//! An overloaded peer is silent on all of its connections at once, and probing each at the full rate
+//! would keep it overloaded. So the interval grows with the number of a driver's connections that
+//! await an ACK, and above a limit loss is attributed to the load and gets no redundancy.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +26,11 @@ const MIN_UNANSWERED_PROBE_COUNT: u32 = 50;
 
 const MIN_ACK_ALLOWANCE: Duration = Duration::from_millis(2);
 const MIN_LOSSY_PROBE_INTERVAL: Duration = Duration::from_micros(500);
+/// Each awaiting connection beyond a few adds this to the interval, which limits a driver to about
+/// 500 probes per second. The probes of all replicas may converge on one client socket.
+const INTERVAL_PER_AWAITING_CONNECTION: Duration = Duration::from_millis(2);
+const MAX_UNTHROTTLED_AWAITING_COUNT: u32 = 32;
+const MAX_LOSSY_AWAITING_COUNT: u32 = 128;
 
 const LOSS_SAMPLE_PACKET_COUNT: u64 = 16;
 const LOSSY_RATIO: f32 = 0.02;
@@ -34,6 +43,8 @@ pub(super) struct Prober {
     /// The last packet that must be acknowledged, unless it or a later one has been.
     awaited_packet: Option<u64>,
     is_next_packet_awaited: bool,
+    /// The driver's connections that awaited an ACK at the start of this one's last quantum.
+    pub(super) awaiting_connection_count: u32,
     /// The later of the last ACK and the time at which the wait began.
     silent_since: Instant,
     last_sent_at: Instant,
@@ -59,6 +70,7 @@ impl Prober {
             ack_delay: profile.get_expected_ack_delay(),
             awaited_packet: None,
             is_next_packet_awaited: false,
+            awaiting_connection_count: 0,
             silent_since: now,
             last_sent_at: now,
             unanswered_probe_count: 0,
@@ -121,6 +133,10 @@ impl Prober {
         }
     }
 
+    pub(super) fn is_awaiting_ack(&self) -> bool {
+        self.awaited_packet.is_some()
+    }
+
     pub(super) fn should_duplicate(&self, batch_size: usize) -> bool {
         self.is_lossy() && batch_size <= MAX_DUPLICATED_BATCH_BYTES
     }
@@ -133,7 +149,10 @@ impl Prober {
             compute_ack_timeout(rtt) + self.ack_delay
         };
         let silence = self.last_sent_at.saturating_duration_since(self.silent_since);
-        Some(self.last_sent_at + (silence / 4).max(min_interval).min(self.max_interval))
+        let interval = (silence / 4).max(min_interval).min(self.max_interval);
+        let excess_count =
+            self.awaiting_connection_count.saturating_sub(MAX_UNTHROTTLED_AWAITING_COUNT);
+        Some(self.last_sent_at + interval.max(INTERVAL_PER_AWAITING_CONNECTION * excess_count))
     }
 
     pub(super) fn poll_action(&mut self, now: Instant, rtt: Duration) -> Option<ProbeAction> {
@@ -152,7 +171,9 @@ impl Prober {
 
     /// Redundancy would worsen loss that congestion causes.
     fn is_lossy(&self) -> bool {
-        self.loss_ratio > LOSSY_RATIO && !self.signals.is_congested.load(Relaxed)
+        self.loss_ratio > LOSSY_RATIO
+            && self.awaiting_connection_count <= MAX_LOSSY_AWAITING_COUNT
+            && !self.signals.is_congested.load(Relaxed)
     }
 }
 

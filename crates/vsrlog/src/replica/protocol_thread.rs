@@ -25,7 +25,7 @@ const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 /// From this rate of client messages on, a batch starts once per interval.
 const MODERATION_MESSAGES_PER_S: u32 = 25_000;
-const MODERATION_INTERVAL: Duration = Duration::from_micros(300);
+const MODERATION_INTERVAL: Duration = Duration::from_micros(500);
 
 pub(super) enum Event {
     Transport(ReplicaEvent),
