@@ -189,8 +189,7 @@ fn create_body(number: u32, size: usize) -> Body {
 }
 
 pub(crate) fn create_heartbeat(number: u32) -> Message {
-    let mut bytes = [1; size_of::<Heartbeat>()];
-    bytes[std::mem::offset_of!(Heartbeat, reserved)..].fill(0);
+    let bytes = [1; size_of::<Heartbeat>()];
     let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
     create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
 }
@@ -204,7 +203,8 @@ pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
     let (epoch, view, timestamp) = Default::default();
     let content = EntryContent::new(EntryKind::Request, create_body(number, size));
     let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
-    let prepare = Prepare { commit: OpNumber(0), transfer_id: (lane == Lane::Bulk).into() };
+    let prepare =
+        Prepare { commit: entries.get_last_op(), transfer_id: (lane == Lane::Bulk).into() };
     create_message(number, Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()))
 }
 
