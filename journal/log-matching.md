@@ -30,3 +30,8 @@ no further mechanism.
 `ViewStart` makes the boundary ambiguous, and the only safe answer is to declare the replica empty, which
 turns "a different range is corrupt on every replica" into a permanent outage. The history is therefore
 written to the superblock before the entry that changes it. The cost is one superblock write per view.
+
+**The window was wrong at first.** One 2 MiB window paced every transfer, so that catch-up would not disturb
+commits. A view change with 5,000, 50,000 and 131,072 uncommitted ops then took 3, 5 and 9 round trips. No
+commit can be disturbed while the cluster waits for that very range, so uncommitted entries now get a 64 MiB
+window and the replication lane: 3 round trips at each size.

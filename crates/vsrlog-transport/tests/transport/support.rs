@@ -203,8 +203,7 @@ pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
     let (epoch, view, timestamp) = Default::default();
     let content = EntryContent::new(EntryKind::Request, create_body(number, size));
     let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
-    let prepare =
-        Prepare { commit: entries.get_last_op(), transfer_id: (lane == Lane::Bulk).into() };
+    let prepare = Prepare { commit: OpNumber(1), transfer_id: (lane == Lane::Bulk).into() };
     create_message(number, Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()))
 }
 
