@@ -83,9 +83,9 @@ pub enum Lane {
     Heartbeat,
     /// Small messages between replicas on which latency depends.
     Control,
-    /// New entries from the primary.
+    /// New entries from the primary, and requested ones that have not committed.
     Replication,
-    /// Ranges of entries and chunks for a replica that is catching up.
+    /// Committed entries and chunks for a replica that is catching up.
     Bulk,
     /// Messages from a client to a replica.
     FromClient,
@@ -98,7 +98,11 @@ impl Payload {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Heartbeat(_) => Lane::Heartbeat,
-            Self::Prepare(Prepare { transfer_id: 0, .. }, _) => Lane::Replication,
+            Self::Prepare(prepare, entries)
+                if prepare.transfer_id == 0 || entries.get_first_op() > prepare.commit =>
+            {
+                Lane::Replication
+            }
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)

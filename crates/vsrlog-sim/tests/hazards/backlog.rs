@@ -115,28 +115,20 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
     }
 }
 
-/// A transfer is one request, whatever its length, and then moves one window of bytes per round
-/// trip. So `op_count` small ops take no more round trips than 128 large ops of the same total size.
+/// A transfer is one request, whatever its length, and the whole backlog fits into its window.
 fn check_backlog(op_count: usize) {
-    const LARGE_OP_COUNT: usize = 128;
     let total_bytes = op_count * (ENTRY_HEADER_SIZE + MIN_PAYLOAD_SIZE);
     let cost = run_view_change(op_count, MIN_PAYLOAD_SIZE);
-    let control = run_view_change(LARGE_OP_COUNT, total_bytes / LARGE_OP_COUNT - ENTRY_HEADER_SIZE);
     println!("{total_bytes} bytes in {op_count} ops: {cost:?}");
-    println!("{total_bytes} bytes in {LARGE_OP_COUNT} ops: {control:?}");
 
-    let ProtocolConfig { repair_window_bytes, max_range_bytes, .. } = ProtocolConfig::default();
-    let window_count = total_bytes.div_ceil(repair_window_bytes) as u32;
-    let range_count = total_bytes.div_ceil(max_range_bytes);
+    let range_count = total_bytes.div_ceil(ProtocolConfig::default().max_range_bytes);
     assert_eq!(cost.transfer_count, 2);
     assert!(
         cost.request_count <= 2 * (range_count + 1) && cost.response_count <= 2 * (range_count + 1)
     );
-    assert!(cost.primary_round_trip_count <= control.primary_round_trip_count);
-    assert!(cost.backup_round_trip_count <= control.backup_round_trip_count);
-    // The votes and their confirmation take one round trip each.
-    assert!(cost.primary_round_trip_count <= 2 + window_count);
-    assert!(cost.backup_round_trip_count <= window_count);
+    // The votes, their confirmation and the transfer take one round trip each.
+    assert!(cost.primary_round_trip_count <= 3);
+    assert!(cost.backup_round_trip_count <= 1);
 }
 
 #[test]
