@@ -9,6 +9,8 @@ It has to offer 2,000,000 transfers/s, 150,000 requests/s from 10,000 clients, a
 
 ## Design
 
+The sender threads have since become tasks on the clients' threads: see `small-requests.md`.
+
 Only this design was built. The rejected options were rejected by reasoning, not by measurement.
 
 | Choice | Rejected | Reason |

@@ -24,7 +24,8 @@ Only the last one was measured against its alternative. The others were chosen b
   effects. A link's limit and an ingress limit are charged in parallel, which approximates a series.
 - **Jitter keeps order within a flow.** The end of a burst therefore gets almost the full jitter.
 - **The emulator never binds a replica's port**, which is free while that replica is dead.
-- **Client flows are spread over all threads** with `SO_REUSEPORT`. See below.
+- **Client flows are spread over all threads** with `SO_REUSEPORT`. See below. They have since been
+  confined to one half of the threads: see `small-requests.md`.
 
 ## Wrong guess: one thread per pair of nodes is enough
 

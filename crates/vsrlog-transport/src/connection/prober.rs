@@ -180,3 +180,20 @@ impl Prober {
 fn compute_ack_timeout(rtt: Duration) -> Duration {
     rtt + (rtt / 2).max(MIN_ACK_ALLOWANCE)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_awaiting_connections_probe_rarely_and_without_duplicates() {
+        let (now, rtt) = (Instant::now(), Duration::from_millis(2));
+        let mut prober = Prober::new(Arc::default(), Profile::ClientAcceptor, now);
+        (prober.awaited_packet, prober.loss_ratio) = (Some(1), 0.3);
+        for (count, interval_us, is_duplicated) in [(32, 500, true), (1032, 2_000_000, false)] {
+            prober.awaiting_connection_count = count;
+            assert_eq!(prober.get_deadline(rtt), Some(now + Duration::from_micros(interval_us)));
+            assert_eq!(prober.should_duplicate(100), is_duplicated);
+        }
+    }
+}
