@@ -15,7 +15,7 @@ use crate::random::RngExt;
 
 /// The largest number of clients in one simulation.
 pub const MAX_CLIENT_COUNT: usize = 16;
-const NODE_COUNT: usize = MAX_REPLICA_COUNT + MAX_CLIENT_COUNT;
+const ENDPOINT_COUNT: usize = MAX_REPLICA_COUNT + MAX_CLIENT_COUNT;
 const LANE_COUNT: usize = Lane::ToClient as usize + 1;
 
 /// The index of a client in its cluster.
@@ -156,9 +156,9 @@ struct Rule {
 pub(crate) struct Network {
     pub(crate) options: NetworkOptions,
     cluster_id: ClusterId,
-    links: [[LinkState; NODE_COUNT]; NODE_COUNT],
+    links: [[LinkState; ENDPOINT_COUNT]; ENDPOINT_COUNT],
     /// The arrival time of the last ordered packet, by source, destination and lane.
-    last_arrivals: Vec<[[Instant; LANE_COUNT]; NODE_COUNT]>,
+    last_arrivals: Vec<[[Instant; LANE_COUNT]; ENDPOINT_COUNT]>,
     packets_on_held_links: Vec<Packet>,
     rules: Vec<Rule>,
     /// The packets that each rule has matched, by rule id. They outlive the rule.
@@ -170,8 +170,8 @@ impl Network {
         Self {
             options,
             cluster_id,
-            links: [[LinkState::Up; NODE_COUNT]; NODE_COUNT],
-            last_arrivals: vec![[[Instant(0); LANE_COUNT]; NODE_COUNT]; NODE_COUNT],
+            links: [[LinkState::Up; ENDPOINT_COUNT]; ENDPOINT_COUNT],
+            last_arrivals: vec![[[Instant(0); LANE_COUNT]; ENDPOINT_COUNT]; ENDPOINT_COUNT],
             packets_on_held_links: Vec::new(),
             rules: Vec::new(),
             matched_packets: Vec::new(),
