@@ -12,5 +12,5 @@ with `--max-duration-s 12`:
 | `mission.toml` | 11.9, 13.1, 12.0 | 25.0, 18.1, 17.4 |
 | `mission_mixed.toml` | 7.8, 8.6, 7.9 | 15.9, 14.9, 13.4 |
 
-The starting design had estimated 7 ms for a full batch from another zone. `large-request-latency.md`
+The first estimate was 7 ms for a full batch from another zone. `large-request-latency.md`
 shows where the rest went.

@@ -56,7 +56,7 @@ priority may have contributed to the duration.
   transfer had superseded would then read freed chunks and report them as damaged, and a chunk that no
   peer has causes another transfer. Each job now has its own store, which a restore cancels.
 - **The caller of `read_ranges` reads too.** With a plain pool, `apply` would queue behind a snapshot's
-  reads or behind helpers that wait for a repair. Here it only gets less help.
+  reads or behind pool threads that wait for a repair. Here it only gets less help.
 - **The wait for a repair is per range**, so several damaged chunks are repaired at once, and the ranges
   that were already read are kept.
 

@@ -57,7 +57,7 @@ in one row were not measured separately.
 | One "has answered" bit per replica instead of a set of responders per probe | | 1,754,689, complete |
 | Number views without gaps | | 1,692,216 |
 
-The first row was my guess at "enough". It was wrong: the states were not interleavings of messages but
+The first row was a guess at "enough". It was wrong: the states were not interleavings of messages but
 history, namely who had answered whom, and which lagging replica held which prefix. Sets of responders
 also defeat sorting as a canonical form. Removing the last of them alone halved the search with two
 views and no request (383,903 to 192,186 states).

@@ -83,7 +83,7 @@ separate them:
 
 The two remaining misses need one replica to lead twice with an old acknowledgement in flight, and a
 read of an uncommitted entry to span its truncation. `tests/scripts.rs` has a script that catches the
-first. Nothing is known to catch the second.
+first. The driver now catches both: see the last section.
 
 ## Mistakes
 
@@ -109,7 +109,8 @@ collection and boot.
 Two checks were wrong at first:
 
 - The WAL's files were bounded by the largest retained log plus a few segments. A segment that is enlarged
-  for one entry keeps its size when it is recycled, so the bound is on the number of files.
+  for one entry keeps its size when it is recycled, so the bound is a number of files times the size of
+  the largest.
 - The executor was never to lack a chunk without a disk fault. After a reset of the log, the collection
   may free the chunks of the state that the transfer is about to replace, which is harmless.
 

@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
-Each has a script in `crates/vsrlog-sim/tests/regressions.rs`, which fails without the fix. The seeds
-are those of the driver at the time, and no longer reproduce the schedules.
+Each has a script in `crates/vsrlog-sim/tests/`, in `regressions.rs` or `hazards/`, which fails without
+the fix. The seeds are those of the driver at the time, and no longer reproduce the schedules.
 
 ## 1. A transient read error stopped the cluster for ever
 
@@ -166,7 +166,7 @@ still costs nothing.
 
 Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.
 
-## 10. A transfer tried only the latest checkpoint
+## 12. A transfer tried only the latest checkpoint
 
 Seed 8,034; no progress.
 

@@ -1,7 +1,7 @@
 # State transfer with one log
 
 **Problem.** A replica that is behind the peers' logs must fetch a checkpoint while newer ones keep
-appearing. The starting design pins one checkpoint and stores the live log *beside* the old one, and lets
+appearing. The first design pins one checkpoint and stores the live log *beside* the old one, and lets
 the replica vote with the old log until the checkpoint is installed.
 
 **What two logs cost.** Storage needs a second head, history and truncation point, an atomic switch between

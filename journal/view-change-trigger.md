@@ -1,7 +1,7 @@
 # Who decides that a view ends
 
 **Problem.** A view should end only on V complaints, the next primary should be alive, connected and up
-to date, and a cluster without a quorum should not run up its view number. The starting design relays
+to date, and a cluster without a quorum should not run up its view number. The first design relays
 complaints, and lets every replica that holds V of them compute the next view.
 
 **What that needs.** Relayed complaints need ages, so that they expire; gossip that adds up only holding
@@ -14,7 +14,7 @@ nothing: any voter that it can reach can also complain to it. Candidates rank th
 heartbeats, and each better candidate delays a replica by a third of the timeout, so a disagreement costs
 20 ms or one view number that never starts.
 
-The design's "a resignation counts as V complaints" also needs no rule of its own. A backup that hears
+The first design's rule that "a resignation counts as V complaints" also needs no code of its own. A backup that hears
 the offer complains, and one that does not hear the primary complains anyway.
 
 Only control messages are relayed, through one hop, which is what recovery without a link to the primary
