@@ -35,7 +35,7 @@ const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 pub struct LedgerLimits {
     /// The maximum number of accounts. An account takes about 75 bytes of memory.
     pub max_account_count: u32,
-    /// The number of remembered transfer ids at which the id window shortens. An id takes about 28
+    /// The number of remembered transfer ids at which the id window shortens. An id takes about 26
     /// bytes of disk space. The default covers a day at 150,000 transfers/s.
     pub id_budget: u64,
 }
