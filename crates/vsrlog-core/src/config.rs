@@ -51,7 +51,8 @@ pub struct ProtocolConfig {
     pub log_cache_bytes: usize,
     /// The size of a range of entries in one message or disk read, unless it is a single entry.
     pub max_range_bytes: usize,
-    /// The size of the requested entries that may be in flight to one replica.
+    /// The size of the requested, committed entries that may be in flight to one replica. For
+    /// uncommitted ones it is `max_queue_bytes`.
     pub repair_window_bytes: usize,
     /// The size of the chunks that a replica has requested and not yet stored.
     pub transfer_window_bytes: usize,
