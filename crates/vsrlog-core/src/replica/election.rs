@@ -85,8 +85,13 @@ impl Replica {
             return;
         }
         // Each better candidate gets time to act first. It may lack the evidence, or be dead.
-        let now = self.get_now();
-        let delay = self.peers.get_timeout() / 3 * self.count_better_candidates();
+        // Right after a boot, heartbeats do not yet show every candidate, so all of them wait once more.
+        let (now, is_boot_view) = (
+            self.get_now(),
+            self.election.progress_at.is_none() && self.find_view_start().is_none(),
+        );
+        let delay = self.peers.get_timeout() / 3
+            * (self.count_better_candidates() + u32::from(is_boot_view));
         if now >= *self.election.evidence_since.get_or_insert(now) + delay {
             let view = self.membership.find_next_view(self.view, self.id);
             self.trace_event(TraceEvent::ProposedView);

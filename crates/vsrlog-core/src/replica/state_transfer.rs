@@ -2,14 +2,16 @@
 //! longer exist anywhere.
 //!
 //! The replica pins one checkpoint through its heartbeats and fetches the chunks that it lacks. If its
-//! log does not reach that checkpoint, it first resets the log to the checkpoint's head and follows
-//! the live log from there. Newer checkpoints then do not move the target, and no peer retains
-//! entries for it.
+//! log does not reach that checkpoint, it resets the log to the checkpoint's head and follows the live
+//! log from there. Newer checkpoints then do not move the target, and no peer retains entries for it.
 //!
 //! Such a log lacks a committed prefix. It is a valid vote, because a vote only has to show every
 //! entry that the replica acknowledged. It is no copy, so the replica acknowledges nothing until the
-//! checkpoint is saved. Discarding the old log loses nothing: the replicas that committed the
-//! checkpoint's own entry held everything before it.
+//! checkpoint is saved.
+//!
+//! If a chunk of the pinned checkpoint is damaged everywhere, the old log may be the only way to
+//! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
+//! seen to apply new entries without this replica. Only then is there a live log to follow.
 
 use std::time::Duration;
 
@@ -48,6 +50,8 @@ struct Transfer {
     /// When the fetcher was last filled, and with how many bytes.
     listed: (Instant, u64),
     has_collected: bool,
+    /// The highest op that was known to be committed when the checkpoint was pinned.
+    initial_commit: OpNumber,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -105,6 +109,10 @@ impl Replica {
             self.state_transfer.abandoned = Some(transfer.checkpoint);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);
         }
+        let processed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.processed_op);
+        if self.membership.find_replicated_value(processed_ops) > transfer.initial_commit {
+            self.extend_log_to(transfer.checkpoint);
+        }
         if transfer.total_bytes > 0 && !transfer.has_collected {
             transfer.has_collected = self.collect_chunks(Some(manifest));
         }
@@ -130,7 +138,10 @@ impl Replica {
 
     /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
     fn find_required_op(&self) -> Option<OpNumber> {
-        if let Some(op) = self.repair.find_stalled_extension() {
+        // Before the reset, the gap is the one for which the current checkpoint was pinned.
+        let awaits_reset = (self.state_transfer.transfer.as_ref())
+            .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head));
+        if let Some(op) = self.repair.find_stalled_extension().filter(|_| !awaits_reset) {
             return Some(op);
         }
         if self.state_transfer.is_active() || self.log.is_saving_checkpoint() {
@@ -165,9 +176,14 @@ impl Replica {
         Some(*usable.iter().rfind(is_next).unwrap_or(latest))
     }
 
-    /// `checkpoint` is committed in a view up to the current one, so it is part of any target log.
-    fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
+    /// Makes the entry of `checkpoint` a committed part of the log, by a reset if necessary, and
+    /// returns whether that was possible. The entry is committed in a view up to the current one, so
+    /// it is part of any target log.
+    fn extend_log_to(&mut self, checkpoint: CheckpointDescriptor) -> bool {
         let op = checkpoint.head.op;
+        if op <= self.log.get_commit() {
+            return true;
+        }
         if self.log.contains_entry(&checkpoint.head) {
             self.log.advance_commit(op);
         } else if self.phase.find_target().is_some() {
@@ -177,14 +193,22 @@ impl Replica {
             self.reject_reads();
         } else {
             // A vote must not change while it is being confirmed.
-            return;
+            return false;
         }
-        self.learn_commit(op);
         if let Some(target) = self.phase.find_target() {
             target.skip_to(op);
         }
         self.repair.abandon_extension();
         self.record_view_change_progress();
+        true
+    }
+
+    fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
+        let op = checkpoint.head.op;
+        self.learn_commit(op);
+        if self.log.contains_entry(&checkpoint.head) {
+            self.extend_log_to(checkpoint);
+        }
         self.trace_event(TraceEvent::BeganStateTransfer);
         let state = &mut self.state_transfer;
         (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
@@ -200,6 +224,7 @@ impl Replica {
             total_bytes: 0,
             listed,
             has_collected: false,
+            initial_commit: self.known_commit,
         });
     }
 
@@ -222,6 +247,9 @@ impl Replica {
         let Some(missing) = missing else { return };
         if missing.is_empty() {
             let checkpoint = transfer.checkpoint;
+            if !self.extend_log_to(checkpoint) {
+                return;
+            }
             self.state_transfer.transfer = None;
             // This replica may have finished a later checkpoint by itself meanwhile.
             if checkpoint.head.op >= self.log.get_lowest_checkpoint_op() {

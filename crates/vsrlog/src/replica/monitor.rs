@@ -132,7 +132,7 @@ fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     }
     if let (Some(transfer), None) = (previous.transfer, status.transfer) {
         let (op, total_bytes) = (transfer.op.0, transfer.total_bytes);
-        tracing::info!(replica, op, total_bytes, "stopped fetching a checkpoint");
+        tracing::info!(replica, op, total_bytes, "the state transfer ended");
     }
     if checkpoint != previous.checkpoint {
         let (op, manifest) = (checkpoint.head.op.0, checkpoint.manifest);
