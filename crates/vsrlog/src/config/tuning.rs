@@ -43,9 +43,9 @@ impl Default for StorageConfig {
             max_log_size_mib: options.max_log_size >> 20,
             log_retention_mib: options.log_retention >> 20,
             checkpoint_interval_mib: None,
-            checkpoint_rate_mib_s: 64,
-            transfer_rate_mib_s: 192,
-            restore_rate_mib_s: 512,
+            checkpoint_rate_mib_s: 32,
+            transfer_rate_mib_s: 128,
+            restore_rate_mib_s: 256,
             chunk_read_thread_count: 16,
         }
     }

@@ -16,6 +16,7 @@ mod chunks;
 mod error;
 mod lifecycle;
 mod monitor;
+mod paced_disk;
 mod protocol_thread;
 mod storage_threads;
 
@@ -33,6 +34,7 @@ use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTrans
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
+use self::paced_disk::PacedDisk;
 use self::protocol_thread::{Event, ProtocolThread};
 use crate::clock::Clock;
 use crate::config::Config;
@@ -92,10 +94,15 @@ impl Replica {
         let transport =
             Arc::new(start_transport(config, Arc::clone(&lifecycle), event_sender.clone())?);
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
+        let disk_load = Arc::new(DiskLoad::default());
+        let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
+        let disk = Arc::new(PacedDisk::new(disk, &lifecycle, create_restore_pacer()));
         let identity =
             ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
         let Storage { stored_state, writer, reader, preparer, scrubber, chunks } =
-            Storage::open(disk, &identity, &config.storage.to_options()).map_err(to_error)?;
+            Storage::open(disk.clone(), &identity, &config.storage.to_options())
+                .map_err(to_error)?;
+        disk.stop_pacing();
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
         let mut protocol_config = config.protocol.clone();
@@ -118,7 +125,7 @@ impl Replica {
         let (executions, execution_receiver) = unbounded();
         let (checkpointer_commands, checkpointer_receiver) = unbounded();
         let (chunk_commands, chunk_receiver) = unbounded();
-        let disk_load = Arc::new(DiskLoad::default());
+
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
         let protocol = ProtocolThread {
             replica: core,
@@ -141,12 +148,14 @@ impl Replica {
         workers.spawn_storage_thread("wal", move |lifecycle| {
             storage_threads::run_writer(lifecycle, writer, &write_receiver, &events, &load)
         })?;
-        let events = event_sender.clone();
+        let (events, pacer) =
+            (event_sender.clone(), Pacer::new(config.storage.transfer_rate_mib_s, &disk_load));
         workers.spawn_storage_thread("read", move |lifecycle| {
-            storage_threads::run_reader(lifecycle, reader, &read_receiver, &events)
+            storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &events)
         })?;
+        let load = Arc::clone(&disk_load);
         workers.spawn_storage_thread("maintain", move |lifecycle| {
-            storage_threads::run_maintenance(lifecycle, preparer, scrubber)
+            storage_threads::run_maintenance(lifecycle, preparer, scrubber, &load)
         })?;
         let store: Arc<dyn ChunkStore> = chunks;
         let thread_count = config.storage.chunk_read_thread_count;
@@ -156,7 +165,7 @@ impl Replica {
             events: event_sender.clone(),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
             disk_load: Arc::clone(&disk_load),
-            restore_pacer: Mutex::new(Pacer::new(config.storage.restore_rate_mib_s, &disk_load)),
+            restore_pacer: Mutex::new(create_restore_pacer()),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
         let events = event_sender.clone();

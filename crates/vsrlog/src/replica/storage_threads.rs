@@ -4,13 +4,14 @@
 //! also drops the command channels, which ends these loops.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use vsrlog_core::storage::{ReadCommand, WriteCommand, WriteOperation};
+use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_storage::{LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
-use super::chunks::{DiskLoad, RateMeter};
+use super::chunks::{DiskLoad, Pacer, RateMeter};
 use super::lifecycle::Lifecycle;
 use super::protocol_thread::Event;
 
@@ -19,6 +20,9 @@ const IDLE_DELAY: Duration = Duration::from_millis(10);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves the device to the writer between two zero-filling writes.
 const PREPARER_STEP_INTERVAL: Duration = Duration::from_millis(1);
+/// The base rate of zero-filling, and the size of one step.
+const PREPARER_RATE_MIB_S: u64 = 8;
+const PREPARER_STEP_BYTES: usize = 256 << 10;
 const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUBBER_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -102,11 +106,19 @@ fn compute_appended_bytes(command: &WriteCommand) -> usize {
 pub(super) fn run_reader(
     lifecycle: &Lifecycle,
     mut reader: LogReader,
+    mut pacer: Pacer,
     commands: &Receiver<ReadCommand>,
     events: &Sender<Event>,
 ) -> Result<(), StorageError> {
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
-        let _ = events.send(Event::ReadCompleted(command.id, reader.read_entries(&command)?));
+        let outcome = reader.read_entries(&command)?;
+        let bytes = if let ReadOutcome::Entries(entries) = &outcome {
+            entries.compute_encoded_size()
+        } else {
+            0
+        };
+        let _ = events.send(Event::ReadCompleted(command.id, outcome));
+        pacer.wait_for_budget(lifecycle, bytes);
     }
     Ok(())
 }
@@ -117,7 +129,9 @@ pub(super) fn run_maintenance(
     lifecycle: &Lifecycle,
     mut preparer: SegmentPreparer,
     mut scrubber: Scrubber,
+    disk_load: &Arc<DiskLoad>,
 ) -> Result<(), StorageError> {
+    let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
     loop {
         if Instant::now() >= scrub_time {
@@ -127,6 +141,9 @@ pub(super) fn run_maintenance(
             scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
         }
         let has_worked = preparer.run_step()?;
+        if has_worked {
+            pacer.wait_for_budget(lifecycle, PREPARER_STEP_BYTES);
+        }
         let interval = if has_worked { PREPARER_STEP_INTERVAL } else { PREPARER_IDLE_INTERVAL };
         if !lifecycle.sleep_while_running(interval) {
             return Ok(());

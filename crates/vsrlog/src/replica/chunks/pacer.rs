@@ -81,6 +81,11 @@ impl Pacer {
         Self { base_bytes_per_s, urgent_rate_factor: 1, load: Arc::clone(load), next_start }
     }
 
+    /// Creates a pacer that ignores the log, whose rate is highest while a replica catches up.
+    pub(in crate::replica) fn with_fixed_rate(mib_s: u64) -> Self {
+        Self::new(mib_s, &Arc::default())
+    }
+
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self { urgent_rate_factor: URGENT_RATE_FACTOR, ..Self::new(base_mib_s, load) }

@@ -1,0 +1,78 @@
+//! Paces the reads with which a starting replica verifies its log.
+//!
+//! At full speed they saturate the device for a second or more, which delays the syncs of anything
+//! that shares it. `journal/checkpoint-pacing.md` has the measurements.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use vsrlog_storage::{BLOCK_SIZE, Block, Disk};
+
+use super::chunks::Pacer;
+use super::lifecycle::Lifecycle;
+
+/// The largest paced read. A sync waits for the whole of a read that the device has begun.
+const MAX_READ_BLOCK_COUNT: usize = (256 << 10) / BLOCK_SIZE;
+
+pub(super) struct PacedDisk {
+    inner: Arc<dyn Disk>,
+    lifecycle: Arc<Lifecycle>,
+    pacer: Mutex<Option<Pacer>>,
+}
+
+impl PacedDisk {
+    pub(super) fn new(inner: Arc<dyn Disk>, lifecycle: &Arc<Lifecycle>, pacer: Pacer) -> Self {
+        Self { inner, lifecycle: Arc::clone(lifecycle), pacer: Mutex::new(Some(pacer)) }
+    }
+
+    /// Passes all further reads through unchanged.
+    pub(super) fn stop_pacing(&self) {
+        *self.lock_pacer() = None;
+    }
+
+    fn lock_pacer(&self) -> MutexGuard<'_, Option<Pacer>> {
+        self.pacer.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Disk for PacedDisk {
+    fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
+        if let Some(pacer) = &mut *self.lock_pacer() {
+            let first_blocks = (first_block..).step_by(MAX_READ_BLOCK_COUNT);
+            for (first_block, piece) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
+                pacer.wait_for_budget(&self.lifecycle, piece.len() * BLOCK_SIZE);
+                self.inner.read_blocks(name, first_block, piece)?;
+            }
+            return Ok(());
+        }
+        self.inner.read_blocks(name, first_block, blocks)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn get_block_count(&self, name: &str) -> io::Result<u64> {
+        self.inner.get_block_count(name)
+    }
+
+    fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.inner.allocate_file(name, block_count)
+    }
+
+    fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
+        self.inner.write_blocks(name, first_block, blocks)
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(name, new_name)
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.inner.sync_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory()
+    }
+}
