@@ -112,11 +112,12 @@ impl AccountTable {
         load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
     ) -> Result<(), E> {
         let Self { fields, totals, index, index_pool, .. } = self;
-        let (fields, totals) =
-            (fields.append_rows(account_count), totals.append_rows(account_count));
+        // Memory is committed one table after the other, while the earlier tables are being read.
+        let fields = fields.append_rows(account_count);
         thread::scope(|scope| {
-            let totals_thread = scope.spawn(|| load_totals(totals));
             let fields_thread = scope.spawn(|| load_fields(fields).map(|()| fields));
+            let totals = totals.append_rows(account_count);
+            let totals_thread = scope.spawn(|| load_totals(totals));
             index.reserve_entries(index_pool, account_count);
             let fields = fields_thread.join().expect("load_fields panicked")?;
             index.insert_rows(index_pool, fields.iter().map(|account| hasher.hash_id(account.id)));

@@ -68,7 +68,7 @@ impl<T: FromZeros + Copy> Column<T> {
             mapping,
             row_type: PhantomData,
         };
-        column.request_memory();
+        column.request_memory(0);
         Ok(column)
     }
 
@@ -84,7 +84,7 @@ impl<T: FromZeros + Copy> Column<T> {
         );
         self.row_count += row_count;
         if self.row_count * size_of::<T>() >= self.next_request_bytes {
-            self.request_memory();
+            self.request_memory(first_row);
         }
         // SAFETY: as in `deref`. The reference covers only the new rows, which no `SharedRows` has.
         unsafe {
@@ -99,8 +99,17 @@ impl<T: FromZeros + Copy> Column<T> {
     }
 
     #[cold]
-    fn request_memory(&mut self) {
+    fn request_memory(&mut self, first_new_row: usize) {
         let used_bytes = self.row_count * size_of::<T>();
+        // The background thread cannot stay ahead of a bulk load, whose threads would then all take
+        // page faults at once. In a virtual machine that stalls every other process too.
+        let first_new_page = first_new_row * size_of::<T>() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        if used_bytes - first_new_page > MAX_LEAD_BYTES {
+            // After an error, rows fault in on first use.
+            let _ = (first_new_page..used_bytes)
+                .step_by(HUGE_PAGE_BYTES)
+                .try_for_each(|offset| commit_huge_page(&self.mapping, offset));
+        }
         let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
         self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
         // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.

@@ -26,9 +26,9 @@ pub struct StorageConfig {
     pub checkpoint_interval_mib: Option<u64>,
     /// The rate at which a checkpoint is written while the log is idle. Load raises it.
     pub checkpoint_rate_mib_s: u64,
-    /// The same rate for chunks that are served to peers or fetched from them.
+    /// The same rate for chunks that are served to peers or fetched from them, and for log reads.
     pub transfer_rate_mib_s: u64,
-    /// The same rate for the reads of a restore, which are not paced while the log is idle.
+    /// The fixed rate of the reads at a start. A restore is not paced while the log is idle.
     pub restore_rate_mib_s: u64,
     /// The number of threads that help with one `Checkpoint::read_ranges` call.
     pub chunk_read_thread_count: usize,
