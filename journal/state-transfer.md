@@ -36,5 +36,12 @@ it has are found by name. A new primary that is far behind uses the same path.
 - *The reply budget travels in `ViewStart`.* Retained replies are part of a checkpoint, so a replica with
   another configured budget would have produced another manifest and been stopped as nondeterministic.
 
+**Correction.** That the old log is not needed as a copy was a wrong guess, and so was the reset "at once".
+The R replicas *held* everything, but they trim their logs and their chunks can be damaged afterwards. Five
+of a million seeds stalled because the discarded entries were the only way to compute such a chunk again.
+The reset now waits until every chunk is fetched, or until R peers apply an entry that committed after the
+pin. There is still one log. The cost: a new primary that is far behind fetches the whole checkpoint before
+it starts its view.
+
 The first version counted a transferred checkpoint as an independent vote in the comparison of manifests,
 which was wrong: see `simulator-findings.md`.

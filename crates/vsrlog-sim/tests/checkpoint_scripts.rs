@@ -31,6 +31,10 @@ fn erased_replica_fetches_a_checkpoint() {
     cluster.stall_stage(C, Stage::Chunk);
     cluster.restart_replica(C);
     cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
+    // The reset waits until A and B apply a new entry.
+    assert!(cluster.get_status(C).trimmed_op < op);
+    cluster.commit_request(client);
+    cluster.run_for(cluster.get_suspicion_timeout());
     assert_eq!(cluster.get_status(C).trimmed_op, op);
 
     cluster.resume_stage(C, Stage::Chunk);

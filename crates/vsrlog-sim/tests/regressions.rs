@@ -235,6 +235,8 @@ fn transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk()
     cluster.erase_disk(C);
     cluster.run_for(cluster.get_suspicion_timeout());
     cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
+    cluster.commit_request(client);
     cluster.wait_until(|cluster| cluster.get_status(C).trimmed_op == first_op);
     let second_op = cluster.commit_checkpoint(client, &[A]);
     assert!(cluster.corrupt_chunk(A, cluster.get_status(A).checkpoint.manifest));
@@ -245,4 +247,35 @@ fn transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk()
 
     cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op == second_op);
     assert_eq!(cluster.get_status(C).checkpoint_count, 1);
+}
+
+#[test]
+fn old_log_recomputes_a_pinned_checkpoint_that_has_lost_a_chunk() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    let early_op = cluster.commit_request(client).op;
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+    cluster.crash_replica(C);
+    cluster.stall_stage(B, Stage::Checkpoint);
+    let checkpoint_op = cluster.commit_checkpoint(client, &[A]);
+    cluster.wait_until(|cluster| cluster.get_status(A).trimmed_op == checkpoint_op);
+    // Only C holds `early_op`, only B holds the entries that C lacks, and only A has the checkpoint.
+    cluster.crash_replica(B);
+    cluster.corrupt_entry(B, early_op);
+    assert!(cluster.corrupt_chunk(A, cluster.get_status(A).checkpoint.manifest));
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
+    cluster.run_for(cluster.get_suspicion_timeout() * 4);
+
+    cluster.resume_stage(B, Stage::Checkpoint);
+    cluster.restart_replica(B);
+
+    cluster.wait_until(|cluster| {
+        [B, C].iter().all(|&id| cluster.get_status(id).checkpoint.head.op == checkpoint_op)
+    });
+    assert_eq!(cluster.commit_request(client).op, cluster.get_commit());
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::ResetLog), 0);
 }

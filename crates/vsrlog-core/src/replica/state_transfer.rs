@@ -116,7 +116,8 @@ impl Replica {
         if transfer.total_bytes > 0 && !transfer.has_collected {
             transfer.has_collected = self.collect_chunks(Some(manifest));
         }
-        if self.is_filling_log_gap() {
+        // A gap before the checkpoint may never close, so it must not postpone the stall timeout.
+        if self.log.contains_entry(&transfer.checkpoint.head) && self.is_filling_log_gap() {
             // Peers trim their logs, but keep the pinned chunks.
             transfer.fetcher.restart_idle_time(now);
         } else if transfer.fetcher.count_missing() > 0 {

@@ -70,6 +70,9 @@ fn a16_replica_in_state_transfer_acknowledges_nothing_and_votes_with_its_live_lo
         trim_logs_beyond(&mut cluster, client, &[F]);
         cluster.stall_stage(F, Stage::Chunk);
         cluster.heal_links();
+        // F resets its log when its peers apply an entry that commits after the pin.
+        cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
+        cluster.commit_request(client);
         cluster.wait_until(|cluster| cluster.get_status(F).synced_op == cluster.get_commit());
 
         // A, B and F sync x, but F lacks the state before it and is no copy.
