@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use vsrlog_core::message::Payload;
-use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, Stage, get_true_wall_time,
 };
@@ -245,4 +245,25 @@ fn transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk()
 
     cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op == second_op);
     assert_eq!(cluster.get_status(C).checkpoint_count, 1);
+}
+
+#[test]
+fn segment_that_ends_at_the_loss_of_the_superblock_counts_towards_the_log_size() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let segment_size = options.storage.segment_size;
+    options.storage.max_log_size = 2 * segment_size;
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client();
+    cluster.commit_request(client);
+
+    // Each of these boots continues the log in a new segment, so two of them fill it.
+    for _ in 0..2 {
+        cluster.wait_for_convergence();
+        cluster.crash_replica(C);
+        SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| cluster.get_disk(C).remove_file(name));
+        cluster.restart_replica(C);
+        cluster.commit_request(client);
+    }
+
+    cluster.wait_until(|cluster| cluster.get_status(C).wait_reason == Some(WaitReason::LogSpace));
 }

@@ -15,7 +15,7 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use zerocopy::FromZeros;
 
-use crate::disk::{BLOCK_SIZE, Block, reserve_blocks};
+use crate::disk::{BLOCK_SIZE, Block, count_blocks, reserve_blocks};
 use crate::error::StorageError;
 use crate::options::StorageOptions;
 use crate::preparer::SegmentPool;
@@ -361,10 +361,10 @@ impl LogWriter {
     fn reserve_space(&mut self, entry: &Entry) -> Result<usize, StorageError> {
         let min_block_count = count_record_blocks(entry.get_encoded_size());
         if self.count_free_blocks() < min_block_count {
+            let finished_block_count = self.count_segment_blocks()?;
             let (segment, block_count) = self.pool.take_segment(min_block_count)?;
             let anchor = &mut self.superblock.anchor;
             if anchor.position.segment > 0 {
-                let finished_block_count = anchor.segment_block_count.max(anchor.position.block);
                 let mut index = self.reader.index.lock_exclusive();
                 index.finish_segment(anchor.position.segment, finished_block_count);
             }
@@ -375,6 +375,16 @@ impl LogWriter {
         }
         let free_size = self.count_free_blocks() as usize * BLOCK_SIZE - RECORD_HEADER_SIZE;
         Ok(free_size.min(MAX_GROUP_SIZE))
+    }
+
+    /// Returns the size of the current segment. After a boot that lost the superblock or the end of
+    /// that segment, `segment_block_count` is zero, although the file still occupies the disk.
+    fn count_segment_blocks(&self) -> Result<u32, StorageError> {
+        let Anchor { position, segment_block_count, .. } = self.superblock.anchor;
+        if segment_block_count > 0 || position.segment == 0 {
+            return Ok(segment_block_count);
+        }
+        Ok(count_blocks(&*self.reader.disk, &format_segment_name(position.segment))? as u32)
     }
 
     fn count_free_blocks(&self) -> u32 {
