@@ -178,3 +178,37 @@ Fix: after a failure, the announced checkpoints take turns in descending order u
 appears. A replica still never goes back before a reset of its log.
 
 Test: `transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk`.
+
+## 13. An abandoned segment counted as its used blocks only
+
+Seed 269,485; the WAL on disk was one block above its bound.
+
+A boot that finds no superblock, or a short last segment, continues the log in a new segment. The
+previous one was added to the log's size with the blocks that it had used, although its whole file stays
+on disk until it is trimmed. Each such boot could hide up to one segment from `max_log_size` until the
+next boot, whose scan counts whole files.
+
+Fix: the writer asks the disk for the size of that file.
+
+Test: `segment_that_ends_at_the_loss_of_the_superblock_counts_towards_the_log_size`.
+
+## 14. The progress checker relied on entries that a replica may trim
+
+Seeds 182,403 and 508,785; no progress. This was an error in the checker.
+
+Some chunks of the only checkpoint were damaged on every healed replica. One replica still retained the
+entries before that checkpoint, so the checker expected a lagging replica to compute it again. But the
+holder's log reached `max_log_size`, and it trimmed those entries before they were fetched. Guarantee 2
+allows that, and afterwards no intact copy existed.
+
+Options: never counting entries before their holder's checkpoint would excuse every failure to use them.
+Suspending the trim while a chunk is known to be damaged would have kept the entries in 508,785, but does
+not cover latent damage, and leaves a full log full. The choice: at the deadline, the checker repeats its
+original decision without the entries that a replica has trimmed up to the checkpoint that it had then.
+Only if that changes the result does it compute a new expectation. A reset of a log excuses nothing.
+
+Not done: in both seeds two replicas had the state in memory. A snapshot that rewrites every chunk could
+recover such a cluster, but needs a checkpoint without a commit. Guarantee 6 now states the limit.
+
+Test: `expectation_changes_when_the_entries_before_a_damaged_checkpoint_are_trimmed` in
+`src/driver/expectation.rs`.

@@ -22,7 +22,15 @@ pub(super) enum Expectation {
     WaitForIntactCopy,
 }
 
+/// The state from which an expectation was computed.
+#[derive(Clone, Default)]
+pub(super) struct Premise {
+    holders: Vec<Holder>,
+    commit: OpNumber,
+}
+
 /// What one running replica can read.
+#[derive(Clone)]
 pub(super) struct Holder {
     standing: Standing,
     head: LogHead,
@@ -58,19 +66,40 @@ impl Driver {
         for (&replica, holder) in group.iter().zip(&mut holders) {
             self.exclude_transient_damage(replica, holder);
         }
+        self.premise = Premise { holders, commit: self.cluster.get_commit() };
+        self.derive_expectation(&self.premise)
+    }
+
+    /// Returns whether the last expectation for `group` relied on entries that a replica has since
+    /// trimmed because the checkpoint that it already had replaces them.
+    ///
+    /// Entries that a reset of the log or a later checkpoint has removed still count as available.
+    pub(super) fn has_trimmed_required_entries(&self, group: &[ReplicaId]) -> bool {
+        let mut premise = self.premise.clone();
+        for (&replica, holder) in group.iter().zip(&mut premise.holders) {
+            let trimmed_op = self.cluster.get_status(replica).trimmed_op;
+            if trimmed_op <= holder.checkpoint.head.op {
+                holder.trimmed_op = holder.trimmed_op.max(trimmed_op);
+            }
+        }
+        self.derive_expectation(&premise) != self.derive_expectation(&self.premise)
+    }
+
+    fn derive_expectation(&self, Premise { holders, commit }: &Premise) -> Expectation {
         if !self.is_vote_quorum(holders.iter()) {
             return Expectation::WaitForReplicas;
         }
-        let Some(base_op) = self.find_restorable_op(&holders) else {
+        let Some(base_op) = self.find_restorable_op(holders) else {
             return Expectation::WaitForIntactCopy;
         };
         let is_usable = |holder: &&Holder| {
             let mut needed_ops = holder.damaged_ops.iter().filter(|&&op| op > base_op);
-            needed_ops.all(|&op| self.has_intact_entry(&holders, holder.head.view, op))
+            needed_ops.all(|&op| self.has_intact_entry(holders, holder.head.view, op))
         };
-        let mut committed = self.cluster.get_committed_log()[base_op.0 as usize..].iter();
+        let mut committed =
+            self.cluster.get_committed_log()[base_op.0 as usize..commit.0 as usize].iter();
         if self.is_vote_quorum(holders.iter().filter(is_usable))
-            && committed.all(|header| self.has_intact_entry(&holders, header.view, header.op))
+            && committed.all(|header| self.has_intact_entry(holders, header.view, header.op))
         {
             Expectation::Progress
         } else {
@@ -132,5 +161,46 @@ impl Driver {
             self.get_replica_count() / 2 + 1 + count_replicas(Standing::Unverified).min(tolerance);
         holders.clone().count() - count_replicas(Standing::Empty)
             >= quorum.min(self.get_replica_count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::driver::Verbosity;
+    use crate::{A, B, C, ClusterOptions, Stage};
+
+    #[test]
+    fn expectation_changes_when_the_entries_before_a_damaged_checkpoint_are_trimmed() {
+        let mut options =
+            ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
+        (options.storage.log_retention, options.storage.max_log_size) = (1 << 20, 128 << 10);
+        let mut driver =
+            Driver { cluster: Cluster::start(options), ..Driver::new(1, Verbosity::Silent) };
+        let (cluster, group) = (&mut driver.cluster, [A, B, C]);
+        let client = cluster.add_client();
+        cluster.wait_for_convergence();
+        cluster.stall_stage(C, Stage::Checkpoint);
+        cluster.commit_request(client);
+        cluster.wait_for_convergence();
+        cluster.isolate_replicas(&[C]);
+        let op = cluster.commit_checkpoint(client, &[A, B]);
+        for replica in [A, B] {
+            cluster.stall_stage(replica, Stage::Checkpoint);
+            assert!(
+                cluster.corrupt_chunk(replica, cluster.get_status(replica).checkpoint.manifest)
+            );
+        }
+        assert_eq!(driver.compute_expectation(&group), Expectation::Progress);
+        driver.cluster.commit_request(client);
+        assert!(!driver.has_trimmed_required_entries(&group));
+
+        while [A, B].iter().any(|&replica| driver.cluster.get_status(replica).trimmed_op < op) {
+            driver.cluster.commit_request(client);
+        }
+
+        assert!(driver.has_trimmed_required_entries(&group));
+        assert_eq!(driver.compute_expectation(&group), Expectation::WaitForIntactCopy);
+        assert!(!driver.has_trimmed_required_entries(&group));
     }
 }

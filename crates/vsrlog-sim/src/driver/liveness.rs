@@ -24,8 +24,9 @@ const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 /// How long a cluster that must wait is observed, in suspicion timeouts.
 const WAIT_TIMEOUT_COUNT: u32 = 8;
 
-/// A healed replica stopped because of latent damage or a divergence, so the expectation may have changed.
-struct ReplicaStopped;
+/// The expectation may have changed: a healed replica stopped because of latent damage or a
+/// divergence, or trimmed entries that were the only substitute for a damaged checkpoint.
+struct StaleExpectation;
 
 impl Driver {
     pub(super) fn check_liveness(&mut self) {
@@ -170,7 +171,7 @@ impl Driver {
         &mut self,
         group: &[ReplicaId],
         clients: &[ClientId],
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         let deadline =
             self.cluster.get_time() + self.cluster.get_suspicion_timeout() * PROGRESS_TIMEOUT_COUNT;
         let is_everything_healed = group.len() == self.get_replica_count();
@@ -205,7 +206,7 @@ impl Driver {
         group: &[ReplicaId],
         deadline: Instant,
         start_call: impl Fn(&mut Cluster) -> CallId,
-    ) -> Result<CallId, ReplicaStopped> {
+    ) -> Result<CallId, StaleExpectation> {
         loop {
             let call = start_call(&mut self.cluster);
             let is_complete = |cluster: &Cluster| cluster.get_result(call).is_some();
@@ -226,7 +227,7 @@ impl Driver {
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         if self.cluster.get_options().protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS {
             return Ok(());
         }
@@ -245,7 +246,7 @@ impl Driver {
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         let (deviant, correct): (Vec<_>, Vec<_>) =
             group.iter().partition(|&&id| self.cluster.has_deviant_state(id));
         let computed_count = correct.iter().filter(|&&id| !self.cluster.has_restored(id)).count();
@@ -262,7 +263,7 @@ impl Driver {
         group: &[ReplicaId],
         deadline: Instant,
         client: ClientId,
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         let Some(max_error) = self.cluster.get_protocol_checker().timestamps.find_max_error()
         else {
             return Ok(());
@@ -282,7 +283,7 @@ impl Driver {
         group: &[ReplicaId],
         deadline: Instant,
         goal: &str,
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         let end = self.cluster.get_time() + self.cluster.get_suspicion_timeout();
         self.require_condition(group, deadline, goal, |cluster| cluster.get_time() >= end)
     }
@@ -293,17 +294,21 @@ impl Driver {
         deadline: Instant,
         goal: &str,
         condition: impl Fn(&Cluster) -> bool,
-    ) -> Result<(), ReplicaStopped> {
+    ) -> Result<(), StaleExpectation> {
         let has_stopped = |cluster: &Cluster| !group.iter().all(|&id| cluster.is_running(id));
         let timeout = deadline - self.cluster.get_time();
         let is_done =
             self.cluster.run_until(timeout, |cluster| has_stopped(cluster) || condition(cluster));
+        if !is_done && self.has_trimmed_required_entries(group) {
+            self.cluster.trace("driver", format_args!("finds required entries trimmed"));
+            return Err(StaleExpectation);
+        }
         assert!(
             is_done,
             "no progress: the healed replicas {group:?} never reached {goal}\n{}",
             self.cluster
         );
-        if has_stopped(&self.cluster) { Err(ReplicaStopped) } else { Ok(()) }
+        if has_stopped(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
     }
 }
 

@@ -82,6 +82,7 @@ struct Driver {
     snapshots: Vec<Snapshot>,
     /// The rule that records packets for [`Fault::Replay`], if that is enabled.
     archive: Option<RuleId>,
+    premise: expectation::Premise,
 }
 
 /// Runs `seed`. Panics on a violation.
@@ -122,6 +123,7 @@ impl Driver {
             may_boot_empty: vec![false; replica_count],
             snapshots: Vec::new(),
             archive: None,
+            premise: Default::default(),
         }
     }
 
