@@ -3,7 +3,7 @@
 use vsrlog_core::TraceEvent;
 use vsrlog_sim::{Verbosity, check_seeds, run_seed};
 
-const SEED_COUNT: u64 = 2000;
+const SEED_COUNT: u64 = 5000;
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_rare_branch() {
