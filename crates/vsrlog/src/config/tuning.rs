@@ -45,7 +45,7 @@ impl Default for StorageConfig {
             checkpoint_interval_mib: None,
             checkpoint_rate_mib_s: 32,
             transfer_rate_mib_s: 128,
-            restore_rate_mib_s: 256,
+            restore_rate_mib_s: 384,
             chunk_read_thread_count: 16,
         }
     }
