@@ -67,3 +67,10 @@ showed discards of 1.5 to 3 GB/s at those moments, from unrelated files being de
 | Forward a request while it arrives | 0.9 ms | Needs entries without bodies in the transport. |
 | Omit the bytes that all transfers of a batch share | 0.5 ms | A new ledger encoding. |
 | Spin instead of sleeping between stages | 0.7 ms | Costs cores on small machines. |
+
+## Built and removed
+
+Commit `dd010f6` let backups answer small requests too, below 2,000 ops/s, on the guess that they set the p99 of
+`mission_mixed.toml`. In one pair of 20 s runs the median fell from 6.7 to 6.3 ms, and the p99 of a calm second
+was 8 to 9.5 ms both ways: the large batches and sporadic stalls set it. That did not justify six replies per
+request.

@@ -14,7 +14,6 @@ pub mod config;
 pub mod entry;
 pub mod executor;
 pub mod history;
-mod load;
 pub mod message;
 pub mod quorum;
 pub mod replica;

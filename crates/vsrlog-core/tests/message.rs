@@ -118,7 +118,7 @@ fn create_samples() -> Vec<Message> {
             session,
             session_timeout_ms: 1,
             max_request_bytes: 2,
-            min_awaited_bytes: 1,
+            large_request_bytes: 1,
             max_requests_in_flight: 3,
         }),
         Payload::Reply(Reply { session, number, op }, body.clone()),

@@ -300,3 +300,40 @@ fn segment_that_ends_at_the_loss_of_the_superblock_counts_towards_the_log_size()
 
     cluster.wait_until(|cluster| cluster.get_status(C).wait_reason == Some(WaitReason::LogSpace));
 }
+
+#[test]
+fn incomplete_log_is_not_reset_towards_a_checkpoint_that_has_lost_a_chunk() {
+    let options = ClusterOptions { zones: vec![0; 5], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    let first_op = cluster.commit_checkpoint(client, &[A, B, C, D, E]);
+    let requests =
+        cluster.drop_packets(|packet| matches!(packet.message.payload, Payload::RequestChunk(_)));
+    cluster.erase_disk(E);
+    cluster.run_for(cluster.get_suspicion_timeout());
+    cluster.restart_replica(E);
+    cluster.wait_until(|cluster| cluster.get_status(E).transfer.is_some());
+    cluster.commit_request(client);
+    cluster.run_for(cluster.get_suspicion_timeout());
+
+    // D has the first checkpoint, E the entries up to the second, and C those up to the third.
+    cluster.crash_replica(D);
+    let second_op = cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.wait_until(|cluster| cluster.get_status(E).synced_op >= second_op);
+    assert_eq!(cluster.get_status(E).trimmed_op, first_op);
+    cluster.crash_replica(E);
+    cluster.stall_stage(C, Stage::Checkpoint);
+    let third_op = cluster.commit_checkpoint(client, &[A, B]);
+    for root in [A, C].map(|replica| cluster.get_status(replica).checkpoint.manifest) {
+        [A, B, C].into_iter().for_each(|replica| _ = cluster.corrupt_chunk(replica, root));
+    }
+    cluster.crash_replica(C);
+    cluster.restart_replica(C);
+    cluster.remove_rule(requests);
+
+    cluster.restart_replica(E);
+    cluster.run_for(cluster.get_suspicion_timeout() * 4);
+    cluster.restart_replica(D);
+
+    cluster.wait_until(|cluster| cluster.get_status(D).applied_op >= third_op);
+}

@@ -119,7 +119,7 @@ impl Context {
         self.send(self.primary.get_replica(), payload);
     }
 
-    /// Asks every replica to answer the requests of `session`, unless that was done recently.
+    /// Asks every replica to answer the large requests of `session`, unless that was done recently.
     pub(super) fn await_backup_replies(&mut self, session: SessionId) {
         if self.awaited.is_none_or(|(awaited_session, renew_at)| {
             awaited_session != session || self.now >= renew_at

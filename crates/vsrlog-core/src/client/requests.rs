@@ -414,7 +414,7 @@ impl RequestPipeline {
             let number = acknowledged + (index as u64 + 1);
             let request = Request { session, number, acknowledged };
             context.send_to_primary(Payload::Request(request, call.body.clone()));
-            if call.body.get_bytes().len() >= registered.min_awaited_bytes as usize {
+            if call.body.get_bytes().len() >= registered.large_request_bytes as usize {
                 context.await_backup_replies(session);
             }
         }

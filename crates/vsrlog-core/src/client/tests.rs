@@ -133,7 +133,7 @@ fn create_registered(nonce: RegistrationNonce, session: SessionId) -> Payload {
         session,
         session_timeout_ms: SESSION_TIMEOUT.as_millis() as u64,
         max_request_bytes: MAX_REQUEST_BYTES as u32,
-        min_awaited_bytes: u32::MAX,
+        large_request_bytes: u32::MAX,
         max_requests_in_flight: WINDOW.into(),
     })
 }

@@ -10,10 +10,8 @@ use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionR
 use crate::session::{RequestState, SessionTable};
 use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
-/// A backup answers a large request only if that is this many times larger than its reply, and under
-/// a light load any request whose reply fits into one packet. Both bound the additional traffic.
+/// A backup sends a reply only if the request is this many times larger, which bounds the traffic.
 const MIN_REQUEST_TO_REPLY_RATIO: usize = 16;
-const MAX_SMALL_REPLY_BYTES: usize = 1024;
 
 /// The connections to which replies go. They are not replicated.
 #[derive(Debug, Default)]
@@ -22,7 +20,7 @@ pub(super) struct Routes {
     view: View,
     /// At the primary: the connection of each session.
     connections: BTreeMap<SessionId, ConnectionId>,
-    /// At a backup: the live sessions that await replies from it.
+    /// At a backup: the live sessions that await replies to their large requests.
     awaited: BTreeMap<SessionId, ConnectionId>,
 }
 
@@ -78,15 +76,11 @@ impl<S> Executor<S> {
     ) {
         let reply = Reply { session: header.session, number: header.request_number, op: header.op };
         let request_size = header.body_size as usize;
-        let is_worthwhile = |body: &&Bytes| {
-            let is_large = request_size >= self.config.large_request_bytes;
-            is_large && body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO
-                || body.len() <= MAX_SMALL_REPLY_BYTES
-                    && self.load.is_light(self.config.light_load_ops_per_s)
-        };
-        if let Some(body) = body.filter(is_worthwhile)
+        if request_size >= self.config.large_request_bytes
             && !self.routes.connections.contains_key(&reply.session)
             && let Some(&connection) = self.routes.awaited.get(&reply.session)
+            && let Some(body) =
+                body.filter(|body| body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO)
         {
             emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
         }
@@ -126,11 +120,7 @@ impl<S> Executor<S> {
                 session,
                 session_timeout_ms: self.config.session_timeout_ms,
                 max_request_bytes: self.config.max_request_bytes as u32,
-                min_awaited_bytes: if self.config.light_load_ops_per_s > 0 {
-                    0
-                } else {
-                    self.config.large_request_bytes as u32
-                },
+                large_request_bytes: self.config.large_request_bytes as u32,
                 max_requests_in_flight: self.config.max_requests_in_flight.into(),
             };
             emit(self.address_payload(connection, Payload::Registered(registered)));

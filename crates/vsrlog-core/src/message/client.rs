@@ -25,7 +25,7 @@ define_wire_struct! {
         /// The largest request that the primary admits, in bytes.
         max_request_bytes: u32,
         /// The size from which [`AwaitReply`] applies to a request.
-        min_awaited_bytes: u32,
+        large_request_bytes: u32,
         /// The largest allowed value of `number - acknowledged` in a [`Request`].
         max_requests_in_flight: u64,
     }
@@ -57,7 +57,7 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Asks a backup to send a [`Reply`] too, for large requests or under a light load. A backup in
+    /// Asks a backup to answer large requests too, if the [`Reply`] is much smaller. A backup in
     /// the client's zone learns of the commit a round trip before the primary's reply can arrive.
     AwaitReply {
         /// The session.

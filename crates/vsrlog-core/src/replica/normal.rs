@@ -4,9 +4,8 @@
 //! retransmission: a backup that finds a gap fetches it (see `repair`). Backups acknowledge
 //! cumulatively what they have synced.
 //!
-//! After a large request, and under a light load, acknowledgements go to every replica, and each applies
-//! the commit rule by itself. A backup in the client's zone then answers a round trip earlier than the
-//! primary could.
+//! After a large request, acknowledgements go to every replica, and each applies the commit rule by
+//! itself. A backup in the client's zone then answers a round trip earlier than the primary could.
 
 use super::admission::Admission;
 use super::target::{TargetLog, find_authentic_prefix};
@@ -167,9 +166,8 @@ impl Replica {
         let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
         let previous_op = self.acknowledgements.ops[self.id.to_index()];
         self.handle_prepare_ok(self.id, op);
-        let is_for_all = self.log.get_load().is_light(self.config.light_load_ops_per_s)
-            || (self.log.find_large_request_after(previous_op))
-                .is_some_and(|entry| entry.get_header().op <= op);
+        let is_for_all = (self.log.find_large_request_after(previous_op))
+            .is_some_and(|entry| entry.get_header().op <= op);
         // Heartbeats repeat the acknowledgement, but they are not relayed.
         let needs_resend = op > self.known_commit
             && !self.peers.get_linked().contains(primary)
