@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
-Each has a script in `crates/vsrlog-sim/tests/regressions.rs`, which fails without the fix. The seeds
-are those of the driver at the time, and no longer reproduce the schedules.
+Each has a script in `crates/vsrlog-sim/tests/`, in `regressions.rs` or `hazards/`, which fails without
+the fix. The seeds are those of the driver at the time, and no longer reproduce the schedules.
 
 ## 1. A transient read error stopped the cluster for ever
 
@@ -12,7 +12,7 @@ entry was in the selected log and had no other copy, so every view change waited
 although the disk had long been able to read it again.
 
 Fix: `replica/salvage.rs` reads unrepaired entries again once per timeout, and rewrites them if that
-succeeds. Findings 5 and 6 are the same mistake in two other places.
+succeeds. Findings 6 and 7 are the same mistake in two other places.
 
 Test: `entries_are_read_again_after_a_transient_error_on_every_replica`.
 
@@ -67,7 +67,7 @@ restarts.
 Tests: `p11_repair_does_not_resonate_with_periodic_loss` and
 `p11_control_messages_do_not_resonate_with_periodic_loss`.
 
-## 4. A state transfer never began, because views changed faster than its timeout
+## 5. A state transfer never began, because views changed faster than its timeout
 
 Seed 2,645; no progress.
 
@@ -81,7 +81,7 @@ needed and a peer is linked, so a replica that returns from a partition still tr
 
 Test: `state_transfer_begins_although_views_change_faster_than_its_timeout`.
 
-## 5. A transient read error deleted a chunk
+## 6. A transient read error deleted a chunk
 
 Found by reading, while defining what counts as an intact copy. The seeds had excused it: the chunk
 was really gone afterwards, so waiting looked correct.
@@ -94,7 +94,7 @@ only reported as missing. While no peer supplies a chunk, the replica reads it a
 
 Test: `only_copy_of_a_chunk_survives_a_transient_read_error`.
 
-## 6. A transient read error during the boot hid entries until the next boot
+## 7. A transient read error during the boot hid entries until the next boot
 
 Known from finding 1, and excused in the same way: the simulator asked the running storage what it
 could read. It now asks a fresh scan of the disk too.
@@ -109,7 +109,7 @@ and is overwritten.
 
 Test: `only_copy_of_an_entry_survives_a_transient_read_error_during_the_boot`.
 
-## 7. A wrong replica and its copy stopped the correct one
+## 8. A wrong replica and its copy stopped the correct one
 
 Found by reading, when the checker had to say which replica may stop. The planted bug
 `checkpoint-copy-outvotes-correct-replica` is the old behavior.
@@ -130,7 +130,7 @@ showed that this hid the third, different report for the same op.
 
 Test: `wrong_replica_and_its_copy_do_not_outvote_the_correct_one`.
 
-## 8. A lost entry before the checkpoint blocked the repair of later ones
+## 9. A lost entry before the checkpoint blocked the repair of later ones
 
 Found by reading. Damaged entries that were already applied were repaired lowest first. One before the
 checkpoint, which nobody needs, may have no copy left; entries after the checkpoint, which a restart
@@ -140,7 +140,19 @@ Fix: entries after the checkpoint come first.
 
 Test: `lost_entry_before_the_checkpoint_does_not_delay_the_repair_of_later_ones`.
 
-## 9. A new checkpoint relied on a damaged copy of a chunk that it had just computed
+## 10. Backups with a full log refused the `ViewStart` entry
+
+Found by `p14_view_starts_with_every_log_full` in `tests/hazards/progress.rs`; no read in 60 s.
+
+A backup with a full log takes no entries while its checkpoint is being written, which bounds its log.
+That included the `ViewStart` of a new view. With every log full and the checkpoints slow or blocked by
+a full disk, a failover thus ended in a view that never committed, and reads stopped as well as requests.
+
+Fix: a backup that holds every committed entry takes the rest of the log up to `ViewStart` regardless
+of space, which is at most one pipeline. Exempting everything before `ViewStart` would let a lagging
+backup fetch any amount, so a backup that lacks committed entries still waits for its checkpoint.
+
+## 11. A new checkpoint relied on a damaged copy of a chunk that it had just computed
 
 Seed 22,716; no progress.
 
@@ -153,3 +165,62 @@ Fix: `write_chunk` reads an existing copy before it relies on it. A chunk that a
 still costs nothing.
 
 Test: `recomputed_checkpoint_replaces_a_damaged_copy_of_its_chunk`.
+
+## 12. A transfer tried only the latest checkpoint
+
+Seed 8,034; no progress.
+
+One chunk of the latest checkpoint was lost on all of its holders. Two replicas still had the previous
+checkpoint but had reset their logs, and a third had the log after that checkpoint but no state. Together
+they held everything, yet the third pinned the latest checkpoint again after each failure.
+
+Fix: after a failure, the announced checkpoints take turns in descending order until a newer one
+appears. A replica still never goes back before a reset of its log.
+
+Test: `transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk`.
+
+## 13. An abandoned segment counted as its used blocks only
+
+Seed 269,485; the WAL on disk was one block above its bound.
+
+A boot that finds no superblock, or a short last segment, continues the log in a new segment. The
+previous one was added to the log's size with the blocks that it had used, although its whole file stays
+on disk until it is trimmed. Each such boot could hide up to one segment from `max_log_size` until the
+next boot, whose scan counts whole files.
+
+Fix: the writer asks the disk for the size of that file.
+
+Test: `segment_that_ends_at_the_loss_of_the_superblock_counts_towards_the_log_size`.
+
+## 14. The progress checker relied on entries that a replica may trim
+
+Seeds 182,403 and 508,785; no progress. This was an error in the checker.
+
+Some chunks of the only checkpoint were damaged on every healed replica. One replica still retained the
+entries before that checkpoint, so the checker expected a lagging replica to compute it again. But the
+holder's log reached `max_log_size`, and it trimmed those entries before they were fetched. Guarantee 2
+allows that, and afterwards no intact copy existed.
+
+Options: never counting entries before their holder's checkpoint would excuse every failure to use them.
+Suspending the trim while a chunk is known to be damaged would have kept the entries in 508,785, but does
+not cover latent damage, and leaves a full log full. The choice: at the deadline, the checker repeats its
+original decision without the entries that a replica has trimmed up to the checkpoint that it had then.
+Only if that changes the result does it compute a new expectation. A reset of a log excuses nothing.
+
+Not done: in both seeds two replicas had the state in memory. A snapshot that rewrites every chunk could
+recover such a cluster, but needs a checkpoint without a commit. Guarantee 6 now states the limit.
+
+Test: `expectation_changes_when_the_entries_before_a_damaged_checkpoint_are_trimmed` in
+`src/driver/expectation.rs`.
+
+## 15. A reset discarded the entries that could compute a lost chunk
+
+Seeds 182,026, 390,441, 483,521, 580,811 and 626,727; no progress.
+
+A lagging replica pinned a checkpoint and reset its log at once. One chunk of that checkpoint was damaged
+on all of its holders, and the discarded entries were the only way to compute it again.
+
+Fix: the reset waits until every chunk is fetched, or until a replication quorum of peers applies an
+entry that committed after the pin.
+
+Test: `old_log_recomputes_a_pinned_checkpoint_that_has_lost_a_chunk`.

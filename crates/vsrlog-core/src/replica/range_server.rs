@@ -42,8 +42,12 @@ impl Replica {
     }
 
     pub(super) fn advance_range_server(&mut self) {
-        let max_bytes = self.config.repair_window_bytes;
+        // Committed entries are paced behind new ones. Uncommitted ones may be what the cluster is
+        // waiting for, so they get a window that holds a backlog and leave in one round trip.
+        let (commit, paced_bytes) = (self.log.get_commit(), self.config.repair_window_bytes);
+        let urgent_bytes = paced_bytes.max(self.config.max_queue_bytes);
         let is_ready = |transfer: &Transfer| {
+            let max_bytes = if transfer.next_op > commit { urgent_bytes } else { paced_bytes };
             transfer.next_op <= transfer.last_op && transfer.in_flight.get_bytes() < max_bytes
         };
         let ready_keys: Vec<(ReplicaId, usize)> = self
