@@ -224,3 +224,42 @@ Fix: the reset waits until every chunk is fetched, or until a replication quorum
 entry that committed after the pin.
 
 Test: `old_log_recomputes_a_pinned_checkpoint_that_has_lost_a_chunk`.
+
+## 16. A replica held the only copy of an entry and could not match it
+
+Seed 164,343; no progress.
+
+A backup's last entries preceded the view history of its target, so it had matched its log only up to its
+commit number. Its peer had trimmed the next op, and the peer's checkpoint had lost a chunk.
+
+Fix: while the extension is stalled, the replica requests a peer's first retained entry if that is at most
+one op after its own head. An authentic entry that is in its log or continues it advances `matched_op`.
+
+Not covered: a log that diverges exactly at that entry. The replica then needs a checkpoint, as before.
+
+Test: `unmatched_entries_before_the_view_history_are_matched_by_their_successor`.
+
+## 17. A stale commit number caused a premature reset
+
+Seed 609,206; no progress. It looked like the documented limit of a reset, but the checker was right.
+
+A replica pinned a checkpoint while its only peer was stale, at commit 213. The other peers had applied op
+215 before the pin and were blocked by a lost chunk. When it met them, it took op 215 for an entry that
+had committed after the pin, and reset the log with which it could have computed the chunk.
+
+Fix: the threshold includes the first commit number that each peer announces after the pin.
+
+Test: `entries_committed_before_the_pin_do_not_cause_a_reset`.
+
+## 18. A later boot reported repaired entries as damaged
+
+Seed 708,135; no progress. No read had failed.
+
+After a missing record, the scan keeps a repair only if a commit or the view history proves its entries.
+These were repaired before they were known to be committed, and their view later left the history. The
+scan dropped the only copy, although it was intact.
+
+Fix (`scan.rs`): the head that the repair record states is proof too. Up to the last op of its view in the
+final log, the two logs are equal.
+
+Test: `s5_repair_survives_the_removal_of_its_view_from_the_history` in `vsrlog-storage`.

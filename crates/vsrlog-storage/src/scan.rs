@@ -213,8 +213,14 @@ impl Replay<'_> {
         self.log.end = header.get_end();
         // A repair inserts entries before others, which `restore_head` would take as proof of them.
         if self.may_mix_branches && header.head == header.previous_head {
-            let clip =
-                |extent: &Extent| extent.slice_ops(extent.first_op, self.find_final_op(extent));
+            // The history may no longer have the view of a repaired entry. The repaired log equals
+            // the final one up to their last common viewstamp, which proves the entries before it.
+            let common_op = (self.anchor)
+                .and_then(|anchor| anchor.history.find_last_op(header.head.view, header.head.op))
+                .unwrap_or_default();
+            let clip = |extent: &Extent| {
+                extent.slice_ops(extent.first_op, self.find_final_op(extent).max(common_op))
+            };
             extents = extents.iter().filter_map(clip).collect();
         }
         self.log.index.insert_extents(&extents, header.head.op);

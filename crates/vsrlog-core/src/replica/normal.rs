@@ -89,6 +89,7 @@ impl Replica {
             self.record_view_change_progress();
         }
         if let Some(target) = self.phase.find_target() {
+            target.match_local_prefix(entries, prepare.commit, &self.log);
             target.queue_entries(entries, prepare.commit, &self.config, &mut self.actions);
             // Moving the entries on at once leaves the queue's space to those that are out of order.
             self.advance_log();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::action::TraceEvent;
 use super::state_transfer::STALL_TIMEOUTS;
-use super::{Phase, Replica};
+use super::{Phase, Replica, ResendTimer};
 use crate::message::{Payload, RangeUnavailable, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -57,6 +57,7 @@ pub(super) struct Repair {
     fetches: [Fetch; TRANSFER_SLOT_COUNT],
     /// The matched op of a backup, and when it last advanced or was the highest one known.
     last_progress: (OpNumber, Instant),
+    overlap_timer: ResendTimer,
     random: fastrand::Rng,
     pub(super) sent_request_count: u64,
     pub(super) received_range_count: u64,
@@ -67,6 +68,7 @@ impl Repair {
         Self {
             fetches: Default::default(),
             last_progress: Default::default(),
+            overlap_timer: ResendTimer::default(),
             random: fastrand::Rng::with_seed(boot_id.0),
             sent_request_count: 0,
             received_range_count: 0,
@@ -114,6 +116,24 @@ impl Replica {
         self.advance_fetch(EXTENSION_SLOT, demand);
         let demand = self.find_damage_demand();
         self.advance_fetch(DAMAGE_SLOT, demand);
+        self.request_overlapping_entry();
+    }
+
+    /// The local log may hold the op at which the extension is stalled, unmatched. A peer's first
+    /// retained entry shows that if it is at most one op after the local head.
+    fn request_overlapping_entry(&mut self) {
+        let Some(stalled_op) = self.repair.find_stalled_extension() else { return };
+        let unmatched_ops = stalled_op..=self.log.get_head().op;
+        let trimmed_op = (self.peers.iter_linked())
+            .filter(|(_, heartbeat)| heartbeat.trimmed_op < heartbeat.head_op)
+            .map(|(_, heartbeat)| heartbeat.trimmed_op)
+            .filter(|op| unmatched_ops.contains(op))
+            .min();
+        if let Some(trimmed_op) = trimmed_op
+            && self.repair.overlap_timer.poll_due(self.get_now(), self.peers.get_timeout())
+        {
+            self.request_from_all(trimmed_op + 1);
+        }
     }
 
     /// Returns whether entries are arriving that close a gap before queued ones.

@@ -21,7 +21,7 @@ use super::action::{Action, TraceEvent};
 use super::chunks::ChunkFetcher;
 use super::{Replica, ResendTimer};
 use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
-use crate::types::{Instant, OpNumber};
+use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// A fetch has failed when it has made no progress for this many suspicion timeouts.
 pub(super) const STALL_TIMEOUTS: u32 = 16;
@@ -50,8 +50,11 @@ struct Transfer {
     /// When the fetcher was last filled, and with how many bytes.
     listed: (Instant, u64),
     has_collected: bool,
-    /// The highest op that was known to be committed when the checkpoint was pinned.
+    /// The highest op that may have committed before the pin: the commit number known at that time,
+    /// or the first one that a peer has announced since.
     initial_commit: OpNumber,
+    /// The peers whose commit numbers `initial_commit` includes.
+    sampled_peers: ReplicaSet,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -108,6 +111,12 @@ impl Replica {
             // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
             self.state_transfer.abandoned = Some(transfer.checkpoint);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);
+        }
+        for (replica, heartbeat) in self.peers.iter_linked() {
+            if !transfer.sampled_peers.contains(replica) {
+                transfer.sampled_peers.insert(replica);
+                transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
+            }
         }
         let processed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.processed_op);
         if self.membership.find_replicated_value(processed_ops) > transfer.initial_commit {
@@ -226,6 +235,7 @@ impl Replica {
             listed,
             has_collected: false,
             initial_commit: self.known_commit,
+            sampled_peers: ReplicaSet::default(),
         });
     }
 

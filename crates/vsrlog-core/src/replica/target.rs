@@ -84,6 +84,30 @@ impl TargetLog {
         common_op.max(heartbeat.commit).min(self.last_op)
     }
 
+    /// Advances `matched_op` if the first of `entries` belongs to the target and is in `log` or
+    /// continues it. The two view histories cannot show that for ops that precede `history`.
+    pub(super) fn match_local_prefix(
+        &mut self,
+        entries: &EntryRange,
+        sender_commit: OpNumber,
+        log: &Log,
+    ) {
+        let (header, head) = (entries[0].get_header(), log.get_head());
+        if header.op <= self.matched_op + 1 || header.op > self.last_op {
+            return;
+        }
+        let has_common_parent = if header.op <= head.op {
+            log.get_history().find_view(header.op) == Some(header.view)
+        } else {
+            header.op == head.op + 1 && header.parent_checksum == head.checksum
+        };
+        if has_common_parent
+            && find_authentic_prefix(entries, &self.history, sender_commit).is_some()
+        {
+            self.matched_op = header.op - 1;
+        }
+    }
+
     /// Queues those of `entries` that belong to the target and are not yet matched.
     pub(super) fn queue_entries(
         &mut self,

@@ -375,3 +375,60 @@ fn p10_log_repair_spares_the_primary_and_stays_within_its_window() {
     assert_recovery(&mut cluster, client);
     assert!(!cluster.list_senders(ranges).contains(&A));
 }
+
+#[test]
+fn entries_committed_before_the_pin_do_not_cause_a_reset() {
+    let (mut cluster, client) = start_with_checkpoints(|_| {});
+    trim_logs_beyond(&mut cluster, client, &[F]);
+    cluster.stall_stage(F, Stage::Chunk);
+    cluster.isolate_replicas(&[E]);
+    cluster.commit_request(client);
+    // F pins the checkpoint of E, whose commit number is stale.
+    cluster.partition_replicas(&[&[A, B, C, D], &[E, F]]);
+    cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(2);
+
+    assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
+    cluster.commit_request(client);
+    cluster.wait_until(|cluster| cluster.count_event(TraceEvent::ResetLog) == 1);
+    cluster.resume_stage(F, Stage::Chunk);
+    assert_recovery(&mut cluster, client);
+}
+
+#[test]
+fn unmatched_entries_before_the_view_history_are_matched_by_their_successor() {
+    let mut options =
+        ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
+    options.protocol.max_history_views = 1;
+    let (mut cluster, client) = start_with_options(options);
+    // C syncs the `Checkpoint` entry and does not learn that it is committed.
+    let rule = cluster.drop_packets(|p| p.destination == C && find_entries(p).is_none());
+    let op = cluster.commit_checkpoint(client, &[A, B]);
+    cluster.wait_until(|cluster| {
+        cluster.get_status(C).synced_op >= op && cluster.get_status(B).trimmed_op == op
+    });
+    assert!(cluster.get_status(C).commit < op);
+    cluster.isolate_replicas(&[C]);
+    cluster.remove_rule(rule);
+    // Two view changes remove view 1 from the history of `StartView`.
+    for _ in 0..2 {
+        cluster.restart_trusted(cluster.find_primary().expect("a view has started"));
+        cluster.commit_request(client);
+    }
+    // Only B retains the entries after `op`, and C pins the later checkpoint of A.
+    cluster.stall_stage(B, Stage::Checkpoint);
+    cluster.commit_checkpoint(client, &[A]);
+    cluster.drop_packets(match_packets!(Payload::Chunk(..)));
+    cluster.connect_star(A, &[B, C]);
+    cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(8);
+
+    assert_eq!(cluster.get_status(C).commit, cluster.get_commit(), "{cluster}");
+    cluster.resume_stage(B, Stage::Checkpoint);
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
+}

@@ -265,6 +265,26 @@ fn s5_repair_on_an_abandoned_branch_is_not_joined_to_the_log() {
 }
 
 #[test]
+fn s5_repair_survives_the_removal_of_its_view_from_the_history() {
+    let mut options = create_options();
+    options.max_history_run_count = 4;
+    let mut fixture = Fixture::new(options);
+    [1, 1, 2, 3, 4].into_iter().for_each(|view| fixture.append_entries(view, &[10]));
+    for op in [2, 4] {
+        fixture.damage_record_header(op);
+    }
+    assert_eq!(fixture.restart_and_compare().damaged_ranges.len(), 2);
+    // The repair records have commit 0, and view 5 then removes view 1 from the history.
+    for op in [2, 4] {
+        fixture.repair_entries(to_op_range(op..=op));
+    }
+    fixture.replace_entries(5, 5, &[10], 5).unwrap();
+    for _ in 0..2 {
+        assert_eq!(fixture.restart_and_compare().damaged_ranges, []);
+    }
+}
+
+#[test]
 fn s6_committed_entries_are_not_joined_to_a_segment_of_another_branch() {
     let mut fixture = Fixture::new(create_options());
     let mut other = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
