@@ -65,3 +65,22 @@ priority may have contributed to the duration.
 With a serialized `HashMap`, three replicas have three manifests. An erased one copied a peer's
 checkpoint, the two then formed a majority, and the healthy third replica stopped as diverged. A peer's
 manifest now counts in the comparison only if that peer captured it itself.
+
+## A zone that returns
+
+In `zone_loss.toml` two replicas restart at once on the disk of the four that serve. In the three seconds after
+that, the per-second p99 was 15, 28 and 34 ms, which alone exceeds the 1% of a 90 s run. Three causes were found.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The boot scan read 8 MiB at a time, unpaced, and so did the log reader | 1.3 GB/s per replica | Both are paced, the scan in reads of 256 KiB |
+| The restore's rate rose with the log's rate, which is highest during catch-up | The formula | A fixed rate |
+| Six or more threads per replica touched 3 GB of new memory at once | Below | One thread commits it |
+
+A test program touched 6 GiB of huge pages while eight threads slept for 0.3 ms in a loop. With eight touching
+threads, each sleeper spent 172 ms in stalls above 3 ms, within 4 s. With two, it spent 10 ms, within 9 s. The first
+touch of a page is a fault in the hypervisor, so the guess that only the disk mattered was wrong.
+
+With all three, the worst request per second during the restore fell from 41 to 16 ms, in one pair of shortened
+runs, and catching up took 18.7 instead of 10.7 s. The restore rate was then raised from 256 to 384 MiB/s. The host
+was contended in both runs, so the gain of each change by itself is not known.

@@ -74,3 +74,14 @@ Commit `dd010f6` let backups answer small requests too, below 2,000 ops/s, on th
 `mission_mixed.toml`. In one pair of 20 s runs the median fell from 6.7 to 6.3 ms, and the p99 of a calm second
 was 8 to 9.5 ms both ways: the large batches and sporadic stalls set it. That did not justify six replies per
 request.
+
+## The host decides
+
+The same code had medians from 6.1 to 16.6 ms within an hour. The runs differed in *steal time*, during which the
+hypervisor does not run a vCPU that has work: 1 to 2 CPU seconds in the calm 45 s runs, and up to 1,700 in a run of
+200 s. A request passes about 15 thread wake-ups, each of which then waits for the host. Fewer hand-offs, or
+spinning between stages, would make the path less sensitive; neither was built. Record steal time with every figure.
+
+The first election was also a race, because a heartbeat shows its sender as a candidate one tick late. In
+`mission_mixed.toml` that put the primary in the zone farthest from a quorum. It now goes to the first replica
+that is up. Placement by round trips smaller than 5 ms is not built.
