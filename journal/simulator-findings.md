@@ -263,3 +263,11 @@ Fix (`scan.rs`): the head that the repair record states is proof too. Up to the 
 final log, the two logs are equal.
 
 Test: `s5_repair_survives_the_removal_of_its_view_from_the_history` in `vsrlog-storage`.
+
+## 19. A late collection reported damage to a superseded checkpoint
+
+Seed 92,105; no convergence. This one has no script yet.
+
+A collection that began during a state transfer found the old checkpoint's manifest damaged, and reported that after
+the new checkpoint had been adopted. The replica served correctly, but asked its peers for that chunk until the next
+checkpoint, and they had freed it. Such a report now counts only while the same checkpoint is the saved one.

@@ -44,6 +44,8 @@ pub(super) struct Checkpoints {
     job_id: u64,
     executor_blocker: Option<Blocker>,
     is_collecting: bool,
+    /// The manifest that was the saved one when the last collection began.
+    collected_manifest: ChunkId,
     /// The checkpoints that this boot has captured and saved.
     pub(super) completed_count: u64,
     /// The latest checkpoint that this boot has captured and written.
@@ -91,7 +93,10 @@ impl Replica {
             }
             ChunkEvent::Collected { damaged } => {
                 self.checkpoints.is_collecting = false;
-                damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+                // Peers free the chunks of a superseded checkpoint, so their repair would never end.
+                if self.checkpoints.collected_manifest == self.log.get_checkpoint().manifest {
+                    damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+                }
             }
             ChunkEvent::Scrubbed { manifest, id, damaged } => {
                 self.record_scrubbed_chunk(manifest, id, damaged)
@@ -242,6 +247,7 @@ impl Replica {
         let required =
             self.log.get_checkpoint().find_manifest().into_iter().chain(fetched).collect();
         self.checkpoints.is_collecting = true;
+        self.checkpoints.collected_manifest = self.log.get_checkpoint().manifest;
         self.actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
         true
     }
