@@ -14,3 +14,7 @@ with `--max-duration-s 12`:
 
 The first estimate was 7 ms for a full batch from another zone. `large-request-latency.md`
 shows where the rest went.
+
+Alternating with the code that has checkpoints and the changes of that page, the median of `mission.toml` fell from
+11.4-12.7 to 9.2-9.5 ms and its p99 from 16.4-20.2 to 12.9-14.6 ms. The p99 of `mission_mixed.toml` did not change
+beyond the noise. Medians of 6.1 to 7.1 ms for `mission.toml` were seen only on a calm host.

@@ -84,3 +84,6 @@ touch of a page is a fault in the hypervisor, so the guess that only the disk ma
 With all three, the worst request per second during the restore fell from 41 to 16 ms, in one pair of shortened
 runs, and catching up took 18.7 instead of 10.7 s. The restore rate was then raised from 256 to 384 MiB/s. The host
 was contended in both runs, so the gain of each change by itself is not known.
+
+The full scenario then caught up in 20.8 s, against 6.7 s before and a limit of 20, on a host that withheld a tenth
+of the processor time, and its p99 was no better. Whether this pacing is worth its cost is therefore still open.
