@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-Each has a script in `crates/vsrlog-sim/tests/`, in `regressions.rs` or `hazards/`, which fails without
+Each but number 19 has a script in `crates/vsrlog-sim/tests/`, in `regressions.rs` or `hazards/`, which fails without
 the fix. The seeds are those of the driver at the time, and no longer reproduce the schedules.
 
 ## 1. A transient read error stopped the cluster for ever

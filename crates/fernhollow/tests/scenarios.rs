@@ -221,7 +221,8 @@ fn backup_behind_the_trimmed_log_fetches_a_checkpoint() {
 
 #[test]
 fn id_history_survives_checkpoints() {
-    let report = run_with_checkpoints("soak", 6, 0);
+    // The first checkpoint writes the whole id history, which takes much longer than later ones.
+    let report = run_with_checkpoints("soak", 30, 0);
     assert!(report["checkpoints"].is_u64() && report["checkpoints_during_transfer"].is_u64());
 }
 
