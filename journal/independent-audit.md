@@ -5,8 +5,9 @@ machine. This audit was done without reading the implementation: its load progra
 checker follow only `docs/`, rustdoc and `--help`, and use only the public clients. They are not in the
 repository.
 
-**Result.** No wrong answer and no lost write. One reply gap exceeded the audit's own limit, under more
-faults than the guarantees cover; see [findings](#findings).
+**Result.** No wrong answer and no lost write in 66 million transfers: three runs, each repeated on a later
+commit. One reply gap exceeded the audit's own limit, under more faults than the guarantees cover; see
+[findings](#findings).
 
 ## Promises and checks
 
@@ -59,24 +60,24 @@ with the default routing, read summaries, accounts, and recent and old transfer 
 
 ## Counts
 
-| | A | B | C |
-|---|---|---|---|
-| Commit | 21a06af | 21a06af | 21a06af |
-| Log retention, MiB | 4 | 64 | 16 |
-| Duration, s | 438 | 190 | 348 |
-| Transfers executed | 15,214,592 | 6,032,797 | 12,045,542 |
-| Requests acknowledged | 464,490 | 190,941 | 370,876 |
-| `Unknown`, executed | 57,116 | 21,679 | 45,245 |
-| `Unknown`, not executed | 703 | 9,548 | 712 |
-| `NotExecuted` | 2,439 | 6,300 | 1,460 |
-| Reads answered | 193,362 | 82,325 | 153,672 |
-| Restarts observed | 94 | 28 | 78 |
-| Total power losses | 5 | 2 | 1 |
-| Erased, old or overwritten disks | 15 | 5 | 12 |
-| State transfers observed | 42 | 4 | 8 |
-| Replicas that stopped by themselves | 0 | 0 | 0 |
-| Safety violations | 0 | 0 | 0 |
-| Gaps over the 3 s limit | 0 | 1 | 0 |
+| | A | B | C | A, repeat | B, repeat | C, repeat |
+|---|---|---|---|---|---|---|
+| Commit | 21a06af | 21a06af | 21a06af | fb9df60 | fb9df60 | fb9df60 |
+| Log retention, MiB | 4 | 64 | 16 | 4 | 64 | 16 |
+| Duration, s | 438 | 190 | 348 | 440 | 190 | 337 |
+| Transfers executed | 15,214,592 | 6,032,797 | 12,045,542 | 15,288,877 | 6,224,445 | 11,516,381 |
+| Requests acknowledged | 464,490 | 190,941 | 370,876 | 473,924 | 191,292 | 362,769 |
+| `Unknown`, executed | 57,116 | 21,679 | 45,245 | 52,940 | 22,108 | 39,753 |
+| `Unknown`, not executed | 703 | 9,548 | 712 | 642 | 9,657 | 522 |
+| `NotExecuted` | 2,439 | 6,300 | 1,460 | 1,057 | 4,960 | 804 |
+| Reads answered | 193,362 | 82,325 | 153,672 | 195,242 | 83,091 | 150,588 |
+| Restarts observed | 94 | 28 | 78 | 94 | 29 | 82 |
+| Total power losses | 5 | 2 | 1 | 5 | 2 | 1 |
+| Erased, old or overwritten disks | 15 | 5 | 12 | 14 | 6 | 19 |
+| State transfers observed | 42 | 4 | 8 | 38 | 4 | 14 |
+| Replicas that stopped by themselves | 0 | 0 | 0 | 0 | 0 | 0 |
+| Safety violations | 0 | 0 | 0 | 0 | 0 | 0 |
+| Gaps over the 3 s limit | 0 | 1 | 0 | 0 | 0 | 0 |
 
 With five or six disks, replies resumed 1.5 to 2.4 s after a total power loss, including about 1 s
 without processes.
@@ -99,8 +100,20 @@ These describe commit 21a06af.
    `guarantees.md` said that the log is not trimmed. `ledger.md` gave the id budget as both 40 million and
    13 billion.
 
+## The repeat
+
+The repeat used the same schedules and network fault seeds. The random process and disk faults are seeded
+by the time, so they differed. The clients kept the library of 21a06af; only the replicas ran fb9df60.
+
+- Finding 1 was not exercised again, so it remains open: the primary was outside the killed zone. That
+  gap was 1.3 s.
+- Finding 3 recurred: the primary changed without a replica fault at the start of run B's load, and twice when
+  the clients returned from the first partition.
+- The texts of findings 2 and 4 have been corrected.
+
 ## What this does not show
 
+- Commits after fb9df60 were not audited, nor changes to the client after 21a06af.
 - These machines lose unsynced buffered writes in a power loss, but keep `O_DIRECT` writes and tear no
   block. So a missing sync of the log would probably have passed.
 - The availability check uses the replicas' own reports of standing and links.
