@@ -4,7 +4,6 @@
 //! Usage: `checkpoint_latency [STATE_MIB [CHECKPOINT_RATE [TRANSFER_RATE [RESTORE_RATE]]]]`, with
 //! rates in MiB/s. The data goes below the current directory. `RUST_LOG=info` shows the progress.
 
-use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use vsrlog::{
@@ -96,8 +95,8 @@ fn main() -> Result<(), Error> {
     let chunk_count = arguments.next().unwrap_or(2048).into();
     let directory = tempfile::tempdir_in(".")?;
     let mut locations = Vec::new();
-    for (index, socket) in (0..).zip([(); 6].map(|()| UdpSocket::bind("127.0.0.1:0"))) {
-        locations.push(ReplicaLocation::new(socket?.local_addr()?, index % 3));
+    for index in 0..6 {
+        locations.push(ReplicaLocation::new(vsrlog::testing::find_free_address()?, index % 3));
     }
     let mut config = vsrlog::create_cluster(directory.path(), &locations)?;
     let storage = &mut config.storage;

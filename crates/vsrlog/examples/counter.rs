@@ -33,10 +33,9 @@ impl StateMachine for Counter {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     // Three replicas in three zones, here on free loopback ports of one machine.
     let directory = tempfile::tempdir()?;
-    let sockets = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0"));
     let mut locations = Vec::new();
-    for (zone, socket) in (0..).zip(sockets) {
-        locations.push(ReplicaLocation::new(socket?.local_addr()?, zone));
+    for zone in 0..3 {
+        locations.push(ReplicaLocation::new(vsrlog::testing::find_free_address()?, zone));
     }
     let config = vsrlog::create_cluster(directory.path(), &locations)?;
     let mut replicas = Vec::new();

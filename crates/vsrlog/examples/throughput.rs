@@ -4,7 +4,6 @@
 //! Usage: `throughput [REPLICA_COUNT [CLIENT_COUNT [IN_FLIGHT_COUNT [REQUEST_BYTES]]]]`
 
 use std::collections::VecDeque;
-use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use vsrlog::{
@@ -65,10 +64,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [replica_count, client_count, in_flight_count, request_bytes] = arguments;
 
     let directory = tempfile::tempdir()?;
-    let sockets: Vec<_> = (0..replica_count).map(|_| UdpSocket::bind("127.0.0.1:0")).collect();
     let mut locations = Vec::new();
-    for (zone, socket) in (0..3).cycle().zip(sockets) {
-        locations.push(ReplicaLocation::new(socket?.local_addr()?, zone));
+    for zone in (0..3).cycle().take(replica_count) {
+        locations.push(ReplicaLocation::new(vsrlog::testing::find_free_address()?, zone));
     }
     let config = vsrlog::create_cluster(directory.path(), &locations)?;
     let start_replica = |id| Replica::start(&config, id, Default::default(), OpEcho);

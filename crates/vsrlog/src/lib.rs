@@ -14,6 +14,7 @@ mod config;
 mod create;
 mod log_reader;
 mod replica;
+pub mod testing;
 
 pub use bytes::Bytes;
 pub use vsrlog_core::checkpoint::{

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
 use fernhollow::{LedgerError, MAX_BATCH_SIZE, Refusal, Transfer, generate_transfer_id};
 use vsrlog::{Checksum, Config, Execution};
-use vsrlog_harness::launcher::find_free_addresses;
 
 use crate::fixture::{TestCluster, build_command_for, create_command, expect_error};
 
@@ -196,7 +195,7 @@ fn second_process_on_a_data_directory_is_refused() {
     expect_error(&mut cluster.build_command("start --replica 0"), expected);
     expect_error(&mut cluster.build_command("cluster"), expected);
     let use_free_port = |config: &mut Config| {
-        config.replicas[0].address = find_free_addresses(1).unwrap()[0].to_string();
+        config.replicas[0].address = vsrlog::testing::find_free_address().unwrap().to_string();
     };
     expect_error(
         &mut cluster.build_misconfigured_command("start --replica 0", use_free_port),

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use vsrlog::{ClientOptions, Config, Connector};
-use vsrlog_harness::launcher::{ReplicaProcesses, find_free_addresses};
+use vsrlog_harness::launcher::ReplicaProcesses;
 
 /// Long enough for a loaded machine. No passing test waits for it.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,7 +67,8 @@ impl TestCluster {
         let directory = tempfile::Builder::new().prefix("fernhollow test").tempdir().unwrap();
         let mut command = create_command();
         command.arg("init").arg(directory.path());
-        for (index, address) in find_free_addresses(replica_count).unwrap().iter().enumerate() {
+        for index in 0..replica_count {
+            let address = vsrlog::testing::find_free_address().unwrap();
             command.arg(format!("--replica={address},zone={}", index / 2));
         }
         expect_success(&mut command);

@@ -1,7 +1,7 @@
 //! Runs the replicas of a cluster as child processes on this machine, and leaves nothing behind.
 //!
 //! [`ReplicaProcesses`] knows only command lines and log files, so it serves any application.
-//! [`TemporaryDirectory`] holds their data, and [`find_free_addresses`] finds their ports.
+//! [`TemporaryDirectory`] holds their data.
 
 mod guard;
 mod processes;
@@ -9,9 +9,7 @@ mod resources;
 
 pub use guard::{ProcessGroup, TemporaryDirectory};
 pub use processes::{ReplicaProcesses, UnexpectedExit};
-pub use resources::{
-    GIB, check_free_resources, find_free_addresses, get_disk_usage_bytes, is_in_memory,
-};
+pub use resources::{GIB, check_free_resources, get_disk_usage_bytes, is_in_memory};
 
 /// Returns a future that completes at the first SIGINT or SIGTERM after this call. These
 /// signals no longer end the process. Must be called within a tokio runtime.

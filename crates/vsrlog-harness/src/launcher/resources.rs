@@ -1,7 +1,5 @@
-//! Free ports, memory and disk space, and what a process and a directory use of them.
+//! Free memory and disk space, and what a process and a directory use of them.
 
-use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -9,20 +7,6 @@ use anyhow::{Context, ensure};
 
 /// The number of bytes in a GiB.
 pub const GIB: f64 = (1u64 << 30) as f64;
-
-/// Returns `count` loopback addresses whose UDP ports are free.
-///
-/// The ports are below the kernel's ephemeral range, so that no socket that binds port 0 takes the
-/// port of a replica while that replica is down.
-pub fn find_free_addresses(count: usize) -> anyhow::Result<Vec<SocketAddr>> {
-    const PORTS: std::ops::Range<u16> = 10_000..32_768;
-    let sockets: Vec<UdpSocket> = (0..count + 1000)
-        .filter_map(|_| UdpSocket::bind((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))).ok())
-        .take(count)
-        .collect();
-    ensure!(sockets.len() == count, "cannot bind {count} loopback UDP ports in {PORTS:?}");
-    Ok(sockets.iter().map(UdpSocket::local_addr).collect::<io::Result<_>>()?)
-}
 
 /// Fails unless `memory_bytes` of memory, and `disk_bytes` in the file system of `directory`, are
 /// available.
@@ -103,11 +87,5 @@ mod tests {
         check_free_resources(directory.path(), 1, 1).unwrap();
         assert!(get_error(1 << 60, 1).contains("of memory"));
         assert!(get_error(1, 1 << 60).contains("of disk space"));
-    }
-
-    #[test]
-    fn free_addresses_are_distinct() {
-        let addresses = find_free_addresses(50).unwrap();
-        assert_eq!(addresses.iter().collect::<std::collections::HashSet<_>>().len(), 50);
     }
 }

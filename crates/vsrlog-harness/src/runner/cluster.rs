@@ -14,8 +14,7 @@ use vsrlog::{Config, ProtocolConfig, ReplicaLocation, StorageConfig, create_clus
 use crate::emulator::{Emulator, EmulatorConfig, Node};
 use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};
 use crate::launcher::{
-    ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, find_free_addresses,
-    get_disk_usage_bytes,
+    ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
 };
 use crate::scenario::{DiskChange, REPLICA_COUNT, Scenario, ZONE_COUNT};
 
@@ -54,7 +53,8 @@ impl Cluster {
         let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
         check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
 
-        let addresses = find_free_addresses(REPLICA_COUNT)?;
+        let addresses = (0..REPLICA_COUNT).map(|_| vsrlog::testing::find_free_address());
+        let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
         let locations = addresses.iter().zip(list_replica_zones());
         let locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
         let mut config = create_cluster(directory.get_path(), &locations.collect::<Vec<_>>())?;

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use vsrlog::testing::find_free_address;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config, Connector,
     EntryKind, Replica, ReplicaError, ReplicaId, ReplicaLocation, ReplicaOptions, Reply, Snapshot,
@@ -42,19 +41,6 @@ impl StateMachine for RequestCounter {
 
 pub(crate) fn get_count(reply: &Reply) -> u64 {
     u64::from_le_bytes(*reply.body.first_chunk().unwrap())
-}
-
-/// Returns a free port below the ephemeral range, on a loopback address that only this process uses.
-/// Neither a client socket nor another process then takes it while its replica is stopped.
-pub(crate) fn find_free_address() -> String {
-    static NEXT_PORT: AtomicU16 = AtomicU16::new(10_000);
-    let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
-    loop {
-        let address = format!("{host}:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed));
-        if UdpSocket::bind(&address).is_ok() {
-            return address;
-        }
-    }
 }
 
 /// The target directory supports direct I/O more often than `/tmp` does.
@@ -105,7 +91,7 @@ impl Cluster {
     /// Creates a cluster in up to three zones, without starting it.
     pub(crate) fn create(replica_count: u8) -> Self {
         let directory = create_directory();
-        let create_location = |index| ReplicaLocation::new(find_free_address(), index % 3);
+        let create_location = |index| ReplicaLocation::new(find_free_address().unwrap(), index % 3);
         let locations: Vec<_> = (0..replica_count).map(create_location).collect();
         let mut config = vsrlog::create_cluster(directory.path(), &locations).unwrap();
         config.storage.segment_size_mib = 2;

@@ -7,9 +7,7 @@ use std::process::Command;
 use vsrlog::storage::StorageError;
 use vsrlog::{Config, Replica, ReplicaError, ReplicaId};
 
-use crate::fixture::{
-    Cluster, RequestCounter, commit_requests, compute_checksums, find_free_address,
-};
+use crate::fixture::{Cluster, RequestCounter, commit_requests, compute_checksums};
 
 fn expect_start_error(config: &Config, id: u8) -> ReplicaError {
     Replica::start(config, ReplicaId(id), Default::default(), RequestCounter::default())
@@ -45,7 +43,7 @@ async fn second_process_on_a_directory_is_refused() {
     let client = cluster.connect_client().await;
     commit_requests(&client, 0, 10).await;
     let path = cluster.directory.path().join("second.toml");
-    for listen_address in [None, Some(find_free_address())] {
+    for listen_address in [None, Some(vsrlog::testing::find_free_address().unwrap().to_string())] {
         let mut config = cluster.config.clone();
         config.replicas[0].listen_address = listen_address;
         config.save(&path).unwrap();

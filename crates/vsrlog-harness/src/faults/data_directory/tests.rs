@@ -13,7 +13,6 @@ use vsrlog_core::types::Epoch;
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageOptions};
 
 use super::*;
-use crate::launcher::find_free_addresses;
 
 const REQUEST_SIZE: usize = 64 << 10;
 
@@ -42,7 +41,7 @@ impl StateMachine for LastRequest {
 
 /// Starts a cluster of one replica, and returns once that has recycled segments and chunks.
 async fn start_replica(parent: &Path) -> (Config, Replica, Client) {
-    let location = ReplicaLocation::new(find_free_addresses(1).unwrap()[0], 0);
+    let location = ReplicaLocation::new(vsrlog::testing::find_free_address().unwrap(), 0);
     let mut config = vsrlog::create_cluster(parent, &[location]).unwrap();
     (config.storage.segment_size_mib, config.storage.log_retention_mib) = (1, 1);
     config.storage.checkpoint_interval_mib = Some(1);
