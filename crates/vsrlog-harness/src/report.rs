@@ -1,5 +1,5 @@
 //! The result of a run: figures, their comparison with `[expect]`, and the text summary.
-//! `docs/benchmarks.md` describes the JSON form.
+//! `docs/scenarios.md` describes the JSON form.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -55,7 +55,7 @@ pub enum ScenarioError {
     },
 }
 
-/// The contents of a scenario file. `docs/benchmarks.md` describes each key.
+/// The contents of a scenario file. `docs/scenarios.md` describes each key.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {

@@ -1,4 +1,4 @@
-//! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/benchmarks.md`).
+//! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/scenarios.md`).
 
 mod children;
 mod driver;
