@@ -285,6 +285,12 @@ impl EntryRange {
         Self::new(entries)
     }
 
+    /// Returns the concatenated entries, as [`EntryRange::decode`] takes them.
+    pub fn encode(&self) -> Bytes {
+        let parts = self.iter().flat_map(|entry| [entry.header.as_bytes(), &entry.body]);
+        parts.collect::<Vec<_>>().concat().into()
+    }
+
     /// Returns the op number of the first entry.
     pub fn get_first_op(&self) -> OpNumber {
         self[0].header.op

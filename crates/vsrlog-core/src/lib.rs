@@ -20,6 +20,7 @@ pub mod replica;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
+pub mod typed;
 pub mod types;
 
 pub use config::ProtocolConfig;

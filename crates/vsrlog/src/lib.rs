@@ -13,6 +13,7 @@ mod clock;
 mod config;
 mod create;
 mod log_reader;
+mod plain_log;
 mod replica;
 pub mod testing;
 
@@ -25,6 +26,9 @@ pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+pub use vsrlog_core::typed::{
+    EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
+};
 pub use vsrlog_core::types::{
     Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
@@ -33,10 +37,14 @@ pub use vsrlog_core::{
 };
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
-pub use crate::client::{Call, Client, ClientError, ClientOptions, Connector};
+pub use crate::client::{
+    Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
+    Position, Record, Subscription, TypedClient, TypedReply, Wait,
+};
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, read_log};
+pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::message::RejectionReason;
-use crate::types::ReplicaId;
+use crate::types::{OpNumber, ReplicaId};
 
 /// Whether the request of a failed call took effect.
 ///
@@ -56,6 +56,8 @@ pub enum CallError {
     ReplyUnavailable,
     #[error("the query or its result exceeds the replica's size limit")]
     ReadTooLarge,
+    #[error("the requested position is trimmed; the first available op is {first_op}")]
+    Trimmed { first_op: OpNumber },
 }
 
 impl CallError {
@@ -68,6 +70,7 @@ impl CallError {
             Self::RequestTooLarge { .. }
             | Self::QueueFull { .. }
             | Self::UnknownReplica { .. }
+            | Self::Trimmed { .. }
             | Self::ReadTooLarge => Execution::NotExecuted,
             Self::SessionExpired | Self::LimitsChanged => Execution::Unknown,
             Self::ReplyUnavailable => Execution::Executed,
@@ -81,6 +84,7 @@ fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
         Some(RejectionReason::Overloaded) => " (the primary is overloaded)",
         Some(RejectionReason::LogFull) => " (the primary's log is full)",
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
+        Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",
         _ => "",
     }
 }

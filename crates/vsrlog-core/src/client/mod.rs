@@ -26,7 +26,7 @@ pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
 use self::requests::RequestPipeline;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
-use crate::message::{Message, Payload, RejectionReason};
+use crate::message::{LogTrimmed, Message, Payload, ReadReply, RejectionReason};
 use crate::quorum::Membership;
 use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
 
@@ -160,6 +160,31 @@ impl Client {
         self.start_query(now, target, QueryKind::Read, query, deadline)
     }
 
+    /// Starts a read of the state of `replica`, which need not be current but includes `min_op`. If
+    /// the replica does not reach that op soon, the call times out early, with `OpNotReached`.
+    pub fn read_stale(
+        &mut self,
+        now: Instant,
+        (replica, min_op): (ReplicaId, OpNumber),
+        query: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let kind = QueryKind::StaleRead { min_op };
+        self.start_query(now, ReadTarget::Replica(replica), kind, query, deadline)
+    }
+
+    /// Asks `replica` for committed entries from `first_op` on, and waits like
+    /// [`Client::read_stale`]. The body of the reply is an encoded range of entries.
+    pub fn read_entries(
+        &mut self,
+        now: Instant,
+        (replica, first_op): (ReplicaId, OpNumber),
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let (target, kind) = (ReadTarget::Replica(replica), QueryKind::Entries { first_op });
+        self.start_query(now, target, kind, Body::new(Bytes::new()), deadline)
+    }
+
     /// Asks `replica` for its status. The body of the reply is JSON.
     pub fn query_status(
         &mut self,
@@ -254,12 +279,24 @@ impl Client {
             Payload::ReadReply(reply, body) => {
                 self.complete_query(CallId(reply.read_id), to_reply(reply.op, body));
             }
+            Payload::Entries(ReadReply { read_id, op }, entries) => {
+                self.complete_query(CallId(read_id), Ok(Reply { op, body: entries.encode() }));
+            }
+            Payload::LogTrimmed(LogTrimmed { read_id, first_op }) => {
+                self.complete_query(CallId(read_id), Err(CallError::Trimmed { first_op }));
+            }
             Payload::StatusReply(query, body) => {
                 self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
             }
             Payload::Rejection(rejection) => match rejection.reason {
                 RejectionReason::ReadTooLarge => {
                     self.complete_query(CallId(rejection.id), Err(CallError::ReadTooLarge));
+                }
+                RejectionReason::OpNotReached => {
+                    let (execution, last_rejection) =
+                        (Execution::NotExecuted, Some(rejection.reason));
+                    let error = CallError::Timeout { execution, last_rejection };
+                    self.complete_query(CallId(rejection.id), Err(error));
                 }
                 RejectionReason::ReadUnavailable => {
                     for queue in &mut self.queries {

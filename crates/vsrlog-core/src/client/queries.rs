@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::context::{Call, Context};
 use super::{CallError, CallId, Execution, ReadTarget, Reply};
-use crate::message::{Payload, Read, RejectionReason, StatusQuery};
-use crate::types::{Instant, ReplicaId};
+use crate::message::{Payload, Read, RejectionReason, RequestEntries, StaleRead, StatusQuery};
+use crate::types::{Instant, OpNumber, ReplicaId};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum QueryKind {
     Read,
+    StaleRead { min_op: OpNumber },
+    Entries { first_op: OpNumber },
     Status,
 }
 
@@ -41,6 +43,12 @@ impl Query {
         let id = self.call.id.0;
         let payload = match self.kind {
             QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
+            QueryKind::StaleRead { min_op } => {
+                Payload::StaleRead(StaleRead { read_id: id, min_op }, self.call.body.clone())
+            }
+            QueryKind::Entries { first_op } => {
+                Payload::RequestEntries(RequestEntries { read_id: id, first_op })
+            }
             QueryKind::Status => Payload::RequestStatus(StatusQuery { query_id: id }),
         };
         if let Some(receiver) = self.receiver {

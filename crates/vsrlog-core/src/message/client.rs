@@ -91,6 +91,38 @@ define_wire_struct! {
     }
 }
 
+define_wire_struct! {
+    /// Asks a verified replica for a read of its own state, without consulting its peers. The
+    /// replica waits briefly for `min_op`, and answers with a [`ReadReply`].
+    StaleRead {
+        /// Chosen by the client.
+        read_id: u64,
+        /// The op that the state must include.
+        min_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Asks a verified replica for committed entries. The replica waits briefly for `first_op`, and
+    /// answers with `Entries`: a [`ReadReply`] with its commit number, and at least that entry.
+    RequestEntries {
+        /// Chosen by the client.
+        read_id: u64,
+        /// The first op to return.
+        first_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Answers a [`RequestEntries`] for an op that the replica's log no longer holds.
+    LogTrimmed {
+        /// The read.
+        read_id: u64,
+        /// The first op that the log holds.
+        first_op: OpNumber,
+    }
+}
+
 /// Why a replica refuses a message, and which message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u64)]
@@ -112,6 +144,8 @@ pub enum RejectionReason {
     ReadUnavailable = 7,
     /// [`Read`]: the query or its result is too large.
     ReadTooLarge = 8,
+    /// [`StaleRead`] or [`RequestEntries`]: the replica has waited for the op and cannot serve it yet.
+    OpNotReached = 9,
 }
 
 define_wire_struct! {

@@ -117,10 +117,13 @@ impl Message {
     pub fn estimate_size(&self) -> usize {
         HEADER_SIZE
             + match &self.payload {
-                Payload::Prepare(_, entries) => entries.compute_encoded_size(),
+                Payload::Prepare(_, entries) | Payload::Entries(_, entries) => {
+                    entries.compute_encoded_size()
+                }
                 Payload::Chunk(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
+                | Payload::StaleRead(_, body)
                 | Payload::Reply(_, body)
                 | Payload::ReadReply(_, body)
                 | Payload::StatusReply(_, body) => body.get_bytes().len(),
@@ -140,8 +143,8 @@ macro_rules! define_commands {
         header_only { $($plain:ident = $plain_command:literal,)* }
         with_body { $($opaque:ident = $opaque_command:literal,)* }
         with_history { $($history:ident = $history_command:literal,)* }
+        with_entries { $($range:ident = $range_command:literal,)* }
         Heartbeat = $heartbeat_command:literal,
-        Prepare = $prepare_command:literal,
     ) => {
         fn split_payload(payload: &Payload) -> (u8, &[u8], BodySource<'_>) {
             let concatenate = |parts: &[&[u8]]| BodySource::Owned(Body::new(parts.concat()));
@@ -154,20 +157,20 @@ macro_rules! define_commands {
                     ($history_command, &[], concatenate(&[fields.as_bytes(), history.as_bytes()]))
                 })*
                 Payload::Heartbeat(fields) => ($heartbeat_command, &[], concatenate(&[fields.as_bytes()])),
-                Payload::Prepare(fields, entries) => {
-                    ($prepare_command, encode_fields(fields), BodySource::Entries(entries))
-                }
+                $(Payload::$range(fields, entries) => {
+                    ($range_command, encode_fields(fields), BodySource::Entries(entries))
+                })*
             }
         }
 
         fn join_payload(header: &Header, body: Bytes) -> Result<Payload, DecodeError> {
-            if header.command == $prepare_command {
+            $(if header.command == $range_command {
                 let entries = EntryRange::decode(body)?;
                 if entries.get_head().checksum != header.body_checksum {
                     return Err(DecodeError::BodyChecksum);
                 }
-                return Ok(Payload::Prepare(decode_fields(header)?, entries));
-            }
+                return Ok(Payload::$range(decode_fields(header)?, entries));
+            })*
             let body = Body::verify(body, header.body_checksum)?;
             let bytes = body.get_bytes();
             match header.command {
@@ -210,14 +213,17 @@ define_commands! {
         CloseSession = 66,
         RequestStatus = 68,
         AwaitReply = 69,
+        RequestEntries = 71,
         Registered = 128,
         Rejection = 131,
         ViewNotice = 132,
+        LogTrimmed = 135,
     }
     with_body {
         Chunk = 17,
         Request = 65,
         Read = 67,
+        StaleRead = 70,
         Reply = 129,
         ReadReply = 130,
         StatusReply = 133,
@@ -226,8 +232,11 @@ define_commands! {
         DoViewChange = 4,
         StartView = 7,
     }
+    with_entries {
+        Prepare = 2,
+        Entries = 134,
+    }
     Heartbeat = 1,
-    Prepare = 2,
 }
 
 fn encode_fields<T: IntoBytes + Immutable>(fields: &T) -> &[u8] {

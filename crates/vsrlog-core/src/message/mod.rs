@@ -65,11 +65,15 @@ pub enum Payload {
     AwaitReply(AwaitReply),
     CloseSession(CloseSession),
     Read(Read, Body),
+    StaleRead(StaleRead, Body),
+    RequestEntries(RequestEntries),
     RequestStatus(StatusQuery),
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
     ReadReply(ReadReply, Body),
+    Entries(ReadReply, EntryRange),
+    LogTrimmed(LogTrimmed),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     StatusReply(StatusQuery, Body),
@@ -124,10 +128,14 @@ impl Payload {
             | Self::AwaitReply(_)
             | Self::CloseSession(_)
             | Self::Read(..)
+            | Self::StaleRead(..)
+            | Self::RequestEntries(_)
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReadReply(..)
+            | Self::Entries(..)
+            | Self::LogTrimmed(_)
             | Self::Rejection(_)
             | Self::ViewNotice(_)
             | Self::StatusReply(..) => Lane::ToClient,

@@ -34,6 +34,7 @@ pub(super) enum Reader {
     Scrubber,
     Retry,
     Successor,
+    Subscriber,
     Peer { replica: ReplicaId, slot: usize },
 }
 
@@ -375,6 +376,12 @@ impl Log {
         } else {
             Load::Unavailable
         }
+    }
+
+    /// Returns one message's worth of committed entries from `first_op` on, if they are cached.
+    pub(super) fn find_cached_committed(&self, first_op: OpNumber) -> Option<EntryRange> {
+        assert!(first_op <= self.commit);
+        self.cache.find_entries(first_op, self.commit, self.max_range_bytes)
     }
 
     pub(super) fn is_reading(&self, reader: Reader) -> bool {

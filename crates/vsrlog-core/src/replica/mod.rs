@@ -14,6 +14,7 @@
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
+//! | `local_reads` | Stale reads, and committed entries for subscribers |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
@@ -28,6 +29,7 @@ mod clock;
 mod determinism;
 mod election;
 mod heartbeat;
+mod local_reads;
 mod log;
 mod normal;
 mod peers;
@@ -59,6 +61,7 @@ use self::chunks::ChunkFetcher;
 use self::clock::Clock;
 use self::determinism::Determinism;
 use self::election::Election;
+use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
 use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
@@ -131,6 +134,7 @@ pub struct Replica {
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
     reads: Reads,
+    local_reads: LocalReads,
     checkpoints: Checkpoints,
     state_transfer: StateTransfer,
     /// The damaged chunks of the checkpoint in use.
@@ -174,6 +178,7 @@ impl Replica {
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
             reads: Reads::default(),
+            local_reads: LocalReads::default(),
             checkpoints: Checkpoints::default(),
             state_transfer: StateTransfer::default(),
             chunk_repair: ChunkFetcher::default(),
@@ -280,6 +285,12 @@ impl Replica {
             Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
+            Payload::StaleRead(read, query) => {
+                self.handle_stale_read(client.connection, read, &query)
+            }
+            Payload::RequestEntries(request) => {
+                self.handle_request_entries(client.connection, request)
+            }
             _ => {}
         }
     }
@@ -301,6 +312,7 @@ impl Replica {
         match self.log.complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.hold_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
+            Some((Reader::Subscriber, entries)) => self.send_stored_entries(&entries),
             Some((Reader::Retry, entries)) => self.handle_retried_read(&entries),
             Some((Reader::Successor, entries)) => self.handle_successor_read(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
@@ -337,6 +349,7 @@ impl Replica {
             self.advance_apply_feed();
             self.advance_admission();
             self.advance_reads();
+            self.advance_local_reads();
             self.advance_repair();
             self.advance_state_transfer();
             self.advance_chunk_repair();

@@ -45,6 +45,13 @@ pub(super) struct Reads {
 }
 
 impl Reads {
+    /// Counts a read against `max_bytes`, and returns whether there was room for it.
+    pub(super) fn reserve_read(&mut self, query_bytes: usize, max_bytes: usize) -> bool {
+        let has_room = self.total_bytes < max_bytes;
+        self.total_bytes += if has_room { HEADER_SIZE + query_bytes } else { 0 };
+        has_room
+    }
+
     pub(super) fn release_read(&mut self, query_bytes: usize) {
         self.total_bytes -= HEADER_SIZE + query_bytes;
     }

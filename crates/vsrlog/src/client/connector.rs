@@ -1,6 +1,6 @@
 //! Creates clients that share sockets, certificates and resolved addresses.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use vsrlog_core::client::ClientConfig;
@@ -8,6 +8,7 @@ use vsrlog_core::quorum::Membership;
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
+use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
 use crate::config::Config;
 
@@ -45,6 +46,8 @@ pub struct Connector {
     pub(super) transport_config: ClientTransportConfig,
     pub(super) socket_pool: ClientSocketPool,
     max_request_bytes: usize,
+    /// The thread of the clients that are connected outside a tokio runtime.
+    own_runtime: Arc<Mutex<Option<ClientRuntime>>>,
 }
 
 impl Connector {
@@ -63,6 +66,7 @@ impl Connector {
             transport_config,
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,
+            own_runtime: Arc::default(),
             options,
         })
     }
@@ -72,7 +76,8 @@ impl Connector {
     /// A wrong cluster id or certificate fails with [`ClientError::Incompatible`], without waiting
     /// for the timeout.
     ///
-    /// It needs a tokio runtime with I/O and timers enabled. The client works while that runs.
+    /// Within a tokio runtime, which must have I/O and timers enabled, the client runs on that
+    /// runtime and ends with it. Elsewhere the connector starts one thread for its clients.
     pub async fn connect(&self) -> Result<Client, ClientError> {
         let client = self.connect_in_background()?;
         client.owner.driver.wait_until_connected(self.options.connect_timeout).await?;
@@ -81,8 +86,18 @@ impl Connector {
 
     /// Like [`Connector::connect`], but returns at once, even if the cluster is down.
     pub fn connect_in_background(&self) -> Result<Client, ClientError> {
-        let owner =
-            DriverOwner { driver: Driver::start(self)?, max_request_bytes: self.max_request_bytes };
+        let driver = Driver::start(self, self.select_runtime()?)?;
+        let owner = DriverOwner { driver, max_request_bytes: self.max_request_bytes };
         Ok(Client { owner: Arc::new(owner), timeout: self.options.timeout })
+    }
+
+    fn select_runtime(&self) -> Result<ClientRuntime, ClientError> {
+        let mut own_runtime = self.own_runtime.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(runtime) = ClientRuntime::find_current().or_else(|| own_runtime.clone()) {
+            return Ok(runtime);
+        }
+        let runtime = ClientRuntime::start_thread();
+        let runtime = runtime.map_err(|error| ClientError::ThreadSpawn(Arc::new(error)))?;
+        Ok(own_runtime.insert(runtime).clone())
     }
 }

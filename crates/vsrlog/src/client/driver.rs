@@ -15,9 +15,10 @@ use vsrlog_core::client::{
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
-use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
+use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::Clock;
 
@@ -34,6 +35,8 @@ type CallResult = Result<Reply, CallError>;
 pub(super) enum CallKind {
     Request,
     Read(ReadTarget),
+    StaleRead(ReplicaId, OpNumber),
+    Entries(ReplicaId, OpNumber),
     Status(ReplicaId),
 }
 
@@ -58,6 +61,7 @@ struct State {
 
 pub(super) struct Driver {
     state: Mutex<State>,
+    pub(super) runtime: ClientRuntime,
     clock: Clock,
     addresses: Vec<SocketAddr>,
     retry_timeout: Duration,
@@ -70,7 +74,10 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn start(connector: &Connector) -> Result<Arc<Self>, ClientError> {
+    pub(super) fn start(
+        connector: &Connector,
+        runtime: ClientRuntime,
+    ) -> Result<Arc<Self>, ClientError> {
         let Connector { options, membership, transport_config, socket_pool, .. } = connector;
         let clock = Clock::new();
         let mut core = CoreClient::new(membership.clone(), options.limits.clone(), rand::random());
@@ -88,6 +95,7 @@ impl Driver {
                 is_closed: false,
                 is_close_pending: false,
             }),
+            runtime: runtime.clone(),
             clock,
             addresses: transport_config.replica_addresses.clone(),
             retry_timeout: options.limits.retry_timeout,
@@ -98,6 +106,7 @@ impl Driver {
             completion_signal: Notify::new(),
             enqueue_lock: tokio::sync::Mutex::new(()),
         });
+        let _guard = runtime.handle.enter();
         let sink_driver = Arc::clone(&driver);
         let sink = move |event| sink_driver.handle_event(event);
         let transport = ClientTransport::connect(socket_pool, transport_config.clone(), sink)
@@ -122,6 +131,12 @@ impl Driver {
             let id = match kind {
                 CallKind::Request => state.core.submit(now, body, deadline),
                 CallKind::Read(target) => state.core.read(now, target, body, deadline),
+                CallKind::StaleRead(replica, op) => {
+                    state.core.read_stale(now, (replica, op), body, deadline)
+                }
+                CallKind::Entries(replica, op) => {
+                    state.core.read_entries(now, (replica, op), deadline)
+                }
                 CallKind::Status(replica) => state.core.query_status(now, replica, deadline),
             }?;
             state.result_senders.insert(id, sender);
@@ -136,6 +151,20 @@ impl Driver {
 
     pub(super) fn has_capacity(&self, size: usize) -> bool {
         self.lock_state().core.has_capacity(size)
+    }
+
+    pub(super) fn get_replica_count(&self) -> usize {
+        self.lock_state().links.len()
+    }
+
+    pub(super) fn get_primary(&self) -> ReplicaId {
+        self.lock_state().core.get_primary()
+    }
+
+    /// Returns each replica, and whether it is connected.
+    pub(super) fn list_links(&self) -> Vec<(ReplicaId, bool)> {
+        let state = self.lock_state();
+        (0..).map(ReplicaId).zip(state.links.iter().map(|link| matches!(link, Link::Up))).collect()
     }
 
     /// Replaces a timeout by its cause, if that is known.
@@ -168,7 +197,7 @@ impl Driver {
                 }
                 None => {}
             }
-            let _ = tokio::time::timeout(deadline - now, link_change).await;
+            let _ = self.runtime.limit_time(deadline - now, link_change).await;
         }
     }
 
@@ -256,9 +285,10 @@ impl Driver {
     /// Returns an error if every replica that could answer the call is incompatible.
     fn find_incompatibility(&self, links: &[Link], kind: CallKind) -> Option<ClientError> {
         match kind {
-            CallKind::Read(ReadTarget::Replica(replica)) | CallKind::Status(replica) => {
-                self.to_error(links, replica)
-            }
+            CallKind::Read(ReadTarget::Replica(replica))
+            | CallKind::StaleRead(replica, _)
+            | CallKind::Entries(replica, _)
+            | CallKind::Status(replica) => self.to_error(links, replica),
             _ if are_all_incompatible(links) => self.to_error(links, ReplicaId(0)),
             _ => None,
         }

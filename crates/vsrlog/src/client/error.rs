@@ -1,10 +1,12 @@
 //! Why connecting or a call fails.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use vsrlog_core::client::{CallError, Execution};
+use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
@@ -17,6 +19,10 @@ use crate::config::ConfigError;
 pub enum ClientError {
     #[error(transparent)]
     Call(#[from] CallError),
+    #[error(transparent)]
+    Encoding(#[from] EncodingError),
+    #[error("cannot start the client's thread: {0}")]
+    ThreadSpawn(Arc<io::Error>),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -39,6 +45,7 @@ impl ClientError {
     pub fn get_execution(&self) -> Execution {
         match self {
             Self::Call(error) => error.get_execution(),
+            Self::Encoding(error) => error.execution,
             _ => Execution::NotExecuted,
         }
     }

@@ -1,8 +1,13 @@
 //! The async client: the sans-I/O client of `vsrlog-core`, a transport and a timer.
 
+mod coalescer;
 mod connector;
 mod driver;
 mod error;
+mod poller;
+mod runtime;
+mod subscription;
+mod typed;
 
 use std::fmt;
 use std::pin::Pin;
@@ -15,11 +20,20 @@ use tokio::sync::oneshot;
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::message::HEADER_SIZE;
+use vsrlog_core::types::{OpNumber, ReplicaId};
 
+pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer};
 pub use self::connector::{ClientOptions, Connector};
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
+pub(crate) use self::poller::Question;
+use self::poller::{Poller, TimeLimit};
+use self::runtime::ClientRuntime;
+pub use self::runtime::Wait;
+pub(crate) use self::subscription::Source;
+pub use self::subscription::{Position, Record, Subscription};
+pub use self::typed::{TypedClient, TypedReply};
 use crate::config::Config;
 
 /// A session with a cluster. It finds the primary, retries and reconnects by itself.
@@ -47,6 +61,9 @@ impl Drop for DriverOwner {
 impl Client {
     /// Connects with the default options. See [`Connector::connect`].
     pub async fn connect(config: &Config) -> Result<Self, ClientError> {
+        if ClientRuntime::find_current().is_none() {
+            return Connector::new(config, Default::default())?.connect().await;
+        }
         let config = config.clone();
         let task = tokio::task::spawn_blocking(move || Connector::new(&config, Default::default()));
         match task.await.map_err(|error| error.try_into_panic()) {
@@ -94,8 +111,26 @@ impl Client {
                     return call;
                 }
             }
-            let _ = tokio::time::timeout(remaining_time, completion).await;
+            let _ = driver.runtime.limit_time(remaining_time, completion).await;
         }
+    }
+
+    /// Waits until the client has room for two requests of the largest size, or is idle: enough for
+    /// a lone producer's next call, also through a [`Coalescer`]. After the timeout it returns anyway.
+    pub async fn wait_for_capacity(&self) {
+        let driver = &self.owner.driver;
+        let has_capacity = || driver.has_capacity(2 * (self.owner.max_request_bytes + HEADER_SIZE));
+        if has_capacity() {
+            return;
+        }
+        let wait_for_completions = async {
+            while let completion = driver.completion_signal.notified()
+                && !has_capacity()
+            {
+                completion.await;
+            }
+        };
+        let _ = driver.runtime.limit_time(self.timeout, wait_for_completions).await;
     }
 
     /// Runs [`StateMachine::read`](crate::StateMachine::read) on the primary, or on another replica
@@ -108,6 +143,37 @@ impl Client {
     /// Like [`Client::read`], with the same guarantee, but only `replica` answers.
     pub fn read_from(&self, replica: ReplicaId, query: impl Into<Bytes>) -> Call {
         self.start_call(CallKind::Read(ReadTarget::Replica(replica)), query.into())
+    }
+
+    /// Runs [`StateMachine::read`](crate::StateMachine::read) on any one replica. This needs no
+    /// quorum and saves a round trip. The state is a committed one, but may be arbitrarily old, also
+    /// older than that of an earlier read; [`Reply::op`] identifies it.
+    pub fn read_stale<Q: Into<Bytes>>(
+        &self,
+        query: Q,
+    ) -> impl Future<Output = Result<Reply, ClientError>> + Send + use<Q> {
+        self.read_at(None, OpNumber(0), query)
+    }
+
+    /// Like [`Client::read_stale`], but waits for a state that includes `min_op`, at `replica` or,
+    /// for `None`, at any replica. With the op of an earlier reply, the read never goes back.
+    pub fn read_at<Q: Into<Bytes>>(
+        &self,
+        replica: Option<ReplicaId>,
+        min_op: OpNumber,
+        query: Q,
+    ) -> impl Future<Output = Result<Reply, ClientError>> + Send + use<Q> {
+        let question = Question::StaleRead { min_op, query: query.into() };
+        let mut poller = Poller::new(self.clone(), replica, TimeLimit::Reply);
+        poller.start_attempt(&question);
+        std::future::poll_fn(move |context| poller.poll_reply(context, &question))
+    }
+
+    /// Returns the committed requests of all clients from `from` on, which is an op or a
+    /// [`Position`]. They come from the write-ahead log, which reaches back
+    /// [`log_retention_mib`](crate::StorageConfig::log_retention_mib) before a replica's checkpoint.
+    pub fn subscribe(&self, from: impl Into<Position>) -> Subscription {
+        Subscription::new(self.clone(), Source::REQUESTS, from.into())
     }
 
     /// Asks `replica` for its status. This needs neither a session nor a quorum.

@@ -7,6 +7,8 @@ mod creation;
 mod determinism;
 mod fatal_errors;
 mod fixture;
+mod local_reads;
+mod plain_log;
 mod replication;
 mod snapshot_failures;
 mod startup;

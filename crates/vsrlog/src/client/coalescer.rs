@@ -1,0 +1,313 @@
+//! Merges concurrent small calls into one request, without a timer.
+//!
+//! With nothing in flight, a call is sent at once by its caller. Otherwise it joins the open batch,
+//! which a task sends as soon as it runs and fewer than [`MAX_IN_FLIGHT_COUNT`] batches are in
+//! flight. So a batch is whatever accumulated meanwhile, and grows with the load. Batches are
+//! submitted under the mutex, which keeps the order of the calls.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use vsrlog_core::client::{CallError, Execution, Reply};
+use vsrlog_core::types::OpNumber;
+
+use super::{Call, Client, ClientError};
+
+/// The open batch waits for a reply only when this many are unanswered.
+const MAX_IN_FLIGHT_COUNT: usize = 8;
+/// A batch of this size is sent at once: a larger one saves little and takes longer to transmit.
+const FULL_BATCH_BYTES: usize = 128 << 10;
+
+/// Merges concurrent calls into requests that consist of a header and an array of items.
+///
+/// The state machine sees one request and returns one reply, in which each caller finds the results
+/// of its own items. Calls execute in the order in which they are made, and an idle coalescer adds
+/// no delay. Clones share their batches.
+#[derive(Clone)]
+pub struct Coalescer {
+    owner: Arc<SharedOwner>,
+    timeout: Duration,
+}
+
+/// The reply to the request that contained a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct CoalescedReply {
+    /// The request's op number.
+    pub op: OpNumber,
+    /// The reply to the whole request.
+    pub body: Bytes,
+    /// The index of the call's first item in the request.
+    pub first_index: usize,
+    /// The number of items in the whole request.
+    pub item_count: usize,
+}
+
+/// Tells the task when the last clone of the coalescer is gone.
+struct SharedOwner(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    max_item_count: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open_batch: Option<OpenBatch>,
+    /// The batches that the task has not taken yet.
+    sent_batches: VecDeque<SentBatch>,
+    in_flight_count: usize,
+    task_waker: Option<Waker>,
+    is_abandoned: bool,
+    has_task_ended: bool,
+}
+
+struct OpenBatch {
+    request: Vec<u8>,
+    header_size: usize,
+    item_count: usize,
+    start_time: Instant,
+    timeout: Duration,
+    completer: Completer,
+}
+
+struct SentBatch {
+    call: Call,
+    item_count: usize,
+    completer: Completer,
+}
+
+/// The reply to a batch and its item count, shared by its calls.
+#[derive(Default)]
+struct Completion {
+    result: OnceLock<Result<(Reply, usize), ClientError>>,
+    wakers: Mutex<Vec<Waker>>,
+}
+
+/// Completes a batch when it is dropped, so that no call outlives the runtime of the task.
+#[derive(Default)]
+struct Completer(Arc<Completion>);
+
+impl Drop for Completer {
+    fn drop(&mut self) {
+        let Completion { result, wakers } = &*self.0;
+        result.get_or_init(|| Err(CallError::Closed { execution: Execution::Unknown }.into()));
+        let wakers = std::mem::take(&mut *lock_mutex(wakers));
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Coalescer {
+    /// Creates a coalescer that merges calls up to `max_item_count` items and the cluster's request
+    /// size limit. It uses the session and the timeout of `client`.
+    pub fn new(client: Client, max_item_count: usize) -> Self {
+        let timeout = client.timeout;
+        let shared = Arc::new(Shared { client, max_item_count, state: Mutex::default() });
+        let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
+        let runtime = &shared.client.owner.driver.runtime;
+        runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
+        Self { owner: Arc::new(SharedOwner(shared)), timeout }
+    }
+
+    /// Returns a clone whose calls fail after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { owner: Arc::clone(&self.owner), timeout }
+    }
+
+    /// Submits `items`, the encoding of `item_count` items, without waiting for the returned future
+    /// to be polled. A call is never split. It shares a request, which starts with `header`, only
+    /// with adjacent calls that have the same header and timeout.
+    ///
+    /// Like [`Client::submit`], it fails if the client is full; see [`Client::wait_for_capacity`].
+    pub fn submit(&self, header: &[u8], item_count: usize, items: &[u8]) -> CoalescedCall {
+        self.submit_parts(header, item_count, &[items])
+    }
+
+    /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
+    pub fn submit_parts(&self, header: &[u8], item_count: usize, parts: &[&[u8]]) -> CoalescedCall {
+        let shared = &*self.owner.0;
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let max_bytes = shared.client.get_max_request_bytes();
+        if header.len() + size > max_bytes {
+            let (size, limit) = (header.len() + size, max_bytes);
+            return CoalescedCall::from_error(CallError::RequestTooLarge { size, limit });
+        }
+        let mut state = lock_mutex(&shared.state);
+        if state.has_task_ended {
+            let execution = Execution::NotExecuted;
+            return CoalescedCall::from_error(CallError::Closed { execution });
+        }
+        let can_join = |batch: &OpenBatch| {
+            batch.request[..batch.header_size] == *header
+                && batch.timeout == self.timeout
+                && batch.request.len() + size <= max_bytes
+                && batch.item_count.saturating_add(item_count) <= shared.max_item_count
+        };
+        if !state.open_batch.as_ref().is_some_and(can_join) {
+            shared.send_open_batch(&mut state);
+        }
+        let is_new = state.open_batch.is_none();
+        let batch = state.open_batch.get_or_insert_with(|| {
+            let mut request = Vec::with_capacity(header.len() + size);
+            request.extend_from_slice(header);
+            OpenBatch {
+                request,
+                header_size: header.len(),
+                item_count: 0,
+                start_time: Instant::now(),
+                timeout: self.timeout,
+                completer: Completer::default(),
+            }
+        });
+        let (completion, first_index) = (Arc::clone(&batch.completer.0), batch.item_count);
+        parts.iter().for_each(|part| batch.request.extend_from_slice(part));
+        batch.item_count += item_count;
+        if batch.request.len() >= FULL_BATCH_BYTES || state.in_flight_count == 0 {
+            shared.send_open_batch(&mut state);
+        }
+        if (is_new || state.open_batch.is_none())
+            && let Some(waker) = state.task_waker.take()
+        {
+            drop(state);
+            waker.wake();
+        }
+        CoalescedCall { completion, first_index, waker_index: None }
+    }
+}
+
+impl Shared {
+    fn send_open_batch(&self, state: &mut State) {
+        let Some(batch) = state.open_batch.take() else { return };
+        let OpenBatch { request, item_count, start_time, timeout, completer, .. } = batch;
+        let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
+        let call = client.submit(request);
+        state.sent_batches.push_back(SentBatch { call, item_count, completer });
+        state.in_flight_count += 1;
+    }
+}
+
+impl Drop for SharedOwner {
+    fn drop(&mut self) {
+        let mut state = lock_mutex(&self.0.state);
+        state.is_abandoned = true;
+        let waker = state.task_waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl fmt::Debug for Coalescer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Coalescer").field("timeout", &self.timeout).finish_non_exhaustive()
+    }
+}
+
+/// Sends the open batch and distributes the replies.
+struct Task {
+    shared: Arc<Shared>,
+    batches: VecDeque<SentBatch>,
+}
+
+impl Task {
+    fn poll_batches(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let mut completers = Vec::new();
+        loop {
+            let mut state = lock_mutex(&self.shared.state);
+            state.in_flight_count -= completers.len();
+            if state.in_flight_count < MAX_IN_FLIGHT_COUNT {
+                self.shared.send_open_batch(&mut state);
+            }
+            self.batches.append(&mut state.sent_batches);
+            state.task_waker = Some(context.waker().clone());
+            let is_finished = state.is_abandoned && state.in_flight_count == 0;
+            drop(state);
+            // Callers wake only now, so that the next call of a lone caller finds the coalescer idle.
+            completers.clear();
+            if is_finished {
+                return Poll::Ready(());
+            }
+            // Replies arrive in order, but a later batch may be refused or time out first.
+            for _ in 0..self.batches.len() {
+                let mut batch = self.batches.pop_front().expect("the loop counts the batches");
+                let call = tokio::task::unconstrained(&mut batch.call);
+                match std::pin::pin!(call).poll(context) {
+                    Poll::Ready(result) => {
+                        let result = result.map(|reply| (reply, batch.item_count));
+                        let _ = batch.completer.0.result.set(result);
+                        completers.push(batch.completer);
+                    }
+                    Poll::Pending => self.batches.push_back(batch),
+                }
+            }
+            if completers.is_empty() {
+                return Poll::Pending;
+            }
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        let ended_state = State { has_task_ended: true, ..State::default() };
+        let state = std::mem::replace(&mut *lock_mutex(&self.shared.state), ended_state);
+        drop(state);
+    }
+}
+
+/// A call of a [`Coalescer`]. Dropping it does not cancel it.
+#[must_use = "only the result tells whether the call executed"]
+pub struct CoalescedCall {
+    completion: Arc<Completion>,
+    first_index: usize,
+    waker_index: Option<usize>,
+}
+
+impl CoalescedCall {
+    fn from_error(error: CallError) -> Self {
+        let completion = Completion { result: Err(error.into()).into(), ..Completion::default() };
+        Self { completion: Arc::new(completion), first_index: 0, waker_index: None }
+    }
+}
+
+impl Future for CoalescedCall {
+    type Output = Result<CoalescedReply, ClientError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let Self { completion, first_index, waker_index } = self.get_mut();
+        let Some(result) = completion.result.get().or_else(|| {
+            // The result is set before the wakers are taken, so under the mutex one of them is seen.
+            let mut wakers = lock_mutex(&completion.wakers);
+            let result = completion.result.get();
+            match *waker_index {
+                _ if result.is_some() => {}
+                Some(index) => wakers[index].clone_from(context.waker()),
+                None => {
+                    *waker_index = Some(wakers.len());
+                    wakers.push(context.waker().clone());
+                }
+            }
+            result
+        }) else {
+            return Poll::Pending;
+        };
+        let (Reply { op, body }, item_count) = result.clone()?;
+        Poll::Ready(Ok(CoalescedReply { op, body, first_index: *first_index, item_count }))
+    }
+}
+
+impl fmt::Debug for CoalescedCall {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("CoalescedCall").finish_non_exhaustive()
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

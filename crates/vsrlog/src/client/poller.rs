@@ -1,0 +1,183 @@
+//! Repeats a long poll until a replica answers it.
+//!
+//! A replica holds a poll for a short time, and rejects it if it has not reached the poll's op. The
+//! poller then asks the next replica, so one that is isolated or dead costs one attempt. It stays
+//! with a backup that answers, which keeps this load off the primary.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use vsrlog_core::client::{CallError, Reply};
+use vsrlog_core::message::RejectionReason;
+use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet};
+
+use super::driver::CallKind;
+use super::{Call, Client, ClientError};
+
+/// Above the time for which a replica holds a poll. It doubles while attempts get no answer.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long a replica that did not answer is asked only if no other is available.
+const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+
+/// What a poll asks for.
+#[derive(Clone, Debug)]
+pub(crate) enum Question {
+    StaleRead { min_op: OpNumber, query: Bytes },
+    Entries { first_op: OpNumber },
+}
+
+/// What the client's timeout limits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TimeLimit {
+    /// The wait for the reply.
+    Reply,
+    /// The time for which no replica responds at all.
+    Silence,
+}
+
+pub(super) struct Poller {
+    client: Client,
+    pinned_replica: Option<ReplicaId>,
+    time_limit: TimeLimit,
+    /// The receiver of the current or next attempt.
+    replica: ReplicaId,
+    call: Option<Call>,
+    attempt_timeout: Duration,
+    wait_start: Option<Instant>,
+    suspicions: Vec<(ReplicaId, Instant)>,
+    /// Replicas trim separately. After one has, these have been asked, and have this lowest op.
+    trimmed: Option<(ReplicaSet, OpNumber)>,
+}
+
+impl Poller {
+    pub(super) fn new(
+        client: Client,
+        pinned_replica: Option<ReplicaId>,
+        time_limit: TimeLimit,
+    ) -> Self {
+        let replica_count = client.owner.driver.get_replica_count();
+        let mut poller = Self {
+            client,
+            pinned_replica,
+            time_limit,
+            // Spreads the pollers of all clients over the replicas.
+            replica: ReplicaId(rand::random_range(0..replica_count) as u8),
+            call: None,
+            attempt_timeout: MIN_ATTEMPT_TIMEOUT,
+            wait_start: (time_limit == TimeLimit::Reply).then(Instant::now),
+            suspicions: Vec::new(),
+            trimmed: None,
+        };
+        poller.select_next_replica();
+        poller.leave_primary();
+        poller
+    }
+
+    pub(super) fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Sends `question`, unless an attempt is in flight.
+    pub(super) fn start_attempt(&mut self, question: &Question) {
+        self.get_or_start_call(question);
+    }
+
+    fn get_or_start_call(&mut self, question: &Question) -> &mut Call {
+        let (replica, timeout) =
+            (self.replica, self.attempt_timeout.min(self.get_remaining_time()));
+        self.call.get_or_insert_with(|| {
+            let (kind, bytes) = match question.clone() {
+                Question::StaleRead { min_op, query } => {
+                    (CallKind::StaleRead(replica, min_op), query)
+                }
+                Question::Entries { first_op } => {
+                    (CallKind::Entries(replica, first_op), Bytes::new())
+                }
+            };
+            self.client.with_timeout(timeout).start_call(kind, bytes)
+        })
+    }
+
+    /// Polls for the reply to `question`, which must stay the same until this is ready.
+    pub(super) fn poll_reply(
+        &mut self,
+        context: &mut Context<'_>,
+        question: &Question,
+    ) -> Poll<Result<Reply, ClientError>> {
+        loop {
+            self.wait_start.get_or_insert_with(Instant::now);
+            let result = ready!(Pin::new(self.get_or_start_call(question)).poll(context));
+            self.call = None;
+            if let Some(result) = self.handle_result(result) {
+                (self.wait_start, self.trimmed) = (None, None);
+                return Poll::Ready(result);
+            }
+        }
+    }
+
+    /// Returns the final result, or prepares the next attempt.
+    fn handle_result(
+        &mut self,
+        result: Result<Reply, ClientError>,
+    ) -> Option<Result<Reply, ClientError>> {
+        match result {
+            Ok(_) => {
+                self.shorten_attempt_timeout();
+                self.leave_primary();
+                return Some(result);
+            }
+            Err(ClientError::Call(CallError::Trimmed { first_op })) => {
+                let (_, lowest_op) = self.trimmed.get_or_insert((ReplicaSet::default(), first_op));
+                *lowest_op = first_op.min(*lowest_op);
+            }
+            Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) => {
+                if last_rejection == Some(RejectionReason::OpNotReached) {
+                    self.shorten_attempt_timeout();
+                    self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
+                } else {
+                    self.attempt_timeout = self.attempt_timeout.saturating_mul(2);
+                    self.suspicions.push((self.replica, Instant::now()));
+                }
+            }
+            Err(_) => return Some(result),
+        }
+        if let Some((asked, first_op)) = &mut self.trimmed {
+            asked.insert(self.replica);
+            let replica_count = self.client.owner.driver.get_replica_count();
+            if self.pinned_replica.is_some() || asked.count_replicas() >= replica_count {
+                return Some(Err(CallError::Trimmed { first_op: *first_op }.into()));
+            }
+        }
+        self.select_next_replica();
+        self.get_remaining_time().is_zero().then_some(result)
+    }
+
+    fn get_remaining_time(&self) -> Duration {
+        let elapsed = self.wait_start.map_or(Duration::ZERO, |start| start.elapsed());
+        self.client.timeout.saturating_sub(elapsed)
+    }
+
+    fn shorten_attempt_timeout(&mut self) {
+        self.attempt_timeout = MIN_ATTEMPT_TIMEOUT.max(self.attempt_timeout / 2);
+    }
+
+    fn leave_primary(&mut self) {
+        if self.replica == self.client.owner.driver.get_primary() {
+            self.select_next_replica();
+        }
+    }
+
+    /// Selects the next replica in turn among the most promising ones.
+    fn select_next_replica(&mut self) {
+        self.suspicions.retain(|(_, time)| time.elapsed() < SUSPICION_DURATION);
+        let links = self.client.owner.driver.list_links();
+        let (asked, _) = self.trimmed.unwrap_or_default();
+        let best = links.into_iter().min_by_key(|&(replica, is_connected)| {
+            let is_suspected = self.suspicions.iter().any(|&(other, _)| other == replica);
+            (asked.contains(replica), !is_connected, is_suspected, replica <= self.replica)
+        });
+        self.replica = self.pinned_replica.or(best.map(|it| it.0)).unwrap_or(self.replica);
+    }
+}

@@ -1,0 +1,176 @@
+//! An ordered stream of committed records.
+//!
+//! The only state is the position of the next record, and it is kept here. Every verified replica
+//! has the same committed records, so a failover is the same question to another replica, and can
+//! cause neither a gap nor a duplicate. At most one batch is fetched ahead of the consumer.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vsrlog_core::client::{Execution, Reply};
+use vsrlog_core::entry::{EntryKind, EntryRange};
+use vsrlog_core::typed::EncodingError;
+use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
+
+use super::poller::{Poller, Question, TimeLimit};
+use super::{Client, ClientError};
+
+/// The position of a record. Positions increase along the log, but are not consecutive.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// The op that holds the record.
+    pub op: OpNumber,
+    /// The index among the records of that op.
+    pub index: u32,
+}
+
+impl Position {
+    /// Returns the position from which a subscription continues after the record at this one.
+    pub fn to_next(self) -> Self {
+        Self { index: self.index.saturating_add(1), ..self }
+    }
+}
+
+impl From<OpNumber> for Position {
+    fn from(op: OpNumber) -> Self {
+        Self { op, index: 0 }
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.op, self.index)
+    }
+}
+
+/// A committed record of a [`PlainLog`](crate::PlainLog), or a committed request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Record {
+    /// Where the record is. The index of a request is 0.
+    pub position: Position,
+    /// The time at which the primary ordered its op.
+    pub timestamp: Timestamp,
+    /// The content. It shares the memory of its whole batch, so copy a body that you keep for long.
+    pub body: Bytes,
+}
+
+/// How a subscription fetches its records.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    /// Asks for the records from an op on.
+    pub(crate) create_question: fn(OpNumber) -> Question,
+    /// Appends the records in the reply to that question, and returns the last op that it covers.
+    pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<OpNumber, ClientError>,
+}
+
+impl Source {
+    pub(super) const REQUESTS: Self = Self {
+        create_question: |first_op| Question::Entries { first_op },
+        decode_reply: decode_requests,
+    };
+}
+
+fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, ClientError> {
+    let entries = EntryRange::decode(reply.body).map_err(|error| EncodingError {
+        message: format!("the reply is not a range of entries: {error}"),
+        execution: Execution::NotExecuted,
+    })?;
+    let requests = entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request);
+    records.extend(requests.map(|entry| Record {
+        position: entry.get_header().op.into(),
+        timestamp: entry.get_header().timestamp,
+        body: entry.get_body().clone(),
+    }));
+    Ok(entries.get_last_op())
+}
+
+/// Committed records in log order, each once, from any replica and across failovers.
+///
+/// It waits without a limit while the log is idle. It fails with
+/// [`CallError::Trimmed`](crate::CallError::Trimmed) if its position is no longer retained, and with
+/// a timeout if no replica responds for the client's timeout. An error or a cancelled call loses
+/// nothing: the next call continues at the same position.
+///
+/// It is also a [`Stream`](futures_core::Stream) of records that never ends.
+#[must_use = "a subscription fetches records only when it is asked for them"]
+pub struct Subscription {
+    poller: Poller,
+    source: Source,
+    /// The position after the buffered records.
+    fetch_position: Position,
+    buffer: VecDeque<Record>,
+}
+
+impl Subscription {
+    pub(crate) fn new(client: Client, source: Source, from: Position) -> Self {
+        Self {
+            poller: Poller::new(client, None, TimeLimit::Silence),
+            source,
+            fetch_position: from.max(OpNumber(1).into()),
+            buffer: VecDeque::new(),
+        }
+    }
+
+    /// Fetches only from `replica`, and waits for it if it is down.
+    pub fn with_replica(self, replica: ReplicaId) -> Self {
+        let client = self.poller.get_client().clone();
+        Self { poller: Poller::new(client, Some(replica), TimeLimit::Silence), ..self }
+    }
+
+    /// Returns the position from which a new subscription would return the same records.
+    pub fn get_position(&self) -> Position {
+        self.buffer.front().map_or(self.fetch_position, |record| record.position)
+    }
+
+    /// Waits for the next record.
+    pub async fn next_record(&mut self) -> Result<Record, ClientError> {
+        poll_fn(|context| self.poll_record(context)).await
+    }
+
+    /// Waits for the next record, and returns it with all that were fetched together with it.
+    pub async fn next_batch(&mut self) -> Result<Vec<Record>, ClientError> {
+        poll_fn(|context| self.poll_buffer(context)).await?;
+        Ok(std::mem::take(&mut self.buffer).into())
+    }
+
+    fn poll_record(&mut self, context: &mut Context<'_>) -> Poll<Result<Record, ClientError>> {
+        self.poll_buffer(context).map_ok(|()| self.buffer.pop_front().expect("it is not empty"))
+    }
+
+    /// Is ready when the buffer is not empty.
+    fn poll_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
+        let Source { create_question, decode_reply } = self.source;
+        while self.buffer.is_empty() {
+            let position = self.fetch_position;
+            let reply = ready!(self.poller.poll_reply(context, &create_question(position.op)))?;
+            let mut records = Vec::new();
+            self.fetch_position = (decode_reply(reply, &mut records)? + 1).into();
+            self.buffer = records.into();
+            self.buffer.drain(..self.buffer.partition_point(|record| record.position < position));
+            self.poller.start_attempt(&create_question(self.fetch_position.op));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl futures_core::Stream for Subscription {
+    type Item = Result<Record, ClientError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.poll_record(context).map(Some)
+    }
+}
+
+impl fmt::Debug for Subscription {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Subscription").field(&self.get_position()).finish()
+    }
+}

@@ -1,0 +1,178 @@
+//! The client of the plain log.
+
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use vsrlog_core::client::{CallError, Execution, Reply};
+use vsrlog_core::typed::EncodingError;
+use vsrlog_core::types::OpNumber;
+
+use super::format::{
+    Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message, encode_message, encode_size,
+    take_record,
+};
+use super::{LogBounds, Retention};
+use crate::client::{
+    Client, ClientError, CoalescedCall, Coalescer, Position, Question, Record, Source, Subscription,
+};
+use crate::config::Config;
+
+static APPEND_HEADER: LazyLock<Vec<u8>> = LazyLock::new(|| encode_message(&Request::Append, &[]));
+
+const RECORDS: Source = Source {
+    create_question: |first_op| Question::StaleRead {
+        min_op: first_op,
+        query: encode_message(&Query::Fetch { first_op }, &[]).into(),
+    },
+    decode_reply: decode_records,
+};
+
+/// A session with a cluster that runs a [`PlainLog`](super::PlainLog). Clones share the session.
+///
+/// Appends start when they are called, from any thread, and enter the log once each and in that
+/// order. Concurrent appends share an op. If one fails, later ones may still succeed.
+#[derive(Clone, Debug)]
+pub struct LogClient {
+    client: Client,
+    coalescer: Coalescer,
+}
+
+impl LogClient {
+    /// Connects with the default options.
+    pub async fn connect(config: &Config) -> Result<Self, ClientError> {
+        Client::connect(config).await.map(Self::new)
+    }
+
+    /// Uses the session of `client`.
+    pub fn new(client: Client) -> Self {
+        Self { coalescer: Coalescer::new(client.clone(), u32::MAX as usize), client }
+    }
+
+    /// Returns the underlying client, which reports status and closes the session.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns a clone whose calls fail after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        let coalescer = self.coalescer.with_timeout(timeout);
+        Self { client: self.client.with_timeout(timeout), coalescer }
+    }
+
+    /// Returns the size limit of a record. A batch has the same limit, less 4 bytes for each record
+    /// after the first.
+    pub fn get_max_record_bytes(&self) -> usize {
+        let max_bytes = self.client.get_max_request_bytes().saturating_sub(APPEND_HEADER.len());
+        max_bytes.min(MAX_APPEND_BYTES).saturating_sub(size_of::<u32>())
+    }
+
+    /// Appends `record`, and returns its position once it is synced on a quorum.
+    pub fn append(&self, record: impl AsRef<[u8]>) -> Append {
+        let record = record.as_ref();
+        Append(self.coalescer.submit_parts(&APPEND_HEADER, 1, &[&encode_size(record), record]))
+    }
+
+    /// Appends all of `records` or none, and returns the position of the first. The others have the
+    /// same op and the following indexes.
+    pub fn append_batch(&self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Append {
+        let (mut bytes, mut record_count) = (Vec::new(), 0);
+        for record in records {
+            bytes.extend_from_slice(&encode_size(record.as_ref()));
+            bytes.extend_from_slice(record.as_ref());
+            record_count += 1;
+        }
+        Append(self.coalescer.submit(&APPEND_HEADER, record_count, &bytes))
+    }
+
+    /// Waits until the client has room for an append of any size. A producer that does not limit
+    /// its incomplete appends calls this before each, so that none fails with `QueueFull`.
+    pub async fn wait_for_capacity(&self) {
+        self.client.wait_for_capacity().await;
+    }
+
+    /// Returns the records from `from` on, which is an op or a [`Position`].
+    pub fn subscribe(&self, from: impl Into<Position>) -> Subscription {
+        Subscription::new(self.client.clone(), RECORDS, from.into())
+    }
+
+    /// Returns what the log holds, including every append that completed before this call.
+    pub async fn get_bounds(&self) -> Result<LogBounds, ClientError> {
+        let reply = self.client.read(encode_message(&Query::GetBounds, &[])).await?;
+        match decode_message(&reply.body) {
+            Some((Response::Bounds(bounds), [])) => Ok(bounds),
+            _ => Err(convert_failure(&reply.body)),
+        }
+    }
+
+    /// Permanently removes the records before `first_op`. The next checkpoint frees their space.
+    pub async fn trim(&self, first_op: OpNumber) -> Result<(), ClientError> {
+        self.submit_request(Request::Trim { first_op }).await
+    }
+
+    /// Replaces the log's retention, and removes the records that the new one does not cover.
+    pub async fn set_retention(&self, retention: Retention) -> Result<(), ClientError> {
+        self.submit_request(Request::SetRetention(retention)).await
+    }
+
+    /// Passes through the coalescer, so that it follows the earlier appends. The request is its
+    /// header, so a call that merges with it is the same idempotent request.
+    async fn submit_request(&self, request: Request) -> Result<(), ClientError> {
+        let reply = self.coalescer.submit(&encode_message(&request, &[]), 0, &[]).await?;
+        decode_success(&reply.body).map(drop)
+    }
+}
+
+/// An append that has started, and yields its position. Dropping it does not cancel it.
+#[derive(Debug)]
+#[must_use = "only the result tells whether the records are in the log"]
+pub struct Append(CoalescedCall);
+
+impl Future for Append {
+    type Output = Result<Position, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = ready!(Pin::new(&mut self.0).poll(context))?;
+        decode_success(&reply.body)?;
+        Poll::Ready(Ok(Position { op: reply.op, index: reply.first_index as u32 }))
+    }
+}
+
+fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, ClientError> {
+    // Without a frame, no op up to the applied one has a record.
+    let (mut frames, mut last_op) = (decode_success(&reply.body)?, reply.op);
+    while let Some(mut frame) = Frame::take_from(&mut frames) {
+        let Frame { op, timestamp, .. } = frame;
+        let bodies = std::iter::from_fn(|| take_record(&mut frame.records));
+        records.extend(bodies.zip(0..).map(|(body, index)| Record {
+            position: Position { op, index },
+            timestamp,
+            body: reply.body.slice_ref(body),
+        }));
+        last_op = op;
+    }
+    Ok(last_op)
+}
+
+/// Returns the payload of a successful reply.
+fn decode_success(reply: &[u8]) -> Result<&[u8], ClientError> {
+    match decode_message(reply) {
+        Some((Response::Done, payload)) => Ok(payload),
+        _ => Err(convert_failure(reply)),
+    }
+}
+
+fn convert_failure(reply: &[u8]) -> ClientError {
+    let (message, execution) = match decode_message(reply) {
+        Some((Response::Trimmed { first_op }, _)) => return CallError::Trimmed { first_op }.into(),
+        Some((Response::TooLarge { size }, _)) => {
+            return CallError::RequestTooLarge { size, limit: MAX_APPEND_BYTES }.into();
+        }
+        Some((Response::Malformed, _)) => {
+            ("the plain log cannot decode the call", Execution::NotExecuted)
+        }
+        _ => ("the cluster's state machine is not a PlainLog", Execution::Unknown),
+    };
+    EncodingError { message: message.to_owned(), execution }.into()
+}

@@ -1,0 +1,43 @@
+//! A log of opaque records that needs no application code.
+//!
+//! The records are the replicated state, not a view of the write-ahead log. Each replica trims that
+//! log by itself, and a replacement replica never receives its old part. State is repaired and
+//! transferred, so a record stays on every replica until a committed request removes it.
+
+mod client;
+mod format;
+mod state_machine;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vsrlog_core::types::OpNumber;
+
+pub use self::client::{Append, LogClient};
+pub use self::state_machine::PlainLog;
+
+/// When a [`PlainLog`] removes old records by itself. The default keeps all of them.
+///
+/// A record goes once either limit allows it. Records go in blocks of about 512 KiB, and only when
+/// a request is applied, so the log holds somewhat more than the limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Removes a record once the newer ones have this size, including their framing.
+    pub max_bytes: Option<u64>,
+    /// Removes a record once it has this age in log time.
+    pub max_age: Option<Duration>,
+}
+
+/// What a [`PlainLog`] holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct LogBounds {
+    /// The first op from which a subscription can start.
+    pub first_op: OpNumber,
+    /// The op of the last append, or 0. A subscription from the next op returns only new records.
+    pub last_op: OpNumber,
+    /// The size of the stored records, including their framing.
+    pub size_bytes: u64,
+    /// The current limits.
+    pub retention: Retention,
+}

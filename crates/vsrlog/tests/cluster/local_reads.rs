@@ -1,0 +1,97 @@
+//! Stale reads, and subscriptions to the requests of any state machine.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use vsrlog::testing::TestCluster;
+use vsrlog::{CallError, ClientError, OpNumber, ReplicaId, Subscription};
+
+use crate::fixture::{RequestCounter, commit_requests, get_count, wait_until};
+
+/// Reached by calls that must not succeed.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
+
+async fn receive_requests(subscription: &mut Subscription, numbers: RangeInclusive<u64>) {
+    for number in numbers {
+        assert_eq!(subscription.next_record().await.unwrap().body, number.to_string());
+    }
+}
+
+#[tokio::test]
+async fn requests_are_streamed_from_disk_and_across_a_failover() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let protocol = &mut cluster.get_config_mut().protocol;
+    (protocol.log_cache_bytes, protocol.max_range_bytes) = (0, 4096);
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 500).await;
+    let mut subscriptions = [(); 4].map(|()| client.subscribe(OpNumber(1)));
+    for id in 0..3 {
+        let first = u64::from(id) * 500;
+        for subscription in &mut subscriptions {
+            receive_requests(subscription, first + 1..=first + 250).await;
+        }
+        cluster.wait_until_ready().unwrap();
+        cluster.stop_replica(ReplicaId(id)).unwrap();
+        commit_requests(&client, first + 500, 500).await;
+        for subscription in &mut subscriptions {
+            receive_requests(subscription, first + 251..=first + 500).await;
+        }
+        cluster.start_replica(ReplicaId(id)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn subscription_uses_the_replica_that_still_has_its_position() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 4096;
+    cluster.start_replica(ReplicaId(0)).unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 100).await;
+    // Replica 0 has the whole log before its peers can trim what it lacks.
+    client.read_from(ReplicaId(0), "").await.unwrap();
+    let has_trimmed = |id| cluster.get_replica(ReplicaId(id)).get_status().trimmed_op > OpNumber(1);
+    wait_until("two replicas have trimmed", || has_trimmed(1) && has_trimmed(2)).await;
+    receive_requests(&mut client.subscribe(OpNumber(1)), 1..=100).await;
+
+    let error = client.subscribe(OpNumber(1)).with_replica(ReplicaId(1)).next_record().await;
+    let Err(ClientError::Call(CallError::Trimmed { first_op })) = error else {
+        panic!("expected Trimmed, got {error:?}");
+    };
+    assert!(first_op > OpNumber(1));
+}
+
+#[tokio::test]
+async fn only_a_verified_replica_answers_and_only_with_committed_ops() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let op = client.submit("1").await.unwrap().op;
+    for id in cluster.get_config().iter_replica_ids() {
+        assert_eq!(get_count(&client.read_at(Some(id), op, "").await.unwrap()), 1);
+    }
+    let primary = cluster.wait_until_ready().unwrap();
+    for id in cluster.get_config().iter_replica_ids().filter(|&id| id != primary) {
+        cluster.stop_replica(id).unwrap();
+    }
+
+    // The primary may append this request, but cannot commit it.
+    let _uncommitted = client.submit("2");
+    assert_eq!(get_count(&client.read_stale("").await.unwrap()), 1);
+    let mut subscription = client.subscribe(op);
+    assert_eq!(subscription.next_batch().await.unwrap().len(), 1);
+    assert!(tokio::time::timeout(SHORT_TIMEOUT, subscription.next_record()).await.is_err());
+    let error = client.with_timeout(SHORT_TIMEOUT).read_at(None, op + 1000, "").await.unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::Timeout { .. })), "{error}");
+
+    cluster.stop_replica(primary).unwrap();
+    cluster.start_replica(primary).unwrap();
+    client.get_status(primary).await.unwrap();
+    assert!(client.with_timeout(SHORT_TIMEOUT).read_stale("").await.is_err());
+    let mut subscription = client.subscribe(OpNumber(1));
+    assert!(tokio::time::timeout(SHORT_TIMEOUT, subscription.next_record()).await.is_err());
+
+    cluster.start_stopped_replicas().unwrap();
+    receive_requests(&mut subscription, 1..=2).await;
+}

@@ -1,0 +1,169 @@
+//! Appends and subscriptions of the plain log.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use vsrlog::testing::TestCluster;
+use vsrlog::{
+    CallError, ClientError, Execution, LogClient, OpNumber, PlainLog, Position, ReplicaId,
+    Retention, Subscription, Wait,
+};
+
+use crate::fixture::{RequestCounter, wait_until};
+
+/// Starts a cluster that checkpoints and trims its write-ahead log every 256 KiB.
+async fn start_log() -> (TestCluster<PlainLog>, LogClient) {
+    let mut cluster = TestCluster::create(3, PlainLog::default).unwrap();
+    let config = cluster.get_config_mut();
+    config.protocol.checkpoint_interval_bytes = 256 << 10;
+    (config.storage.log_retention_mib, config.storage.segment_size_mib) = (0, 1);
+    cluster.start_stopped_replicas().unwrap();
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    (cluster, log)
+}
+
+fn create_record(number: usize) -> Vec<u8> {
+    number.to_string().repeat(number % 300).into_bytes()
+}
+
+async fn append_records(log: &LogClient, numbers: Range<usize>) -> Vec<Position> {
+    let appends: Vec<_> = numbers.map(|number| log.append(create_record(number))).collect();
+    let mut positions = Vec::new();
+    for append in appends {
+        positions.push(append.await.unwrap());
+    }
+    assert!(positions.is_sorted_by(|earlier, later| earlier < later));
+    positions
+}
+
+async fn receive_records(subscription: &mut Subscription, numbers: Range<usize>) -> Vec<Position> {
+    let mut positions = Vec::new();
+    for number in numbers {
+        let record = subscription.next_record().await.unwrap();
+        assert_eq!(record.body, create_record(number), "record {number}");
+        positions.push(record.position);
+    }
+    positions
+}
+
+async fn expect_trimmed(mut subscription: Subscription) -> OpNumber {
+    match subscription.next_record().await {
+        Err(ClientError::Call(CallError::Trimmed { first_op })) => first_op,
+        result => panic!("expected Trimmed, got {result:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscription_has_no_gap_or_duplicate_while_every_disk_is_replaced() {
+    let (mut cluster, log) = start_log().await;
+    let mut subscription = log.subscribe(OpNumber(1));
+    let consumer = tokio::spawn(async move { receive_records(&mut subscription, 0..12_000).await });
+    let mut positions = append_records(&log, 0..3000).await;
+    for id in 0..3 {
+        cluster.wait_until_ready().unwrap();
+        let (producer, first) = (log.clone(), positions.len());
+        let appends =
+            tokio::spawn(async move { append_records(&producer, first..first + 3000).await });
+        cluster.erase_replica(ReplicaId(id)).unwrap();
+        positions.extend(appends.await.unwrap());
+        cluster.start_replica(ReplicaId(id)).unwrap();
+    }
+    assert_eq!(consumer.await.unwrap(), positions);
+
+    for (id, replica) in cluster.iter_replicas() {
+        wait_until("the write-ahead log lacks the first record", || {
+            replica.get_status().trimmed_op >= positions[0].op
+        })
+        .await;
+        let mut subscription = log.subscribe(OpNumber(0)).with_replica(id);
+        assert_eq!(receive_records(&mut subscription, 0..12_000).await, positions);
+    }
+}
+
+#[tokio::test]
+async fn subscription_resumes_within_an_op_and_survives_cancellation() {
+    let (_cluster, log) = start_log().await;
+    let first = log.append_batch((1..6).map(create_record)).await.unwrap();
+    let mut subscription = log.subscribe(first);
+    let positions = receive_records(&mut subscription, 1..3).await;
+    assert_eq!(positions, [first, first.to_next()]);
+    assert_eq!(subscription.get_position(), positions[1].to_next());
+
+    let mut subscription = log.subscribe(subscription.get_position());
+    receive_records(&mut subscription, 3..6).await;
+    for _ in 0..3 {
+        let wait = tokio::time::timeout(Duration::from_millis(150), subscription.next_batch());
+        assert!(wait.await.is_err(), "the log has no further record");
+    }
+    log.append_batch([""; 0]).await.unwrap();
+    let position = log.append("").await.unwrap();
+    let records = subscription.next_batch().await.unwrap();
+    assert_eq!((records.len(), records[0].position, records[0].body.len()), (1, position, 0));
+}
+
+#[tokio::test]
+async fn trimmed_position_reports_the_first_available_op() {
+    let (mut cluster, log) = start_log().await;
+    let old = append_records(&log, 0..2000).await;
+    let kept = append_records(&log, 2000..2010).await;
+    log.trim(kept[0].op).await.unwrap();
+    log.trim(OpNumber(1)).await.unwrap();
+    append_records(&log, 2010..4000).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+
+    assert_eq!(expect_trimmed(log.subscribe(old[1999])).await, kept[0].op);
+    assert_eq!(log.get_bounds().await.unwrap().first_op, kept[0].op);
+    receive_records(&mut log.subscribe(kept[0].op), 2000..4000).await;
+
+    // An op beyond the end removes no future record.
+    log.trim(OpNumber(u64::MAX)).await.unwrap();
+    let bounds = log.get_bounds().await.unwrap();
+    assert_eq!((bounds.first_op, bounds.size_bytes), (bounds.last_op + 1, 0));
+    append_records(&log, 1..2).await;
+    receive_records(&mut log.subscribe(bounds.first_op), 1..2).await;
+}
+
+#[tokio::test]
+async fn retention_keeps_at_least_its_limit() {
+    let (_cluster, log) = start_log().await;
+    let retention = Retention { max_bytes: Some(1 << 20), max_age: None };
+    log.set_retention(retention).await.unwrap();
+    let positions = append_records(&log, 0..6000).await;
+    let bounds = log.get_bounds().await.unwrap();
+    assert_eq!((bounds.retention, bounds.last_op), (retention, positions[5999].op));
+    assert!((1 << 20..3 << 19).contains(&bounds.size_bytes), "{bounds:?}");
+
+    let first_number = positions.partition_point(|position| position.op < bounds.first_op);
+    receive_records(&mut log.subscribe(bounds.first_op), first_number..6000).await;
+}
+
+#[tokio::test]
+async fn largest_record_is_stored_and_a_larger_one_affects_no_other() {
+    let (cluster, log) = start_log().await;
+    let record: Vec<u8> =
+        (0..log.get_max_record_bytes()).map(|index| (index % 251) as u8).collect();
+    let appends = [log.append("a"), log.append([&record[..], b"x"].concat()), log.append(&record)];
+    let [first, refused, largest] = appends;
+    let error = refused.await.unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::RequestTooLarge { .. })), "{error}");
+    let (first, largest) = (first.await.unwrap(), largest.await.unwrap());
+
+    let replica = cluster.get_replica(ReplicaId(1));
+    wait_until("a checkpoint holds the record", || {
+        replica.get_status().checkpoint.head.op > largest.op
+    })
+    .await;
+    let mut subscription = log.subscribe(first).with_replica(ReplicaId(1));
+    assert_eq!(subscription.next_record().await.unwrap().body, "a");
+    assert_eq!(subscription.next_record().await.unwrap().body, record);
+}
+
+#[test]
+fn another_state_machine_is_reported() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let log = LogClient::connect(cluster.get_config()).wait().unwrap();
+    let error = log.append("record").wait().unwrap_err();
+    assert!(error.to_string().contains("not a PlainLog"), "{error}");
+    assert_eq!(error.get_execution(), Execution::Unknown);
+}
