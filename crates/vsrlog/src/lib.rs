@@ -26,7 +26,7 @@ pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 pub use vsrlog_core::types::{
-    Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
+    BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
     Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,

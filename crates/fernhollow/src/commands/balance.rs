@@ -5,8 +5,9 @@ use std::io::Write;
 use anyhow::Context;
 use fernhollow::AccountState;
 use vsrlog::ReplicaId;
+use vsrlog_cli::{ClientArguments, format_table};
 
-use super::{ClientArguments, format_table, parse_id};
+use super::{parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -22,7 +23,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { ids, replica, client } = arguments;
-    let reply = client.run_with_client(async |client| {
+    let reply = run_with_ledger(&client, async |client| {
         Ok(client.with_read_replica(replica.map(ReplicaId)).lookup_accounts(&ids).await?)
     })?;
     let mut rows =

@@ -4,8 +4,9 @@ use std::io::Write;
 
 use anyhow::bail;
 use fernhollow::{Account, AccountResult};
+use vsrlog_cli::ClientArguments;
 
-use super::{ClientArguments, parse_id};
+use super::{parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -31,7 +32,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if debits_must_not_exceed_credits { Account::DEBITS_MUST_NOT_EXCEED_CREDITS } else { 0 };
     let account = Account { id, ledger, code, flags, reserved: 0 };
     let reply =
-        client.run_with_client(async |client| Ok(client.create_accounts(&[account]).await?))?;
+        run_with_ledger(&client, async |client| Ok(client.create_accounts(&[account]).await?))?;
     let mut output = std::io::stdout();
     match reply.results[0] {
         AccountResult::Ok => writeln!(output, "Created account {id} at op {}", reply.op)?,

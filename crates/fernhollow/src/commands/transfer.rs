@@ -6,8 +6,9 @@ use anyhow::{anyhow, bail};
 use fernhollow::{Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
 use uuid::Uuid;
 use vsrlog::Execution;
+use vsrlog_cli::ClientArguments;
 
-use super::{ClientArguments, parse_id};
+use super::{parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -45,7 +46,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         flags: 0,
     };
     let id = Uuid::from_u128(transfer.id);
-    let reply = client.run_with_client(async |client| {
+    let reply = run_with_ledger(&client, async |client| {
         client.create_transfers(&[transfer]).await.map_err(|error| match error.get_execution() {
             Execution::NotExecuted => anyhow!(error),
             _ => anyhow!("{error}; repeat the command with --id {id} to learn the result"),

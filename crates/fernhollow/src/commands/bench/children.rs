@@ -10,8 +10,6 @@ use vsrlog::{Config, ReplicaId, ReplicaOptions};
 use vsrlog_harness::DelayedDisk;
 use vsrlog_harness::runner::Commands;
 
-use crate::commands::start::run_replica;
-
 const CHILD_COMMAND: &str = "bench-child";
 
 #[derive(clap::Subcommand)]
@@ -31,7 +29,7 @@ pub(crate) fn run_child(child: Child) -> anyhow::Result<()> {
         .with_context(|| format!("the configuration has no replica {replica}"))?;
     let disk = DelayedDisk::follow_standard_input(FileDisk::open(&replica_config.data_directory)?);
     let options = ReplicaOptions { disk: Some(Arc::new(disk)), ..ReplicaOptions::default() };
-    run_replica(&config, ReplicaId(replica), options)
+    vsrlog_cli::run_replica(config, ReplicaId(replica), options, fernhollow::Ledger::new()?)
 }
 
 pub(super) struct ChildCommands {

@@ -52,7 +52,7 @@ pub(super) fn run_on_ledger(
     scenario: &Scenario,
     options: &RunOptions,
 ) -> anyhow::Result<Report> {
-    crate::install_logger("off");
+    vsrlog_cli::install_logger("off");
     let executable = std::env::current_exe().context("cannot find the path of this program")?;
     run_scenario(name, scenario, options, &ChildCommands { executable }, LedgerDriver::new)
 }

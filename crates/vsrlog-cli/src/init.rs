@@ -1,18 +1,25 @@
-//! `fernhollow init`: creates a cluster. No other command does.
+//! `init` creates a cluster without data. Starting a replica never does.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use vsrlog::{CONFIG_FILE_NAME, ReplicaLocation, create_cluster};
+use vsrlog::{CONFIG_FILE_NAME, Config, ReplicaLocation, create_cluster};
 
-use super::{DEFAULT_DIRECTORY, format_config_option};
+use crate::arguments::{format_command, get_default_directory};
 
 #[derive(clap::Args)]
-pub(crate) struct Arguments {
+pub struct Arguments {
     /// Where to write cluster.toml, certificates/ and replica-N/. Nothing is overwritten.
-    #[arg(default_value = DEFAULT_DIRECTORY)]
+    #[arg(default_value_os_t = get_default_directory())]
     directory: PathBuf,
+    #[command(flatten)]
+    layout: LayoutArguments,
+}
+
+/// The replicas of a new cluster.
+#[derive(clap::Args)]
+pub(crate) struct LayoutArguments {
     /// The number of replicas on loopback.
     #[arg(long, value_name = "COUNT", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
     replica_count: u8,
@@ -34,31 +41,45 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let is_local = arguments.locations.is_empty();
-    let locations =
-        if is_local { create_loopback_locations(&arguments)? } else { arguments.locations };
-    let config = create_cluster(&arguments.directory, &locations)?;
-
-    let mut output = std::io::stdout().lock();
-    let path = arguments.directory.join(CONFIG_FILE_NAME);
-    writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
-    for (replica, location) in locations.iter().enumerate() {
-        writeln!(output, "  replica {replica}: {}, zone {}", location.address, location.zone)?;
-    }
-    let option = format_config_option(&arguments.directory);
-    writeln!(output, "Run all replicas here with: fernhollow cluster{option}")?;
-    if !is_local {
-        writeln!(
-            output,
-            "Or move each replica-N directory to its machine, keep no copy of it, and run there: \
-             fernhollow start --replica N{option}"
-        )?;
-    }
-    Ok(())
+    let config = create_cluster(&arguments.directory, &arguments.layout.to_locations()?)?;
+    arguments.layout.print_new_cluster(&arguments.directory, &config)
 }
 
-fn create_loopback_locations(arguments: &Arguments) -> anyhow::Result<Vec<ReplicaLocation>> {
-    let &Arguments { replica_count, base_port, .. } = arguments;
+impl LayoutArguments {
+    pub(crate) fn to_locations(&self) -> anyhow::Result<Vec<ReplicaLocation>> {
+        if self.locations.is_empty() {
+            create_loopback_locations(self)
+        } else {
+            Ok(self.locations.clone())
+        }
+    }
+
+    /// Prints the replicas of the cluster in `directory`, and how to start them.
+    pub(crate) fn print_new_cluster(
+        &self,
+        directory: &Path,
+        config: &Config,
+    ) -> anyhow::Result<()> {
+        let mut output = std::io::stdout().lock();
+        let path = directory.join(CONFIG_FILE_NAME);
+        writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
+        for (id, replica) in config.replicas.iter().enumerate() {
+            writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
+        }
+        writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;
+        if !self.locations.is_empty() {
+            writeln!(
+                output,
+                "Or move each replica-N directory to its machine, keep no copy of it, and run there: {}",
+                format_command("start --replica N", directory)
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn create_loopback_locations(arguments: &LayoutArguments) -> anyhow::Result<Vec<ReplicaLocation>> {
+    let &LayoutArguments { replica_count, base_port, .. } = arguments;
     let zone_count = arguments.zone_count.unwrap_or(if replica_count < 3 { 1 } else { 3 });
     ensure!(
         zone_count <= replica_count,

@@ -1,0 +1,107 @@
+//! The arguments that several commands share.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use vsrlog::{CONFIG_FILE_NAME, Client, ClientOptions, Config, ConfigError, Connector};
+
+use crate::process::{get_program_name, install_logger, run_async};
+
+/// The option `--config`.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub struct ConfigArguments {
+    /// The configuration file, or the directory that holds cluster.toml.
+    #[arg(
+        long = "config",
+        short = 'c',
+        env = "VSRLOG_CONFIG",
+        default_value_os_t = get_default_directory()
+    )]
+    pub(crate) path: PathBuf,
+}
+
+impl ConfigArguments {
+    /// Reads and validates the configuration file.
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        Config::load(self.get_file_path()).map_err(|error| match &error {
+            ConfigError::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {
+                let program = get_program_name();
+                anyhow!("{error}; pass --config, or create a cluster with `{program} init`")
+            }
+            _ => anyhow!(remove_source_excerpt(&error.to_string())),
+        })
+    }
+
+    pub(crate) fn get_file_path(&self) -> PathBuf {
+        if self.path.is_dir() { self.path.join(CONFIG_FILE_NAME) } else { self.path.clone() }
+    }
+}
+
+/// The options `--config` and `--timeout-ms`, for a command that calls the cluster.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub struct ClientArguments {
+    #[command(flatten)]
+    pub(crate) config: ConfigArguments,
+    /// How long to wait for a connection, and then for each reply.
+    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) timeout_ms: u32,
+}
+
+impl ClientArguments {
+    /// Starts an async runtime, connects, and runs `action`. Then it closes the session, which would
+    /// otherwise occupy the cluster's session table until it expires.
+    pub fn run_with_client<T>(
+        &self,
+        action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        install_logger(CLIENT_LOG_FILTER);
+        let timeout = Duration::from_millis(self.timeout_ms.into());
+        let connector = create_connector(&self.config.load_config()?, timeout)?;
+        run_async(async {
+            let client = connector.connect().await?;
+            let result = action(&client).await;
+            client.close().await;
+            result
+        })
+    }
+}
+
+/// A command that runs no replica logs only the warnings about its certificates.
+pub(crate) const CLIENT_LOG_FILTER: &str = "vsrlog_transport::certificates=warn";
+
+pub(crate) fn create_connector(config: &Config, timeout: Duration) -> anyhow::Result<Connector> {
+    let options = ClientOptions { timeout, connect_timeout: timeout, ..ClientOptions::default() };
+    Ok(Connector::new(config, options)?)
+}
+
+pub(crate) fn get_default_directory() -> PathBuf {
+    format!("{}-cluster", get_program_name()).into()
+}
+
+/// Returns the command line that runs this program with `arguments` on the cluster at `config_path`.
+pub(crate) fn format_command(arguments: &str, config_path: &Path) -> String {
+    let command = format!("{} {arguments}", get_program_name());
+    if config_path == get_default_directory() {
+        command
+    } else {
+        format!("{command} --config {config_path:?}")
+    }
+}
+
+/// Joins a message into one line, without the `12 | text` lines with which the TOML parser quotes its
+/// input. The first line has the position.
+fn remove_source_excerpt(message: &str) -> String {
+    let is_excerpt = |line: &str| {
+        line.trim_start_matches(|character: char| character == ' ' || character.is_ascii_digit())
+            .starts_with('|')
+    };
+    message
+        .lines()
+        .filter(|line| !line.is_empty() && !is_excerpt(line))
+        .collect::<Vec<_>>()
+        .join(": ")
+}

@@ -1,0 +1,150 @@
+//! `cluster` runs `start` for every replica, as child processes.
+//!
+//! Until the cluster first serves, the exit of a replica ends the command. After that the others keep
+//! running, so that a failover can be tried by hand. A child stops when its standard input closes, so
+//! none outlives this process, even after SIGKILL.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout_at};
+use vsrlog::{Config, ReplicaId};
+
+use crate::arguments::{ConfigArguments, create_connector, format_command};
+use crate::process::{install_logger, run_async, watch_stop_signals};
+use crate::status::wait_until_ready;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// The time that replicas get to seal their logs before they are killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const LOG_TAIL_BYTES: u64 = 4096;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+}
+
+struct ReplicaProcess {
+    id: ReplicaId,
+    child: Child,
+    log_path: PathBuf,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    install_logger("off");
+    let config = arguments.config.load_config()?;
+    run_async(async {
+        let stop_signal = watch_stop_signals()?;
+        let mut processes = Vec::new();
+        let result = tokio::select! {
+            Err(error) = supervise_replicas(&arguments.config, &config, &mut processes) => Err(error),
+            () = stop_signal => Ok(()),
+        };
+        processes.iter_mut().for_each(|process| process.child.stdin = None);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for ReplicaProcess { child, .. } in &mut processes {
+            if timeout_at(deadline, child.wait()).await.is_err() {
+                child.kill().await?;
+            }
+        }
+        result
+    })
+}
+
+async fn supervise_replicas(
+    arguments: &ConfigArguments,
+    config: &Config,
+    processes: &mut Vec<ReplicaProcess>,
+) -> anyhow::Result<Infallible> {
+    for id in config.iter_replica_ids() {
+        processes.push(ReplicaProcess::spawn_process(&arguments.get_file_path(), id)?);
+    }
+    tokio::select! {
+        (id, log_line) = wait_for_exit(processes) => bail!("replica {id} did not start: {log_line}"),
+        result = wait_until_serving(config) => result?,
+    }
+    print_line("Press Ctrl-C to stop the cluster.");
+    loop {
+        let (id, log_line) = wait_for_exit(processes).await;
+        if processes.is_empty() {
+            bail!("all replicas have exited; replica {id}: {log_line}");
+        }
+        let command = format_command(&format!("start --replica {id}"), &arguments.path);
+        print_line(&format!(
+            "Replica {id} exited. Its last output: {log_line}\nRestart it with: {command}"
+        ));
+    }
+}
+
+async fn wait_until_serving(config: &Config) -> anyhow::Result<()> {
+    let client = create_connector(config, STATUS_TIMEOUT)?.connect_in_background()?;
+    loop {
+        match wait_until_ready(&client, config, PROGRESS_INTERVAL).await {
+            (_, Some(reason)) => print_line(&format!("Starting: {reason}")),
+            (status, None) => {
+                print_line(&(status.format_replicas() + &status.explanation));
+                client.close().await;
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Removes the next process that exits, and returns its replica and the last line of its log.
+async fn wait_for_exit(processes: &mut Vec<ReplicaProcess>) -> (ReplicaId, String) {
+    loop {
+        // `Child::wait` would close the child's standard input.
+        let has_exited =
+            |process: &mut ReplicaProcess| !matches!(process.child.try_wait(), Ok(None));
+        if let Some(process) = processes.extract_if(.., has_exited).next() {
+            let log_line = read_last_line(&process.log_path).unwrap_or_else(|e| format!("({e})"));
+            return (process.id, log_line);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl ReplicaProcess {
+    fn spawn_process(config_path: &Path, id: ReplicaId) -> anyhow::Result<Self> {
+        let log_path = config_path.with_file_name(format!("replica-{id}.log"));
+        let log = (File::options().create(true).append(true).open(&log_path))
+            .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let executable = std::env::current_exe().context("cannot find the path of this program")?;
+        let child = Command::new(&executable)
+            .args(["start", "--stop-at-end-of-input", &format!("--replica={id}"), "--config"])
+            .arg(config_path)
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            // Ctrl-C in the terminal reaches only this process.
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", executable.display()))?;
+        let process_id = child.id().unwrap_or_default();
+        print_line(&format!("Replica {id} is process {process_id}, log {}", log_path.display()));
+        Ok(Self { id, child, log_path })
+    }
+}
+
+fn read_last_line(path: &Path) -> std::io::Result<String> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+    file.read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let line = text.lines().next_back().unwrap_or("(none)");
+    Ok(line.strip_prefix("error: ").unwrap_or(line).to_owned())
+}
+
+/// A closed standard output is no reason to stop the cluster.
+fn print_line(line: &str) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}

@@ -1,0 +1,38 @@
+//! Formatting for terminals.
+
+/// Formats left-aligned columns, with one line per row.
+pub fn format_table(rows: &[Vec<String>]) -> String {
+    let get_width = |column: usize| {
+        rows.iter().filter_map(|row| row.get(column)).map(|cell| cell.chars().count()).max()
+    };
+    let widths: Vec<usize> = (0..).map_while(get_width).collect();
+    let format_row = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}  "));
+        format!("{}\n", cells.collect::<String>().trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}
+
+/// Returns the first row of a table whose column names are separated by spaces.
+pub(crate) fn create_header(names: &str) -> Vec<String> {
+    names.split(' ').map(str::to_owned).collect()
+}
+
+pub(crate) fn format_list(items: impl IntoIterator<Item: ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+pub(crate) fn format_mib(size_bytes: u64) -> String {
+    format!("{:.1} MiB", size_bytes as f64 / 1_048_576.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_columns_align_in_rows_of_different_lengths() {
+        let rows = [create_header("id name note"), create_header("1234 a")];
+        assert_eq!(format_table(&rows), "id    name  note\n1234  a\n");
+    }
+}

@@ -1,0 +1,73 @@
+//! What every command shares as a process: its name, logger, runtime, signals and exit code.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// SIGINT or SIGTERM ended a command before it was complete.
+#[derive(Debug)]
+pub struct Interrupted;
+
+impl std::fmt::Display for Interrupted {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("interrupted")
+    }
+}
+
+impl std::error::Error for Interrupted {}
+
+/// Prints `error` as one line, and returns its exit code: 1, or the code by which shells report
+/// SIGINT (130) or SIGPIPE (141). A closed pipe prints nothing, as in other Unix tools.
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::from(141);
+    }
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
+}
+
+/// Sends log events to standard error, filtered by `RUST_LOG` or else by `default_filter`. It does
+/// nothing if the program has installed its own `tracing` subscriber.
+pub fn install_logger(default_filter: &str) {
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(default_filter));
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        // Reporting a closed standard error to standard error would panic.
+        .log_internal_errors(false)
+        .try_init();
+}
+
+/// Returns the name under which the program was run.
+pub(crate) fn get_program_name() -> String {
+    let path = std::env::args_os().next().unwrap_or_default();
+    Path::new(&path).file_name().map_or("vsrlog".into(), |name| name.to_string_lossy().into_owned())
+}
+
+pub(crate) fn run_async<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.context("cannot start the async runtime")?;
+    let result = runtime.block_on(future);
+    // A blocking task may be in a read of standard input that never returns.
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns a future that completes at the first SIGTERM or SIGINT after this call. SIGHUP keeps its
+/// disposition, so that `nohup` works.
+pub(crate) fn watch_stop_signals() -> anyhow::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,177 @@
+//! A replica's HTTP endpoint: `/metrics`, `/health` and `/ready`.
+//!
+//! By default it has the TCP port with the number of the replica's UDP port, so replicas that can share
+//! a machine have distinct endpoints without further configuration. It is not authenticated, and
+//! therefore listens on loopback.
+
+use std::convert::Infallible;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use vsrlog::{Config, Replica, ReplicaId};
+
+use super::metrics::{METRICS_CONTENT_TYPE, format_metrics};
+use crate::status::ReadinessTracker;
+
+const MAX_CONNECTION_COUNT: usize = 64;
+/// The lifetime of a connection, which serves one request.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args, Default)]
+pub(super) struct EndpointArguments {
+    /// The TCP address of /metrics, /health and /ready [default: the replica's port, on loopback].
+    #[arg(long, value_name = "HOST:PORT")]
+    http_address: Option<String>,
+    /// Serve no HTTP endpoint.
+    #[arg(long, conflicts_with = "http_address")]
+    no_http: bool,
+}
+
+pub(super) struct Endpoint {
+    state: Arc<State>,
+    /// The address that is served, or why the default one cannot be bound.
+    address: Option<anyhow::Result<SocketAddr>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Empty while the log is being opened.
+    replica: OnceLock<Arc<Replica>>,
+    readiness: Mutex<ReadinessTracker>,
+}
+
+impl Endpoint {
+    /// Fails if an explicit address cannot be bound. The default address never prevents a start.
+    pub(super) async fn start_server(
+        arguments: &EndpointArguments,
+        config: &Config,
+        id: ReplicaId,
+    ) -> anyhow::Result<Self> {
+        let state = Arc::<State>::default();
+        let serve_address = async |address: String| {
+            let listener = (TcpListener::bind(&address).await)
+                .with_context(|| format!("cannot serve HTTP on TCP address {address}"))?;
+            let address = listener.local_addr()?;
+            tokio::spawn(accept_connections(listener, Arc::clone(&state)));
+            anyhow::Ok(address)
+        };
+        let address = match (arguments.http_address.clone(), config.replicas.get(id.to_index())) {
+            (Some(address), _) => Some(Ok(serve_address(address).await?)),
+            (None, Some(replica)) if !arguments.no_http => {
+                let udp_address = replica.listen_address.as_ref().unwrap_or(&replica.address);
+                Some(serve_address(derive_default_address(udp_address)).await)
+            }
+            _ => None,
+        };
+        Ok(Self { state, address })
+    }
+
+    /// The address is logged only here, because a port that is in use is usually explained by the error
+    /// of a replica that does not start.
+    pub(super) fn attach_replica(self, replica: &Arc<Replica>) {
+        let _ = self.state.replica.set(Arc::clone(replica));
+        match self.address {
+            Some(Ok(address)) => {
+                tracing::info!("serving /metrics, /health and /ready at http://{address}");
+                // Readiness depends on earlier statuses, and must not depend on earlier requests.
+                tokio::spawn(async move {
+                    loop {
+                        let _ = self.state.check_readiness();
+                        sleep(READINESS_INTERVAL).await;
+                    }
+                });
+            }
+            Some(Err(error)) => tracing::warn!("{error:#}; pass --http-address or --no-http"),
+            None => {}
+        }
+    }
+}
+
+/// Keeps a loopback host, because several replicas may have the same port on different ones.
+fn derive_default_address(udp_address: &str) -> String {
+    if udp_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback()) {
+        return udp_address.to_owned();
+    }
+    format!("{}:{}", Ipv4Addr::LOCALHOST, udp_address.rsplit(':').next().unwrap_or_default())
+}
+
+async fn accept_connections(listener: TcpListener, state: Arc<State>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        let state = Arc::clone(&state);
+        tokio::spawn(async move {
+            let service = service_fn(|request| {
+                std::future::ready(Ok::<_, Infallible>(state.answer_request(&request)))
+            });
+            let connection = http1::Builder::new()
+                .keep_alive(false)
+                .serve_connection(TokioIo::new(stream), service);
+            let _ = timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+impl State {
+    fn check_readiness(&self) -> Result<(), String> {
+        let status = self.replica.get().ok_or("the replica is opening its log")?.get_status();
+        self.readiness.lock().unwrap_or_else(PoisonError::into_inner).check_status(&status)
+    }
+
+    fn answer_request<B>(&self, request: &Request<B>) -> Response<String> {
+        let mut content_type = "text/plain; charset=utf-8";
+        let (status_code, body) = match request.uri().path() {
+            _ if !matches!(*request.method(), Method::GET | Method::HEAD) => {
+                (StatusCode::METHOD_NOT_ALLOWED, "expected GET or HEAD\n".to_owned())
+            }
+            // A replica that fails ends its process.
+            "/health" => (StatusCode::OK, "running\n".to_owned()),
+            "/ready" => match self.check_readiness() {
+                Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+                Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+            },
+            "/metrics" => {
+                content_type = METRICS_CONTENT_TYPE;
+                let is_ready = self.check_readiness().is_ok();
+                (StatusCode::OK, format_metrics(self.replica.get().map(|it| &**it), is_ready))
+            }
+            _ => (StatusCode::NOT_FOUND, "expected /metrics, /health or /ready\n".to_owned()),
+        };
+        let builder = Response::builder().status(status_code).header(CONTENT_TYPE, content_type);
+        builder.body(body).expect("the header is valid")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_address_is_on_loopback_and_has_the_udp_port() {
+        for (udp_address, expected) in [
+            ("127.1.2.3:7400", "127.1.2.3:7400"),
+            ("[::1]:7401", "[::1]:7401"),
+            ("0.0.0.0:7402", "127.0.0.1:7402"),
+            ("[2001:db8::3]:7403", "127.0.0.1:7403"),
+            ("a.example.com:7404", "127.0.0.1:7404"),
+        ] {
+            assert_eq!(derive_default_address(udp_address), expected);
+        }
+    }
+}

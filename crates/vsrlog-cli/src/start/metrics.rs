@@ -1,0 +1,62 @@
+//! A replica's Prometheus metrics. They are computed from its status at each request, so they cost
+//! nothing on the path of a commit.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use vsrlog::{Replica, ReplicaStatus, Role, Standing};
+
+pub(super) const METRICS_CONTENT_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// `replica` is `None` while it opens its log.
+pub(super) fn format_metrics(replica: Option<&Replica>, is_ready: bool) -> String {
+    let mut registry = Registry::with_prefix("vsrlog");
+    registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
+    if let Some(replica) = replica {
+        register_status(&mut registry, &replica.get_status());
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string succeeds");
+    text
+}
+
+fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
+    let labels = [
+        ("replica", status.id.to_string()),
+        ("zone", status.zone.to_string()),
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+    ];
+    registry.register("replica", "The replica's id, zone and vsrlog version", Info::new(labels));
+    let transfer_bytes = status.transfer.map_or(0, |transfer| transfer.remaining_bytes);
+    #[rustfmt::skip]
+    let gauges: [(_, _, u64); _] = [
+        ("primary", "Whether it is the primary", (status.role == Role::Primary).into()),
+        ("verified", "Whether it may acknowledge", (status.standing == Standing::Verified).into()),
+        ("view", "Its view", status.view.0.into()),
+        ("head_op", "The last op of its log", status.head.op.0),
+        ("synced_op", "The highest synced op", status.synced_op.0),
+        ("commit_op", "The highest op that it knows to be committed", status.commit.0),
+        ("applied_op", "The highest applied op", status.applied_op.0),
+        ("checkpoint_op", "The op of its latest checkpoint", status.checkpoint.head.op.0),
+        ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
+        ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
+        ("damaged_ops", "The entries that await repair", status.damaged_op_count),
+        ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
+        ("waiting_for_checkpoint", "Whether applying waits for a checkpoint", status.is_waiting_for_checkpoint.into()),
+        ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
+        ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value.cast_signed()));
+    }
+    for (name, help, value) in [
+        ("checkpoints", "The checkpoints that it has taken", status.checkpoint_count),
+        ("state_transfers", "The checkpoints that it has begun to fetch", status.transfer_count),
+        ("repair_requests", "Its requests for ranges of the log", status.repair_request_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}

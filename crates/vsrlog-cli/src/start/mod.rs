@@ -1,0 +1,88 @@
+//! `start` runs one replica in this process, with its HTTP endpoint.
+
+mod endpoint;
+mod metrics;
+
+use std::sync::Arc;
+
+use tokio::task::spawn_blocking;
+use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
+
+use self::endpoint::{Endpoint, EndpointArguments};
+use crate::arguments::ConfigArguments;
+use crate::process::{install_logger, run_async, watch_stop_signals};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+    /// The replica's index in the configuration file.
+    #[arg(long, short, value_name = "ID")]
+    replica: u8,
+    /// Vouch, for this start only, that the data directory is the one that the replica last wrote. It
+    /// lets a cluster resume with one replica fewer. If the directory is an older copy, committed
+    /// requests can be lost.
+    #[arg(long)]
+    trust_disk: bool,
+    #[command(flatten)]
+    process: ProcessArguments,
+}
+
+/// What the process does besides running the replica.
+#[derive(clap::Args, Default)]
+struct ProcessArguments {
+    #[command(flatten)]
+    endpoint: EndpointArguments,
+    /// Stop when standard input closes.
+    #[arg(long, hide = true)]
+    stop_at_end_of_input: bool,
+}
+
+pub(crate) fn run_command<S: StateMachine + Send + 'static>(
+    arguments: Arguments,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<()> {
+    let (config, id) = (arguments.config.load_config()?, ReplicaId(arguments.replica));
+    let options = ReplicaOptions { trust_disk: arguments.trust_disk, ..ReplicaOptions::default() };
+    run_process(config, id, options, create_state_machine()?, &arguments.process)
+}
+
+/// Does what `start` does, with `options` that its command line does not offer. It returns when a stop
+/// signal arrives or the replica fails.
+pub fn run_replica(
+    config: Config,
+    id: ReplicaId,
+    options: ReplicaOptions,
+    state_machine: impl StateMachine + Send + 'static,
+) -> anyhow::Result<()> {
+    run_process(config, id, options, state_machine, &ProcessArguments::default())
+}
+
+fn run_process(
+    config: Config,
+    id: ReplicaId,
+    options: ReplicaOptions,
+    state_machine: impl StateMachine + Send + 'static,
+    arguments: &ProcessArguments,
+) -> anyhow::Result<()> {
+    install_logger("info,quinn=error");
+    run_async(async {
+        // A signal that arrives while the log is being opened takes effect afterwards.
+        let stop_signal = watch_stop_signals()?;
+        // Opening a large log takes seconds, during which health checks must succeed.
+        let endpoint = Endpoint::start_server(&arguments.endpoint, &config, id).await?;
+        let start = move || Replica::start(&config, id, options, state_machine);
+        let replica = Arc::new(spawn_blocking(start).await??);
+        endpoint.attach_replica(&replica);
+        tokio::select! {
+            result = replica.wait_async() => result?,
+            () = stop_signal => replica.shutdown()?,
+            () = wait_for_end_of_input(), if arguments.stop_at_end_of_input => replica.shutdown()?,
+        }
+        Ok(())
+    })
+}
+
+async fn wait_for_end_of_input() {
+    let _ = spawn_blocking(|| std::io::copy(&mut std::io::stdin(), &mut std::io::sink())).await;
+}

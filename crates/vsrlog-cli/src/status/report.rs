@@ -1,0 +1,205 @@
+//! The statuses of all replicas, as a table or as JSON, with an explanation in words.
+
+use serde::Serialize;
+use vsrlog::{
+    Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Role, TransferProgress,
+    WaitReason,
+};
+
+use crate::output::{create_header, format_list, format_mib, format_table};
+
+const NO_ANSWER: &str = "no answer";
+
+#[derive(Serialize)]
+pub(crate) struct ClusterStatus {
+    cluster_id: String,
+    pub(crate) is_serving: bool,
+    pub(crate) explanation: String,
+    /// The highest op that any replica knows to be committed.
+    pub(crate) commit: OpNumber,
+    pub(crate) replicas: Vec<ReplicaReport>,
+}
+
+/// Either `status` and `lag_op_count` or `error` are present.
+#[derive(Serialize)]
+pub(crate) struct ReplicaReport {
+    pub(crate) id: ReplicaId,
+    address: String,
+    zone: u8,
+    pub(crate) status: Option<ReplicaStatus>,
+    /// The number of committed ops that the replica has not applied.
+    lag_op_count: Option<u64>,
+    error: Option<String>,
+}
+
+impl ClusterStatus {
+    pub(crate) async fn fetch_statuses(client: &Client, config: &Config) -> Self {
+        // Each call starts here, so their timeouts run concurrently.
+        let calls: Vec<_> = config.iter_replica_ids().map(|id| client.get_status(id)).collect();
+        let mut results = Vec::new();
+        for call in calls {
+            results.push(call.await.map_err(|error| match error {
+                ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
+                error => error.to_string(),
+            }));
+        }
+        let statuses: Vec<_> = results.iter().flatten().collect();
+        let commit = statuses.iter().map(|status| status.commit).max().unwrap_or_default();
+        let incompatibility =
+            results.iter().find_map(|result| result.as_ref().err().filter(|e| *e != NO_ANSWER));
+        let (is_serving, explanation) = match incompatibility {
+            Some(message) if statuses.is_empty() => (false, message.clone()),
+            _ => explain_statuses(&statuses, results.len()),
+        };
+        let replicas = config.iter_replica_ids().zip(&config.replicas).zip(results);
+        let replicas = replicas.map(|((id, replica), result)| ReplicaReport {
+            id,
+            address: replica.address.clone(),
+            zone: replica.zone,
+            lag_op_count: result.as_ref().ok().map(|status| commit.count_since(status.applied_op)),
+            error: result.as_ref().err().cloned(),
+            status: result.ok(),
+        });
+        let cluster_id = config.cluster_id.to_string();
+        Self { cluster_id, is_serving, explanation, commit, replicas: replicas.collect() }
+    }
+
+    pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas.iter().filter_map(|replica| replica.status.as_ref())
+    }
+
+    /// Formats the table and the notes on single replicas, without the explanation.
+    pub(crate) fn format_replicas(&self) -> String {
+        let header = "REPLICA ADDRESS ZONE ROLE STANDING VIEW OP COMMIT LAG LINKS CHECKPOINT";
+        let mut rows = vec![create_header(header)];
+        let mut notes = String::new();
+        for replica @ ReplicaReport { id, address, zone, .. } in &self.replicas {
+            let mut row = vec![id.to_string(), address.clone(), zone.to_string()];
+            match replica.status.as_ref().zip(replica.lag_op_count) {
+                Some((status, lag_op_count)) => row.extend([
+                    format!("{:?}", status.role).to_lowercase(),
+                    format!("{:?}", status.standing).to_lowercase(),
+                    status.view.to_string(),
+                    status.head.op.to_string(),
+                    status.commit.to_string(),
+                    lag_op_count.to_string(),
+                    format!("{}/{}", status.linked_replicas.len(), self.replicas.len() - 1),
+                    status.checkpoint.head.op.to_string(),
+                ]),
+                None => row.push("unreachable".to_owned()),
+            }
+            rows.push(row);
+            for note in self.list_notes(replica) {
+                notes += &format!("replica {id}: {note}\n");
+            }
+        }
+        format_table(&rows) + &notes
+    }
+
+    /// Lists what the table and the explanation do not say about `replica`.
+    fn list_notes(&self, replica: &ReplicaReport) -> Vec<String> {
+        let mut notes = Vec::from_iter(replica.error.clone().filter(|error| error != NO_ANSWER));
+        if let Some(status) = &replica.status {
+            notes.extend(status.wait_reason.map(|reason| reason.to_string()));
+            let mut unlinked: Vec<_> = self.iter_statuses().map(|peer| peer.id).collect();
+            unlinked.retain(|peer| *peer != status.id && !status.linked_replicas.contains(peer));
+            if !unlinked.is_empty() {
+                notes.push(format!("no link to these running replicas: {}", format_list(unlinked)));
+            }
+            notes.extend(list_storage_notes(status));
+        }
+        notes.retain(|note| !self.explanation.ends_with(note));
+        notes
+    }
+}
+
+/// Describes a replica's state transfer, its damaged data, and any divergence.
+fn list_storage_notes(status: &ReplicaStatus) -> impl Iterator<Item = String> {
+    let ReplicaStatus { damaged_op_count, damaged_chunk_count, .. } = *status;
+    let notes = [
+        status.transfer.map(|transfer| {
+            let TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. } = transfer;
+            let progress = format_progress(total_bytes, remaining_bytes, remaining_ms);
+            format!("fetching the checkpoint at op {op}: {progress}")
+        }),
+        (status.is_waiting_for_checkpoint)
+            .then(|| "applying waits until the previous checkpoint is written".to_owned()),
+        (damaged_op_count > 0)
+            .then(|| format!("damaged ops that await repair: {damaged_op_count}")),
+        (damaged_chunk_count > 0)
+            .then(|| format!("damaged chunks that await repair: {damaged_chunk_count}")),
+        status.divergence.map(|divergence| format!("warning: {divergence}")),
+    ];
+    notes.into_iter().flatten()
+}
+
+fn format_progress(total_bytes: u64, remaining_bytes: u64, remaining_ms: Option<u64>) -> String {
+    let stored_bytes = total_bytes.saturating_sub(remaining_bytes);
+    let Some(percentage) = (stored_bytes * 100).checked_div(total_bytes) else {
+        return "waiting for its manifest".to_owned();
+    };
+    let [stored, total] = [stored_bytes, total_bytes].map(format_mib);
+    let remaining_time = remaining_ms.map_or("remaining time unknown".to_owned(), |remaining_ms| {
+        format!("about {} s remaining", remaining_ms.div_ceil(1_000))
+    });
+    format!("{stored} of {total} ({percentage}%), {remaining_time}")
+}
+
+/// Returns whether the cluster can commit, and a sentence that says so or says what it waits for.
+fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool, String) {
+    let primaries = statuses.iter().filter(|status| status.role == Role::Primary);
+    let primary = primaries.max_by_key(|status| status.view);
+    if let Some(primary) = primary
+        // A primary repairs an old entry in the background.
+        && matches!(primary.wait_reason, None | Some(WaitReason::DamagedEntry { .. }))
+    {
+        let is_ready = |status: &&&ReplicaStatus| status.wait_reason.is_none();
+        let ready_count = statuses.iter().filter(is_ready).count();
+        let explanation = format!(
+            "the cluster is serving: replica {} is the primary of view {}, and {ready_count} of \
+             {replica_count} replicas are ready",
+            primary.id, primary.view
+        );
+        return (true, explanation);
+    }
+    // The reasons that an operator can act on come first.
+    let rank_reason = |reason: &WaitReason| match reason {
+        WaitReason::LogSpace | WaitReason::DamagedEntry { .. } => 0,
+        WaitReason::VotesAfterRestart { .. } => 1,
+        WaitReason::Votes { .. } | WaitReason::ReplicationQuorum { .. } => 2,
+        _ => 3,
+    };
+    let reasons = statuses.iter().filter_map(|status| Some((status.id, status.wait_reason?)));
+    let explanation =
+        match (reasons.min_by_key(|(_, reason)| rank_reason(reason)), statuses.first()) {
+            (Some((id, reason)), _) => {
+                format!("the cluster is not committing; replica {id} reports: {reason}")
+            }
+            (None, Some(status)) => {
+                format!(
+                    "replica {}, the primary of view {}, does not answer",
+                    status.primary, status.view
+                )
+            }
+            (None, None) => "no replica answers; check that the cluster is running".to_owned(),
+        };
+    (false, explanation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfer_progress_shows_size_and_remaining_time() {
+        assert_eq!(format_progress(0, 100, None), "waiting for its manifest");
+        assert_eq!(
+            format_progress(8 << 20, 8 << 20, None),
+            "0.0 MiB of 8.0 MiB (0%), remaining time unknown"
+        );
+        assert_eq!(
+            format_progress(8 << 20, 2 << 20, Some(2_100)),
+            "6.0 MiB of 8.0 MiB (75%), about 3 s remaining"
+        );
+    }
+}
