@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::emulator::Counters;
 pub use crate::metrics::{Percentiles, TimelineRow};
+pub use crate::processors::ProcessorUsage;
 use crate::scenario::{Bounds, FaultKind, Scale};
 
 /// The figures that `[expect]` can bound. `None` means that the run did not measure the figure.
@@ -128,6 +129,8 @@ pub struct Report {
     pub generator_lateness: Percentiles,
     /// The emulator's activity and lateness during the measured time.
     pub emulator: Counters,
+    /// The steal time and the use of processors during the measured time.
+    pub processors: ProcessorUsage,
     /// One row per second.
     pub timeline: Vec<TimelineRow>,
     /// The last lines of each replica's output, if the run has `failures`.
@@ -230,6 +233,7 @@ impl fmt::Display for Report {
             self.emulator.lateness_p99_us as f64 / 1e3,
             self.emulator.packets.count_unintended_drops(),
         )?;
+        writeln!(formatter, "{}", self.processors)?;
         if let Some(Coverage { requests, reads, transfers, accepted_transfers, .. }) = self.coverage
         {
             writeln!(

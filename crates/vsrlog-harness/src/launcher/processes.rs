@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::guard::ProcessGroup;
 use super::resources::get_peak_rss_bytes;
+use crate::processors::read_processor_time;
 
 const LOG_TAIL_BYTES: u64 = 16 << 10;
 const LOG_TAIL_LINE_COUNT: usize = 25;
@@ -35,6 +36,8 @@ struct Slot {
     command: Command,
     child: Option<Child>,
     is_killed: bool,
+    /// The processor time of the processes that were killed.
+    earlier_processor_time: Duration,
 }
 
 struct State {
@@ -60,7 +63,7 @@ impl ReplicaProcesses {
         let replica_count = commands.len();
         let slots = commands.into_iter().map(|mut command| {
             group.add_command(&mut command);
-            Slot { command, child: None, is_killed: false }
+            Slot { command, child: None, is_killed: false, earlier_processor_time: Duration::ZERO }
         });
         let state = State {
             slots: slots.collect(),
@@ -98,6 +101,7 @@ impl ReplicaProcesses {
         let mut state = self.lock_state();
         state.update_peak_rss(replica);
         let slot = &mut state.slots[replica];
+        slot.earlier_processor_time = slot.get_processor_time();
         if let Some(child) = &mut slot.child {
             slot.is_killed = true;
             let _ = child.kill();
@@ -172,6 +176,11 @@ impl ReplicaProcesses {
         state.peak_rss_bytes
     }
 
+    /// Returns the processor time that each replica has used, over all its processes.
+    pub fn list_processor_times(&self) -> Vec<Duration> {
+        self.lock_state().slots.iter_mut().map(Slot::get_processor_time).collect()
+    }
+
     /// Returns the file that holds the output of all processes of `replica`.
     pub fn get_log_path(&self, replica: usize) -> PathBuf {
         self.log_directory.join(format!("replica-{replica}.log"))
@@ -217,6 +226,11 @@ impl Drop for ReplicaProcesses {
 impl Slot {
     fn get_running_child(&mut self) -> Option<&mut Child> {
         self.child.as_mut().filter(|_| !self.is_killed)
+    }
+
+    fn get_processor_time(&mut self) -> Duration {
+        let time = self.get_running_child().and_then(|child| read_processor_time(child.id()));
+        self.earlier_processor_time + time.unwrap_or_default()
     }
 }
 

@@ -27,7 +27,6 @@ pub use self::cluster::Commands;
 use self::progress::Progress;
 use self::verification::{Verification, read_final_states};
 use crate::driver::Driver;
-use crate::emulator::Counters;
 use crate::faults::{FaultRecord, Injector};
 use crate::launcher::{GIB, is_in_memory, watch_termination_signals};
 use crate::load::{
@@ -35,6 +34,7 @@ use crate::load::{
     list_preload_batches, submit_batches,
 };
 use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
+use crate::processors::ProcessorSample;
 use crate::report::Report;
 use crate::scenario::{MAX_BATCH_SIZE, Scale, Scenario};
 
@@ -189,9 +189,8 @@ impl<D: Driver> Run<D> {
             origin: Instant::now() + LOOKAHEAD,
             threads: Arc::clone(&self.client_threads),
         });
-        let (faults, counters) = self.apply_load(&load, &recorder, &monitor).await?;
+        let faults = self.apply_load(&load, &recorder, &monitor, report).await?;
         let mut recording = recorder.finish_recording();
-        report.emulator = counters;
         report.generator_lateness = recording.lateness.get_percentiles();
 
         self.progress.print_line("waiting until all replicas have applied the same log");
@@ -307,7 +306,8 @@ impl<D: Driver> Run<D> {
         load: &Arc<OpenLoop<D>>,
         recorder: &Recorder,
         monitor: &Arc<Monitor>,
-    ) -> anyhow::Result<(Vec<FaultRecord>, Counters)> {
+        report: &mut Report,
+    ) -> anyhow::Result<Vec<FaultRecord>> {
         let Scenario { warmup_s, duration_s, .. } = *self.scenario;
         let rate = self.scenario.load.transfers_per_s;
         self.progress.print_line(&format!(
@@ -340,17 +340,27 @@ impl<D: Driver> Run<D> {
                 anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
             })
         };
-        let count_packets = async {
-            sleep_until((load.origin + self.scenario.get_warmup()).into()).await;
-            self.cluster.effects.take_emulator_counters()?;
-            sleep_until((load.origin + self.scenario.get_load_duration()).into()).await;
-            self.cluster.effects.take_emulator_counters()
-        };
-        let run = async { tokio::try_join!(injector.run_faults(), count_packets, send_and_drain) };
+        let measure = self.measure_harness(load.origin, report);
+        let run = async { tokio::try_join!(injector.run_faults(), measure, send_and_drain) };
         tokio::select! {
-            result = run => result.map(|(faults, counters, ())| (faults, counters)),
+            result = run => result.map(|(faults, (), ())| faults),
             never = self.watch_load(load.origin, recorder, monitor) => match never {},
         }
+    }
+
+    /// Reports the emulator's counters and the use of processors during the measured time.
+    async fn measure_harness(&self, origin: Instant, report: &mut Report) -> anyhow::Result<()> {
+        let sample_at = async |offset: Duration| {
+            sleep_until((origin + offset).into()).await;
+            let replica_times = self.cluster.processes.list_processor_times();
+            let counters = self.cluster.effects.take_emulator_counters()?;
+            anyhow::Ok((ProcessorSample::read_counters(replica_times), counters))
+        };
+        let (start, _) = sample_at(self.scenario.get_warmup()).await?;
+        let (end, counters) = sample_at(self.scenario.get_load_duration()).await?;
+        report.processors = end.compute_usage_since(&start, counters.used_cores);
+        report.emulator = counters;
+        Ok(())
     }
 
     /// Shows the progress of the load, and samples the disk usage.
