@@ -30,7 +30,7 @@ pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 pub use vsrlog_core::types::{
-    Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
+    BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
     Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
