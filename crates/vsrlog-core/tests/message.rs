@@ -87,8 +87,7 @@ fn create_samples() -> Vec<Message> {
     };
     let payloads = vec![
         Payload::Heartbeat(Box::new(heartbeat)),
-        Payload::Entries(ReadReply { read_id: 1, op }, entries.clone()),
-        Payload::Prepare(Prepare { commit: op, transfer_id: 1 }, entries),
+        Payload::Prepare(Prepare { commit: op, transfer_id: 1 }, entries.clone()),
         Payload::PrepareOk(PrepareOk { op }),
         Payload::DoViewChange(Box::new(vote), history.clone()),
         Payload::ConfirmVote(confirmation),
@@ -115,6 +114,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Read(Read { read_id: 1 }, body.clone()),
         Payload::StaleRead(StaleRead { read_id: 1, min_op: op }, body.clone()),
         Payload::RequestEntries(RequestEntries { read_id: 1, first_op: op }),
+        Payload::Entries(ReadReply { read_id: 1, op }, entries),
         Payload::LogTrimmed(LogTrimmed { read_id: 1, first_op: op }),
         Payload::RequestStatus(StatusQuery { query_id: 1 }),
         Payload::Registered(Registered {
