@@ -31,6 +31,8 @@ use crate::statistics::Counters;
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// The bytes of undropped batches from all clients of one driver.
 const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
+/// The large bodies that all clients of one driver have begun to send.
+const MAX_CLIENT_REASSEMBLY_BYTES: usize = 128 << 20;
 /// Above this many bytes queued for all of its clients, a driver disconnects any client that has
 /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
 const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
@@ -141,16 +143,18 @@ impl Driver {
                 .incoming_buffer_size(16 << 10);
             Arc::new(server_config)
         });
-        let inbound_limit =
-            if profile == Profile::ClientAcceptor { MAX_CLIENT_INBOUND_BYTES } else { usize::MAX };
-        let inbound_budget = Budget::new(inbound_limit, mailbox.clone());
+        let create_budget = |client_limit| {
+            let limit = if profile == Profile::ClientAcceptor { client_limit } else { usize::MAX };
+            Budget::new(limit, mailbox.clone())
+        };
         Self {
             socket,
             endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
             context: Context {
                 profile,
                 counters,
-                inbound_budget,
+                inbound_budget: create_budget(MAX_CLIENT_INBOUND_BYTES),
+                reassembly_budget: create_budget(MAX_CLIENT_REASSEMBLY_BYTES),
                 body_pool,
                 awaiting_connection_count: 0,
             },
@@ -443,7 +447,7 @@ impl Driver {
         self.handshake_count -= 1;
         self.context.counters.established_connection_count.add(1);
         let connection = &mut get_slot(&mut self.slots, handle).connection;
-        connection.establish(link, peer);
+        connection.establish(link, peer, self.context.profile.get_receive_window(self.links.len()));
         (connection.owner.sink)(link, LinkEvent::Connected(peer));
     }
 

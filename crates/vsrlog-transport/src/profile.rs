@@ -16,6 +16,12 @@ const MIB: usize = 1 << 20;
 /// which a larger window would reach under heavy loss.
 pub(crate) const STREAM_WINDOW_BYTES: usize = 4 * MIB;
 
+/// The `n`th concurrent client of a driver gets this many bytes divided by `n` as its receive window,
+/// within [`MIN_CLIENT_WINDOW_BYTES`] and [`STREAM_WINDOW_BYTES`]. Granted credit cannot be revoked,
+/// and this keeps the sum of all windows logarithmic in the number of clients.
+const CLIENT_WINDOW_SCALE_BYTES: usize = 256 * MIB;
+pub(crate) const MIN_CLIENT_WINDOW_BYTES: usize = 32 * KIB;
+
 /// On a client connection an ACK waits this long for a reply or a request to carry it, unless more
 /// than [`MAX_UNACKNOWLEDGED_PACKET_COUNT`] packets or a gap make it due at once.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
@@ -101,6 +107,14 @@ impl Profile {
         })
     }
 
+    /// Returns the limit of unread bytes on all streams of the `connection_count`th connection of a
+    /// driver. Between replicas there is none, because it would let one lane block another.
+    pub(crate) fn get_receive_window(self, connection_count: usize) -> Option<u32> {
+        let window = CLIENT_WINDOW_SCALE_BYTES / connection_count;
+        let window = window.clamp(MIN_CLIENT_WINDOW_BYTES, STREAM_WINDOW_BYTES);
+        (self == Self::ClientAcceptor).then_some(window as u32)
+    }
+
     pub(crate) fn build_quic_config(
         self,
         side: Side,
@@ -109,14 +123,15 @@ impl Profile {
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let congestion =
             if self == Self::Bulk { CongestionConfig::BULK } else { CongestionConfig::INTERACTIVE };
+        // Each lane needs a second stream to replace a rejected one.
+        let stream_count: u32 = if self == Self::Replica { 4 } else { 2 };
         let mut config = TransportConfig::default();
         config
             .max_concurrent_bidi_streams(1u32.into())
-            .max_concurrent_uni_streams(if self == Self::Replica { 4u32 } else { 2 }.into())
-            // Only streams have windows: a connection-wide one would let a lane block another.
+            .max_concurrent_uni_streams(stream_count.into())
             .stream_receive_window((STREAM_WINDOW_BYTES as u32).into())
-            .receive_window(VarInt::MAX)
-            .send_window(4 * STREAM_WINDOW_BYTES as u64)
+            .receive_window(self.get_receive_window(usize::MAX).map_or(VarInt::MAX, VarInt::from))
+            .send_window(u64::from(stream_count) * STREAM_WINDOW_BYTES as u64)
             .datagram_receive_buffer_size((self == Self::Replica).then_some(64 * KIB))
             .datagram_send_buffer_size(4 * KIB)
             .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))

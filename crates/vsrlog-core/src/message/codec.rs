@@ -143,6 +143,11 @@ macro_rules! define_commands {
         Heartbeat = $heartbeat_command:literal,
         Prepare = $prepare_command:literal,
     ) => {
+        /// Returns whether `command` is one that never has a body.
+        pub(super) fn is_header_only(command: u8) -> bool {
+            matches!(command, $($plain_command)|*)
+        }
+
         fn split_payload(payload: &Payload) -> (u8, &[u8], BodySource<'_>) {
             let concatenate = |parts: &[&[u8]]| BodySource::Owned(Body::new(parts.concat()));
             match payload {
@@ -171,10 +176,7 @@ macro_rules! define_commands {
             let body = Body::verify(body, header.body_checksum)?;
             let bytes = body.get_bytes();
             match header.command {
-                $($plain_command => {
-                    require_empty(bytes)?;
-                    Ok(Payload::$plain(decode_fields(header)?))
-                })*
+                $($plain_command => Ok(Payload::$plain(decode_fields(header)?)),)*
                 $($opaque_command => Ok(Payload::$opaque(decode_fields(header)?, body)),)*
                 $($history_command => {
                     let (fields, history) = decode_body_fields(header, bytes)?;

@@ -2,6 +2,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::codec::is_header_only;
 use crate::entry::{ENTRY_HEADER_SIZE, MAX_PAYLOAD_SIZE};
 use crate::types::{Checksum, ClusterId, Epoch, ReplicaId, View};
 
@@ -81,6 +82,8 @@ impl Header {
             Err(DecodeError::ReservedBytes)
         } else if header.get_body_size() > MAX_BODY_SIZE {
             Err(DecodeError::BodyTooLarge(header.get_body_size()))
+        } else if header.body_size > 0 && is_header_only(header.command) {
+            Err(DecodeError::InvalidField("body size"))
         } else {
             Ok(header)
         }

@@ -27,7 +27,7 @@ use vsrlog_core::types::Epoch;
 pub use self::disk::DelayedDisk;
 use self::effects::Effect;
 pub(crate) use self::effects::{EffectTable, build_initial_rules};
-use self::network::Impairment;
+use self::network::{Impairment, Loss};
 pub(crate) use self::target::list_replica_zones;
 use self::target::{Roles, list_all_nodes, list_replicas};
 use crate::emulator::Node;
@@ -153,11 +153,12 @@ impl Injector {
                 occurrence.hold_effects(effects).await?
             }
             FaultKind::Drop => {
-                let impairment = Impairment::Drop { targets, peers, probability, is_one_way };
+                let loss = Loss { probability, mean_burst_packets: fault.mean_burst_packets };
+                let impairment = Impairment::Drop { targets, peers, loss, is_one_way };
                 occurrence.hold_effects(vec![Effect::Network(impairment)]).await?
             }
             FaultKind::Flap => {
-                let outage = Impairment::Drop { targets, peers, probability, is_one_way };
+                let outage = Impairment::Drop { targets, peers, loss: Loss::TOTAL, is_one_way };
                 occurrence.flap_links(Effect::Network(outage)).await?
             }
             FaultKind::Corrupt => {
@@ -354,7 +355,7 @@ impl Occurrence<'_> {
         let cut = Impairment::Drop {
             targets: cut_backups.iter().copied().map(Node::Replica).collect(),
             peers: list_all_nodes().collect(),
-            probability: 1.0,
+            loss: Loss::TOTAL,
             is_one_way: false,
         };
         let stalls = stalled_backups.iter().map(|&replica| Effect::DelayDisk(replica, disk::STALL));

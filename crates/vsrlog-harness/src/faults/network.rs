@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::target::{get_zone, list_all_nodes};
-use crate::emulator::{BandwidthLimit, Node, Rules};
+use crate::emulator::{BandwidthLimit, BurstLoss, LinkRule, Node, Rules};
 use crate::scenario::Network;
 
 /// The queue of an ingress limit holds this much of its rate.
@@ -13,9 +13,33 @@ const INGRESS_QUEUE_S: f64 = 0.02;
 /// One effect on the network.
 #[derive(Clone, Debug)]
 pub(super) enum Impairment {
-    Drop { targets: Vec<Node>, peers: Vec<Node>, probability: f64, is_one_way: bool },
+    Drop { targets: Vec<Node>, peers: Vec<Node>, loss: Loss, is_one_way: bool },
     Corrupt { targets: Vec<Node>, probability: f64 },
     LimitIngress { replica: usize, mib_per_s: f64 },
+}
+
+/// The fraction of packets that is dropped, independently or in bursts.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Loss {
+    pub(super) probability: f64,
+    pub(super) mean_burst_packets: Option<f64>,
+}
+
+impl Loss {
+    pub(super) const TOTAL: Self = Self { probability: 1.0, mean_burst_packets: None };
+
+    /// A link has one process of bursts, so the latest of several replaces the others.
+    fn add_to(self, link: &mut LinkRule) {
+        let probability = self.probability;
+        if let Some(mean_packet_count) = self.mean_burst_packets {
+            let start_probability = probability / (1.0 - probability) / mean_packet_count;
+            let start_probability = start_probability.min(1.0);
+            link.burst_loss = Some(BurstLoss { start_probability, mean_packet_count });
+        } else {
+            link.loss_probability = combine_probabilities(link.loss_probability, probability);
+            link.is_cut = link.loss_probability == 1.0;
+        }
+    }
 }
 
 /// Returns the probability that at least one of two independent events occurs.
@@ -39,13 +63,11 @@ pub(super) fn build_rules<'a>(
         }
         for impairment in impairments.clone() {
             match impairment {
-                Impairment::Drop { targets, peers, probability, is_one_way } => {
+                Impairment::Drop { targets, peers, loss, is_one_way } => {
                     let is_inbound = peers.contains(&sender) && targets.contains(&receiver);
                     let is_outbound = targets.contains(&sender) && peers.contains(&receiver);
                     if is_inbound || (is_outbound && !is_one_way) {
-                        link.loss_probability =
-                            combine_probabilities(link.loss_probability, *probability);
-                        link.is_cut = link.loss_probability == 1.0;
+                        loss.add_to(link);
                     }
                 }
                 Impairment::Corrupt { targets, probability } if targets.contains(&receiver) => {
@@ -87,12 +109,20 @@ mod tests {
     }
 
     #[test]
+    fn bursts_of_10_packets_that_drop_a_fifth_are_40_packets_apart() {
+        let mut link = LinkRule::default();
+        Loss { probability: 0.2, mean_burst_packets: Some(10.0) }.add_to(&mut link);
+        let expected = BurstLoss { start_probability: 1.0 / 40.0, mean_packet_count: 10.0 };
+        assert_eq!((link.burst_loss, link.loss_probability), (Some(expected), 0.0));
+    }
+
+    #[test]
     fn loss_on_all_links_applies_once_and_combines_with_a_one_way_cut() {
         let all: Vec<_> = list_all_nodes().collect();
         let create_drop = |targets, probability, is_one_way| Impairment::Drop {
             targets,
             peers: all.clone(),
-            probability,
+            loss: Loss { probability, mean_burst_packets: None },
             is_one_way,
         };
         let faults =

@@ -90,6 +90,8 @@ pub struct Fault {
     pub probability: Option<f64>,
     /// `drop`: affects only packets from `peers` to `target`.
     pub one_way: Option<bool>,
+    /// `drop`: the mean number of consecutive packets of a link that are lost together.
+    pub mean_burst_packets: Option<f64>,
     /// `flap`: the length of each outage.
     pub down_ms: Option<u64>,
     /// `flap`: the time between outages.
@@ -107,7 +109,7 @@ impl FaultKind {
             Self::Kill => (&["target"], &["until_lag_ops", "disk", "copy_at_s"]),
             Self::KillWithBacklog => (&["target", "uncommitted_ops"], &[]),
             Self::Pause => (&["target"], &[]),
-            Self::Drop => (&["target"], &["peers", "probability", "one_way"]),
+            Self::Drop => (&["target"], &["peers", "probability", "one_way", "mean_burst_packets"]),
             Self::Flap => (&["target", "down_ms", "up_ms"], &["peers"]),
             Self::Corrupt => (&["target", "probability"], &[]),
             Self::SlowDisk => (&["target", "delay_ms"], &[]),
@@ -161,6 +163,12 @@ impl Fault {
         check_optional_range(&key("copy_at_s"), self.copy_at_s, 0.0..=self.at_s)?;
         check_optional_range(&key("uncommitted_ops"), self.uncommitted_ops, 1..=u64::MAX)?;
         check_optional_range(&key("probability"), self.probability, 0.0..=1.0)?;
+        check_optional_range(&key("mean_burst_packets"), self.mean_burst_packets, 1.0..=1e6)?;
+        if let Some(packet_count) = self.mean_burst_packets {
+            // Two bursts are at least one packet apart.
+            let range = 0.0..=packet_count / (packet_count + 1.0);
+            check_range(&key("probability"), self.probability.unwrap_or(1.0), range)?;
+        }
         check_optional_range(&key("down_ms"), self.down_ms, 1..=3_600_000)?;
         check_optional_range(&key("up_ms"), self.up_ms, 1..=3_600_000)?;
         check_optional_range(&key("delay_ms"), self.delay_ms, 1..=3_600_000)?;
@@ -179,6 +187,7 @@ impl Fault {
             ("peers", self.peers.is_some()),
             ("probability", self.probability.is_some()),
             ("one_way", self.one_way.is_some()),
+            ("mean_burst_packets", self.mean_burst_packets.is_some()),
             ("down_ms", self.down_ms.is_some()),
             ("up_ms", self.up_ms.is_some()),
             ("delay_ms", self.delay_ms.is_some()),

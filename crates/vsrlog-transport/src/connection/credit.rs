@@ -39,9 +39,19 @@ impl Budget {
     }
 }
 
-struct Charge {
+/// Bytes that count against a budget until this is dropped.
+pub(super) struct Charge {
     budget: Arc<Budget>,
     size: usize,
+}
+
+impl Charge {
+    pub(super) fn new(budget: Arc<Budget>, size: usize) -> Self {
+        for budget in budget.iterate_ancestry() {
+            budget.used_bytes.fetch_add(size, Ordering::AcqRel);
+        }
+        Self { budget, size }
+    }
 }
 
 impl Drop for Charge {
@@ -67,10 +77,7 @@ pub struct MessageBatch {
 impl MessageBatch {
     pub(super) fn new(messages: Vec<Message>, encoded_size: usize, budget: Arc<Budget>) -> Self {
         let size = encoded_size + messages.capacity() * size_of::<Message>();
-        for budget in budget.iterate_ancestry() {
-            budget.used_bytes.fetch_add(size, Ordering::AcqRel);
-        }
-        Self { messages: messages.into_iter(), _charge: Charge { budget, size } }
+        Self { messages: messages.into_iter(), _charge: Charge::new(budget, size) }
     }
 }
 

@@ -9,6 +9,7 @@ use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, La
 use vsrlog_core::types::ClusterId;
 
 use super::Context;
+use super::reassembly::{PartialMessage, STALL_TIMEOUT};
 use crate::profile::get_lane_limits;
 
 /// The error code of a stream that failed a check.
@@ -27,6 +28,10 @@ pub(super) enum FramingError {
     ForbiddenStream(u8),
     #[error("a message of lane {actual:?} arrived on lane {expected:?}")]
     WrongLane { expected: Lane, actual: Lane },
+    #[error("the stream ended inside a message")]
+    Truncated,
+    #[error("the body of a message made no progress for {STALL_TIMEOUT:?}")]
+    Stalled,
 }
 
 pub(super) fn require_lane(message: Message, expected: Lane) -> Result<Message, FramingError> {
@@ -114,9 +119,7 @@ pub(super) struct StreamDecoder {
     lane: Option<Lane>,
     header_bytes: [u8; HEADER_SIZE],
     header_size: usize,
-    /// A verified header and the part of its body that has arrived. Each body has an allocation
-    /// of its own, so retaining a message retains nothing else.
-    partial_message: Option<(Header, Vec<u8>)>,
+    pub(super) partial_message: Option<PartialMessage>,
 }
 
 impl StreamDecoder {
@@ -129,7 +132,7 @@ impl StreamDecoder {
     }
 
     pub(super) fn has_partial_message(&self) -> bool {
-        self.partial_message.is_some()
+        self.partial_message.is_some() || self.header_size > 0
     }
 
     /// Consumes `bytes`, and appends the messages that they complete to `messages`. Returns the
@@ -152,7 +155,7 @@ impl StreamDecoder {
             }
         };
         loop {
-            let (header, body) = match &mut self.partial_message {
+            let partial = match &mut self.partial_message {
                 Some(partial_message) => partial_message,
                 None => {
                     let part = take_prefix(&mut bytes, HEADER_SIZE - self.header_size);
@@ -163,13 +166,10 @@ impl StreamDecoder {
                     }
                     self.header_size = 0;
                     let header = Header::decode(&self.header_bytes, cluster_id)?;
-                    let body = match &context.body_pool {
-                        Some(pool) => pool.allocate_buffer(header.get_body_size()),
-                        None => Vec::with_capacity(header.get_body_size()),
-                    };
-                    self.partial_message.insert((header, body))
+                    self.partial_message.insert(PartialMessage::new(header, context))
                 }
             };
+            let PartialMessage { header, body, .. } = partial;
             body.extend_from_slice(take_prefix(&mut bytes, header.get_body_size() - body.len()));
             if body.len() < header.get_body_size() {
                 return Ok(());

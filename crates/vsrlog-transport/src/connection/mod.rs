@@ -8,6 +8,7 @@ mod credit;
 mod framing;
 mod greeting;
 mod prober;
+mod reassembly;
 mod receiver;
 
 use std::mem;
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub(crate) profile: Profile,
     pub(crate) counters: Arc<Counters>,
     pub(crate) inbound_budget: Arc<Budget>,
+    pub(crate) reassembly_budget: Arc<Budget>,
     pub(crate) body_pool: Option<BodyPool>,
     /// The number of connections for which [`Connection::is_awaiting_ack`] holds.
     pub(crate) awaiting_connection_count: u32,
@@ -136,7 +138,9 @@ impl Connection {
         self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
     }
 
-    pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity) {
+    pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {
+        self.receiver.window_bytes = window_bytes;
+        window_bytes.inspect(|&window| self.quic.set_receive_window(window.into()));
         self.phase = Phase::Established { link, peer: peer.to_client_identity() };
         if self.target.is_none() {
             greeting::send_greeting(&mut self.quic, self.owner.cluster_id);
@@ -258,7 +262,9 @@ impl Connection {
             Phase::Established { .. } => self.prober.get_deadline(self.quic.rtt()),
             Phase::Closed => None,
         };
-        [own_deadline, self.deferred_ack_at, self.quic.poll_timeout()].into_iter().flatten().min()
+        let stalled_at = self.receiver.get_stall_deadline();
+        let deadlines = [own_deadline, stalled_at, self.deferred_ack_at, self.quic.poll_timeout()];
+        deadlines.into_iter().flatten().min()
     }
 
     fn handle_events(&mut self) -> Result<(), ConnectionError> {

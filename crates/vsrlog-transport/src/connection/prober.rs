@@ -119,6 +119,7 @@ impl Prober {
     pub(super) fn handle_sent(&mut self, now: Instant, statistics: &ConnectionStats) {
         let frames = &statistics.frame_tx;
         let reliable_frame_count = frames.stream
+            + frames.max_data
             + frames.max_stream_data
             + frames.max_streams_uni
             + frames.stop_sending

@@ -1,6 +1,7 @@
 //! The inbound half of a connection: from QUIC streams and datagrams to batches of messages.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use quinn_proto::{Dir, ReadError, StreamId};
 use vsrlog_core::message::{Lane, Message};
@@ -9,6 +10,7 @@ use vsrlog_core::types::ClusterId;
 use super::Context;
 use super::credit::{Budget, MessageBatch};
 use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_lane};
+use super::reassembly::PartialMessage;
 use crate::profile::get_lane_limits;
 
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
@@ -31,6 +33,8 @@ pub(super) struct Receiver {
     streams: Vec<(StreamId, StreamDecoder)>,
     budgets: Vec<(Lane, Arc<Budget>)>,
     rejected_count: u64,
+    /// The connection's receive window, if it has one beside those of its streams.
+    pub(super) window_bytes: Option<u32>,
     /// Whether the last turn read a burst of a message whose remainder is about to arrive.
     pub(super) is_inside_burst: bool,
 }
@@ -68,7 +72,10 @@ impl Receiver {
         self.is_inside_burst = false;
         for index in (0..self.streams.len()).rev() {
             let lane = self.streams[index].1.get_lane();
-            if lane.is_some_and(|lane| !self.get_budget(lane, context).has_room()) {
+            let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room());
+            let mut partial = self.streams[index].1.partial_message.as_mut();
+            if is_full || partial.as_mut().is_some_and(|it| !it.try_allocate(context)) {
+                partial.into_iter().for_each(PartialMessage::suspend_stall_timer);
                 backlog.is_blocked = true;
                 continue;
             }
@@ -85,6 +92,11 @@ impl Receiver {
         backlog
     }
 
+    pub(super) fn get_stall_deadline(&self) -> Option<Instant> {
+        let partials = self.streams.iter().filter_map(|(_, it)| it.partial_message.as_ref());
+        partials.filter_map(PartialMessage::get_stall_deadline).min()
+    }
+
     fn read_stream(
         &mut self,
         index: usize,
@@ -97,13 +109,16 @@ impl Receiver {
         let mut stream = quic.recv_stream(*stream);
         let Ok(mut chunks) = stream.read(true) else { return StreamState::Ended };
         let (mut messages, mut message_bytes, mut read_bytes) = (Vec::new(), 0, 0);
-        let state = loop {
+        let mut state = loop {
             // The byte that names the lane is read alone, so that the lane's budget applies to
             // all of the stream.
             let is_lane_known = decoder.get_lane().is_some();
             let bytes = match chunks.next(if is_lane_known { READ_QUANTUM_BYTES } else { 1 }) {
                 Ok(Some(chunk)) => chunk.bytes,
                 Err(ReadError::Blocked) => break StreamState::Drained,
+                Ok(None) | Err(ReadError::Reset(_)) if decoder.has_partial_message() => {
+                    break StreamState::Failed(FramingError::Truncated);
+                }
                 Ok(None) | Err(ReadError::Reset(_)) => break StreamState::Ended,
             };
             read_bytes += bytes.len();
@@ -112,11 +127,18 @@ impl Receiver {
             {
                 break StreamState::Failed(error);
             }
-            if !is_lane_known || read_bytes >= READ_QUANTUM_BYTES {
+            let is_waiting = decoder.partial_message.as_ref().is_some_and(|it| !it.is_allocated());
+            if !is_lane_known || is_waiting || read_bytes >= READ_QUANTUM_BYTES {
                 break StreamState::Readable;
             }
         };
         let _ = chunks.finalize();
+        if let Some(partial) = &mut decoder.partial_message {
+            self.window_bytes.inspect(|&window| partial.extend_window(quic, window));
+            if partial.poll_stalled(Instant::now()) && matches!(state, StreamState::Drained) {
+                state = StreamState::Failed(FramingError::Stalled);
+            }
+        }
         self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.has_partial_message();
         if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
             deliver(MessageBatch::new(messages, message_bytes, self.get_budget(lane, context)));

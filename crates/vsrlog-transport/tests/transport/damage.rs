@@ -1,112 +1,15 @@
-//! Invalid bytes above TLS. `RawClient` follows `docs/wire-format.md` and shares no transport code.
+//! Invalid bytes above TLS.
 
-use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::net::UdpSocket;
 
-use quinn_proto::crypto::rustls::QuicClientConfig;
-use quinn_proto::{
-    ClientConfig, Connection, ConnectionId, DatagramEvent, Dir, Endpoint, Event, StreamEvent,
-    StreamId,
-};
-use quinn_udp::{Transmit, UdpSocketState};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use quinn_proto::{Dir, Event};
+use quinn_udp::UdpSocketState;
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::message::{HEADER_SIZE, PROTOCOL_VERSION};
+use vsrlog_core::message::HEADER_SIZE;
 use vsrlog_core::types::{ClusterId, ReplicaId};
-use vsrlog_transport::Identity;
 
+use crate::raw_client::*;
 use crate::support::*;
-
-const BULK_ROUTE: u8 = 15;
-const CLIENT_ROUTE: u8 = 16;
-const CONTROL_STREAM: u8 = 0;
-const FROM_CLIENT_STREAM: u8 = 3;
-
-struct RawClient {
-    socket: UdpSocket,
-    endpoint: Endpoint,
-    connection: Connection,
-    /// If set, each packet follows one of route 0 in an offloaded batch, which is routed as a unit.
-    offload: Option<UdpSocketState>,
-}
-
-impl RawClient {
-    /// Completes TLS with a client certificate and sends the greeting.
-    fn connect(cluster: &Cluster, address: SocketAddr, route: u8) -> Self {
-        let issued = cluster.authority.issue_certificate(&Identity::Client("raw".into())).unwrap();
-        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add(parse(cluster.authority.get_certificate_pem())).unwrap();
-        let key = PrivateKeyDer::from_pem_slice(issued.private_key_pem.as_bytes()).unwrap();
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![parse(&issued.certificate_pem)], key)
-            .unwrap();
-        tls.alpn_protocols = vec![b"vsrlog".into()];
-        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-        config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&[route; 9])));
-        let mut endpoint = Endpoint::new(Arc::default(), None, false, None);
-        let (_, connection) =
-            endpoint.connect(Instant::now(), config, address, "vsrlog.internal").unwrap();
-        let socket = UdpSocket::bind(ANY_PORT).unwrap();
-        socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
-
-        let mut client = Self { socket, endpoint, connection, offload: None };
-        client.run_until(|event| matches!(event, Some(Event::Connected)));
-        client.send_stream(Dir::Bi, &[&PROTOCOL_VERSION.to_le_bytes(), &cluster.id.0]);
-        client
-    }
-
-    fn send_stream(&mut self, direction: Dir, parts: &[&[u8]]) -> StreamId {
-        let mut stream = self.connection.streams().open(direction);
-        while stream.is_none() {
-            self.run_until(|event| {
-                matches!(event, Some(Event::Stream(StreamEvent::Available { .. })))
-            });
-            stream = self.connection.streams().open(direction);
-        }
-        let (stream, bytes) = (stream.unwrap(), parts.concat());
-        assert_eq!(self.connection.send_stream(stream).write(&bytes), Ok(bytes.len()));
-        stream
-    }
-
-    fn send_packet(&self, packet: &[u8], destination: SocketAddr) {
-        let Some(offload) = &self.offload else {
-            self.socket.send_to(packet, destination).unwrap();
-            return;
-        };
-        let contents = &[&vec![0; packet.len()], packet].concat();
-        let segment_size = Some(packet.len());
-        let batch = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-        offload.try_send((&self.socket).into(), &batch).unwrap();
-    }
-
-    fn run_until(&mut self, mut is_done: impl FnMut(Option<Event>) -> bool) {
-        wait_until(|| {
-            let (mut output, mut input) = (Vec::new(), [0; 2048]);
-            self.connection.handle_timeout(Instant::now());
-            while let Some(transmit) = self.connection.poll_transmit(Instant::now(), 1, &mut output)
-            {
-                self.send_packet(&output, transmit.destination);
-                output.clear();
-            }
-            while let Ok((size, source)) = self.socket.recv_from(&mut input) {
-                let (now, packet) = (Instant::now(), input[..size].into());
-                if let Some(DatagramEvent::ConnectionEvent(_, event)) =
-                    self.endpoint.handle(now, source, None, None, packet, &mut output)
-                {
-                    self.connection.handle_event(event);
-                }
-            }
-            is_done(self.connection.poll())
-        });
-    }
-}
 
 #[test]
 fn invalid_streams_are_counted_and_stopped_and_the_connection_survives() {
@@ -135,8 +38,7 @@ fn invalid_streams_are_counted_and_stopped_and_the_connection_survives() {
     ];
     for (count, (tag, bytes)) in (1..).zip(invalid_streams) {
         let stream = client.send_stream(Dir::Uni, &[&[tag], &bytes, &valid]);
-        client.run_until(|event| matches!(event, Some(Event::Stream(StreamEvent::Stopped { .. }))));
-        client.connection.send_stream(stream).reset(1u32.into()).unwrap();
+        client.wait_until_stopped(stream);
         assert_eq!(replica.transport.get_statistics().rejected_message_count, count);
     }
 
@@ -144,6 +46,36 @@ fn invalid_streams_are_counted_and_stopped_and_the_connection_survives() {
     assert!(replica.events.is_empty());
     client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &valid]);
     client.run_until(|_| !replica.events.is_empty());
+    assert_eq!(replica.receive_messages(1), [create_request(1, 100)]);
+}
+
+#[test]
+fn stream_that_ends_inside_a_message_is_counted() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+    let valid = create_request(1, 100).encode(cluster.id);
+    for (count, size) in (1..).zip([1, HEADER_SIZE, valid.len() - 1]) {
+        let stream = client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &valid[..size]]);
+        client.connection.send_stream(stream).finish().unwrap();
+        client.run_until(|_| replica.transport.get_statistics().rejected_message_count == count);
+    }
+    replica.wait_for_client();
+    assert!(replica.events.is_empty());
+}
+
+#[test]
+fn body_that_never_completes_is_rejected_and_the_connection_survives() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+    let header = &create_request(0, 1 << 20).encode(cluster.id)[..HEADER_SIZE];
+    let valid = create_request(1, 100).encode(cluster.id);
+    let stream = client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], header, &valid]);
+    client.wait_until_stopped(stream);
+    assert_eq!(replica.transport.get_statistics().rejected_message_count, 1);
+    client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &valid]);
+    client.run_until(|_| replica.events.len() == 2);
     assert_eq!(replica.receive_messages(1), [create_request(1, 100)]);
 }
 

@@ -1,9 +1,11 @@
 //! Queues are bounded, and one full queue does not block another.
 
-use vsrlog_core::message::{Lane, Message, Payload};
+use quinn_proto::{Dir, Side, StreamId};
+use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{MessageBatch, ReplicaEvent};
 
+use crate::raw_client::*;
 use crate::support::*;
 
 const MIB: usize = 1 << 20;
@@ -15,6 +17,12 @@ fn receive_batch(replica: &Replica) -> MessageBatch {
         }
         _ => None,
     })
+}
+
+fn start_with_one_client_thread(cluster: &Cluster) -> Replica {
+    let mut config = cluster.configure_replica(0, &[]);
+    config.client_thread_count = 1;
+    Replica::start(config)
 }
 
 #[test]
@@ -90,9 +98,7 @@ fn client_that_does_not_read_is_disconnected_and_others_are_served() {
 #[test]
 fn flooding_client_is_limited_to_its_share() {
     let cluster = Cluster::new();
-    let mut config = cluster.configure_replica(0, &[]);
-    config.client_thread_count = 1;
-    let replica = Replica::start(config);
+    let replica = start_with_one_client_thread(&cluster);
     let (flooder, _) = cluster.connect_client(&replica, replica.get_address());
     let (client, _) = cluster.connect_client(&replica, replica.get_address());
     let request = create_request(1, MIB);
@@ -107,6 +113,56 @@ fn flooding_client_is_limited_to_its_share() {
     }
     drop(batches);
     assert_eq!(replica.receive_messages(96).len(), 96);
+}
+
+#[test]
+fn stalled_bodies_are_bounded_and_block_other_clients_only_until_they_are_rejected() {
+    let cluster = Cluster::new();
+    let replica = start_with_one_client_thread(&cluster);
+    let (client, _) = cluster.connect_client(&replica, replica.get_address());
+    let marker = create_request(0, 1).encode(cluster.id);
+    let header = &create_request(1, 8 * MIB).encode(cluster.id)[..HEADER_SIZE];
+    // Their headers claim the whole budget of 128 MiB. The marker shows that one has been read.
+    let start_stalled_client = |_| {
+        let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+        client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &marker, header]);
+        client.run_until(|_| replica.events.len() == 2);
+        replica.receive_messages(1);
+        client
+    };
+    let _stalled_clients: Vec<_> = (0..16).map(start_stalled_client).collect();
+
+    for request in [create_request(2, 1000), create_request(3, MIB)] {
+        client.transport.send_to_replica(ReplicaId(0), request.clone());
+        assert_eq!(replica.receive_messages(1), [request]);
+    }
+    let get_rejected_count = || replica.transport.get_statistics().rejected_message_count;
+    assert!(get_rejected_count() > 0, "a large body was allocated beyond the budget");
+    wait_until(|| get_rejected_count() == 16);
+}
+
+#[test]
+fn client_among_many_has_a_small_window_that_a_large_body_extends() {
+    let cluster = Cluster::new();
+    let replica = start_with_one_client_thread(&cluster);
+    let config = cluster.configure_client(&[replica.get_address()]);
+    let _idle_clients: Vec<_> = (0..511).map(|_| cluster.start_client(config.clone())).collect();
+    replica.wait_for_connections(511);
+    // The replica reads no more of the greeting's stream, so what fits into it is the window.
+    let fill_window = |first_bytes: &[u8], min_size| {
+        let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+        client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], first_bytes]);
+        let (stream, mut size) = (StreamId::new(Side::Client, Dir::Bi, 0), 0);
+        wait_until(|| {
+            client.run_until(|_| true);
+            size += client.connection.send_stream(stream).write(&vec![0; 2 * MIB]).unwrap_or(0);
+            size >= min_size
+        });
+        size
+    };
+    assert!(fill_window(&[], MIB / 4) <= MIB / 2);
+    let header = &create_request(1, MIB).encode(cluster.id)[..HEADER_SIZE];
+    assert!(fill_window(header, MIB - 1024) <= MIB);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod certificates;
 mod damage;
 mod delivery;
 mod limits;
+mod raw_client;
 mod recovery;
 mod relay;
 mod support;
