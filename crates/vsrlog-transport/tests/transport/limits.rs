@@ -122,23 +122,23 @@ fn stalled_bodies_are_bounded_and_block_other_clients_only_until_they_are_reject
     let (client, _) = cluster.connect_client(&replica, replica.get_address());
     let marker = create_request(0, 1).encode(cluster.id);
     let header = &create_request(1, 8 * MIB).encode(cluster.id)[..HEADER_SIZE];
-    // Their headers claim the whole budget of 128 MiB. The marker shows that one has been read.
-    let start_stalled_client = |_| {
+    let run_stalled_client = || {
         let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
-        client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &marker, header]);
-        client.run_until(|_| replica.events.len() == 2);
-        replica.receive_messages(1);
-        client
+        let stream = client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &marker, header]);
+        client.wait_until_stopped(stream);
     };
-    let _stalled_clients: Vec<_> = (0..16).map(start_stalled_client).collect();
-
-    for request in [create_request(2, 1000), create_request(3, MIB)] {
-        client.transport.send_to_replica(ReplicaId(0), request.clone());
-        assert_eq!(replica.receive_messages(1), [request]);
-    }
     let get_rejected_count = || replica.transport.get_statistics().rejected_message_count;
-    assert!(get_rejected_count() > 0, "a large body was allocated beyond the budget");
-    wait_until(|| get_rejected_count() == 16);
+    std::thread::scope(|scope| {
+        // Their headers claim the whole budget of 128 MiB. A marker shares a packet with each.
+        (0..16).for_each(|_| drop(scope.spawn(run_stalled_client)));
+        replica.receive_messages(16);
+        for request in [create_request(2, 1000), create_request(3, MIB)] {
+            client.transport.send_to_replica(ReplicaId(0), request.clone());
+            assert_eq!(replica.receive_messages(1), [request]);
+        }
+        assert!(get_rejected_count() > 0, "a large body was allocated beyond the budget");
+    });
+    assert_eq!(get_rejected_count(), 16);
 }
 
 #[test]

@@ -47,7 +47,9 @@ impl RawClient {
             .unwrap();
         tls.alpn_protocols = vec![b"vsrlog".into()];
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-        config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&[route; 9])));
+        config.initial_dst_cid_provider(Arc::new(move || {
+            ConnectionId::new(&[&[route][..], &fastrand::u64(..).to_le_bytes()].concat())
+        }));
         let mut endpoint = Endpoint::new(Arc::default(), None, false, None);
         let (_, connection) =
             endpoint.connect(Instant::now(), config, address, "vsrlog.internal").unwrap();
