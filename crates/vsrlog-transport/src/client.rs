@@ -22,7 +22,7 @@ use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
 use crate::driver::{Driver, DriverConfig, NextStep};
 use crate::error::{ConnectionError, TransportError};
-use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_addresses};
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_address, validate_addresses};
 use crate::mailbox::{Command, Mailbox};
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::allocate_client_route;
@@ -37,8 +37,9 @@ const TIME_SLICE: Duration = Duration::from_micros(200);
 pub struct ClientTransportConfig {
     /// The cluster. Replicas and messages of any other cluster are rejected.
     pub cluster_id: ClusterId,
-    /// The address of each replica, indexed by id.
-    pub replica_addresses: Vec<SocketAddr>,
+    /// The address of each replica, indexed by id. One that is `None` is not dialed until
+    /// [`ClientTransport::set_replica_address`].
+    pub replica_addresses: Vec<Option<SocketAddr>>,
     /// The credentials of a client or an operator.
     pub credentials: Credentials,
     /// Packet and buffer sizes.
@@ -49,9 +50,10 @@ impl ClientTransportConfig {
     /// Returns a configuration with default network options.
     pub fn new(
         cluster_id: ClusterId,
-        replica_addresses: Vec<SocketAddr>,
+        replica_addresses: Vec<impl Into<Option<SocketAddr>>>,
         credentials: Credentials,
     ) -> Self {
+        let replica_addresses = replica_addresses.into_iter().map(Into::into).collect();
         Self { cluster_id, replica_addresses, credentials, network: NetworkOptions::default() }
     }
 
@@ -189,6 +191,7 @@ pub struct ClientTransport {
     socket: Arc<SharedSocket>,
     /// One for each replica, in the order of their ids.
     links: Range<LinkId>,
+    owner: Arc<LinkOwner>,
     counters: Arc<Counters>,
 }
 
@@ -219,11 +222,25 @@ impl ClientTransport {
         };
         let ClientTransportConfig { cluster_id, credentials, replica_addresses, .. } = config;
         let owner = Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) });
-        for (link, address) in links.clone().zip(replica_addresses) {
-            let (replica, owner) = (to_replica(link), owner.clone());
-            socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
+        let transport = Self { socket, links, owner, counters: state.counters.clone() };
+        for (id, address) in (0..).zip(replica_addresses) {
+            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
         }
-        Ok(Self { socket, links, counters: state.counters.clone() })
+        Ok(transport)
+    }
+
+    /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
+    /// dial in progress ends within a second. The address must be of the same kind as the initial
+    /// one, if there was one: IPv4 or IPv6, and loopback or not.
+    pub fn set_replica_address(
+        &self,
+        replica: ReplicaId,
+        address: SocketAddr,
+    ) -> Result<(), TransportError> {
+        validate_address(replica, address, self.links.clone().count())?;
+        let (link, owner) = (self.links.start + LinkId::from(replica.0), self.owner.clone());
+        self.socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
+        Ok(())
     }
 
     /// Queues `message` for `replica`. Never blocks, and may be called from any thread. The

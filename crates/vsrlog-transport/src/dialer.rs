@@ -6,6 +6,7 @@
 //! and disconnected links thus cost almost nothing, and all of them notice a restart promptly.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,8 @@ pub(crate) enum DialAction {
 
 struct Link {
     target: DialTarget,
+    /// Replaces the address of `target` when its current dial or connection ends.
+    next_address: SocketAddr,
     /// The last error that the owner was told, so that retries do not repeat it.
     reported_error: Option<ConnectionError>,
 }
@@ -57,10 +60,20 @@ impl Dialer {
         Self { links, destinations, delayed, probe_interval, probe_at: now, may_dial: false }
     }
 
+    /// Adds a link, or changes its address. An established connection stays, because its peer is
+    /// authenticated.
     pub(crate) fn add_link(&mut self, target: DialTarget) {
-        self.destinations.entry(target.address).or_default().waiting.push_back(target.link);
-        self.links.insert(target.link, Link { target, reported_error: None });
-        self.may_dial = true;
+        let (id, next_address) = (target.link, target.address);
+        if let Some((link, destination)) = self.get_link(id) {
+            let is_changed = mem::replace(&mut link.next_address, next_address) != next_address;
+            if !is_changed || !destination.waiting.contains(&id) {
+                return;
+            }
+            destination.waiting.retain(|&other| other != id);
+        } else {
+            self.links.insert(id, Link { target, next_address, reported_error: None });
+        }
+        self.enqueue_link(id);
     }
 
     pub(crate) fn remove_link(&mut self, id: LinkId) {
@@ -69,9 +82,7 @@ impl Dialer {
             destination.waiting.retain(|&other| other != id);
         }
         self.links.remove(&id);
-        self.destinations.retain(|_, destination| {
-            destination.waiting.len() + destination.dialing.len() + destination.connected.len() > 0
-        });
+        self.remove_unused_destinations();
     }
 
     /// Returns false if the link has been removed.
@@ -100,13 +111,13 @@ impl Dialer {
             self.delayed.insert((now + delay, id));
             return;
         }
-        destination.waiting.push_back(id);
         if is_silent && !was_connected && destination.connected.is_empty() {
             // The dial was made on behalf of all waiting links.
             for id in &self.destinations[&address].waiting {
                 self.links.get_mut(id).expect("a waiting link exists").report_error(error);
             }
         }
+        self.enqueue_link(id);
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
@@ -118,11 +129,9 @@ impl Dialer {
         let mut actions = Vec::new();
         while let Some(&(_, id)) = self.delayed.first().filter(|(dial_at, _)| *dial_at <= now) {
             self.delayed.pop_first();
-            if let Some((_, destination)) = self.get_link(id) {
-                destination.waiting.push_back(id);
-            }
+            self.enqueue_link(id);
         }
-        if std::mem::take(&mut self.may_dial) {
+        if mem::take(&mut self.may_dial) {
             for destination in self.destinations.values_mut() {
                 let limit = if destination.is_reachable { MAX_HANDSHAKE_COUNT } else { 1 };
                 while destination.dialing.len() < limit
@@ -136,13 +145,30 @@ impl Dialer {
         if now >= self.probe_at {
             self.probe_at = now + self.probe_interval;
             for destination in self.destinations.values_mut() {
-                let is_restarted = std::mem::take(&mut destination.may_have_restarted);
+                let is_restarted = mem::take(&mut destination.may_have_restarted);
                 let links = destination.connected.iter();
                 let links = links.take(if is_restarted { usize::MAX } else { 1 });
                 actions.extend(links.map(|&id| DialAction::Probe(id, self.probe_interval / 2)));
             }
         }
         actions
+    }
+
+    /// Makes a link that is in no set of its destination wait for a dial, unless it was removed.
+    fn enqueue_link(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let previous_address = mem::replace(&mut link.target.address, link.next_address);
+        self.destinations.entry(link.next_address).or_default().waiting.push_back(id);
+        self.may_dial = true;
+        if previous_address != link.next_address {
+            self.remove_unused_destinations();
+        }
+    }
+
+    fn remove_unused_destinations(&mut self) {
+        self.destinations.retain(|_, destination| {
+            destination.waiting.len() + destination.dialing.len() + destination.connected.len() > 0
+        });
     }
 
     /// Every caller changes the state of the link, which may allow a dial.

@@ -37,4 +37,4 @@ pub use error::{ConnectionError, TransportError};
 pub use moderation::WakeModerator;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
-pub use statistics::TransportStatistics;
+pub use statistics::{Counters, TransportStatistics};

@@ -40,9 +40,9 @@ pub(crate) struct DialTarget {
     pub(crate) owner: Arc<LinkOwner>,
 }
 
-/// Checks the number of replicas, and that those from `first_dialed_index` on can be dialed.
+/// Checks the number of replicas, and that those known from `first_dialed_index` on can be dialed.
 pub(crate) fn validate_addresses(
-    addresses: &[SocketAddr],
+    addresses: &[Option<SocketAddr>],
     first_dialed_index: usize,
 ) -> Result<(), TransportError> {
     if !(1..=MAX_REPLICA_COUNT).contains(&addresses.len()) {
@@ -51,12 +51,22 @@ pub(crate) fn validate_addresses(
             addresses.len()
         )));
     }
-    for (index, address) in addresses.iter().enumerate().skip(first_dialed_index) {
-        if address.port() == 0 || address.ip().is_unspecified() {
-            return Err(TransportError::InvalidConfig(format!(
-                "replica {index} has address {address}, expected a specific IP address and port"
-            )));
-        }
-    }
-    Ok(())
+    (0..).zip(addresses).skip(first_dialed_index).try_for_each(|(id, address)| {
+        address.map_or(Ok(()), |address| validate_address(ReplicaId(id), address, addresses.len()))
+    })
+}
+
+pub(crate) fn validate_address(
+    replica: ReplicaId,
+    address: SocketAddr,
+    replica_count: usize,
+) -> Result<(), TransportError> {
+    let problem = if replica.to_index() >= replica_count {
+        format!("replica {replica} does not exist among {replica_count} replicas")
+    } else if address.port() == 0 || address.ip().is_unspecified() {
+        format!("replica {replica} has address {address}, expected a specific IP address and port")
+    } else {
+        return Ok(());
+    };
+    Err(TransportError::InvalidConfig(problem))
 }

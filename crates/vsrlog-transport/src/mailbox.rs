@@ -19,6 +19,7 @@ pub(crate) enum Command {
     SendToAll(Message),
     /// A packet that arrived on another driver's socket.
     Receive(Packet),
+    /// Adds a link, or changes the address of its next dial.
     AddLink(DialTarget),
     RemoveLink(LinkId),
     /// Checks now whether the link's connection is alive.

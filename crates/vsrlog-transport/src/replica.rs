@@ -22,7 +22,7 @@ use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
 use crate::error::{ConnectionError, TransportError};
-use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_addresses};
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_address, validate_addresses};
 use crate::mailbox::{Command, Mailbox};
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::{BULK_ROUTE, RoutingTable};
@@ -42,7 +42,8 @@ pub struct ReplicaTransportConfig {
     /// The UDP address on which replicas and clients are accepted.
     pub listen_address: SocketAddr,
     /// The address to dial for each replica, indexed by id. Only those above `replica_id` are used.
-    pub replica_addresses: Vec<SocketAddr>,
+    /// One that is `None` is not dialed until [`ReplicaTransport::set_replica_address`].
+    pub replica_addresses: Vec<Option<SocketAddr>>,
     /// The credentials of `replica_id`.
     pub credentials: Credentials,
     /// The number of threads for clients, 1 to 16. The default is one per 5 cores, at most 6.
@@ -59,7 +60,7 @@ impl ReplicaTransportConfig {
         cluster_id: ClusterId,
         replica_id: ReplicaId,
         listen_address: SocketAddr,
-        replica_addresses: Vec<SocketAddr>,
+        replica_addresses: Vec<impl Into<Option<SocketAddr>>>,
         credentials: Credentials,
     ) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -67,7 +68,7 @@ impl ReplicaTransportConfig {
             cluster_id,
             replica_id,
             listen_address,
-            replica_addresses,
+            replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
             credentials,
             client_thread_count: (core_count / 5).clamp(1, 6) as u8,
             max_clients_per_thread: 16_384,
@@ -133,6 +134,8 @@ pub struct ReplicaTransport {
     /// One for each replica with a higher id.
     dialers: Vec<Worker>,
     bulk_dialer: Worker,
+    /// The owners of the links of `dialers` and of `bulk_dialer`.
+    dial_owners: [Arc<LinkOwner>; 2],
     local_address: SocketAddr,
     counters: Arc<Counters>,
     body_pool: BodyPool,
@@ -150,20 +153,45 @@ impl ReplicaTransport {
         let routing_table = RoutingTable { replica, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
         let create_workers = |count| (0..count).map(|_| Worker::new()).collect::<Result<_, _>>();
+        let bulk_dialer = Worker::new()?;
+        let bulk_mailbox = bulk_dialer.mailbox.clone();
+        let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
         let mut transport = Self {
             routing_table,
             acceptors: create_workers(sockets.len())?,
             dialers: create_workers(config.replica_addresses.len() - replica.to_index() - 1)?,
-            bulk_dialer: Worker::new()?,
+            bulk_dialer,
+            dial_owners: [Profile::Replica, Profile::Bulk].map(create_owner),
             local_address: sockets[0].get_local_address(),
             counters: Arc::default(),
             body_pool: BodyPool::start()?,
         };
-        let bulk_mailbox = transport.bulk_dialer.mailbox.clone();
-        let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
         transport.start_acceptors(&config, sockets, &sink, create_owner)?;
-        transport.start_dialers(&config, &sink, create_owner)?;
+        transport.start_dialers(&config, &sink)?;
+        for (id, address) in (0..).zip(&config.replica_addresses) {
+            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
+        }
         Ok(transport)
+    }
+
+    /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
+    /// dial in progress ends within a second. The address must be of the same kind as the initial
+    /// one, if there was one: IPv4 or IPv6, and loopback or not.
+    pub fn set_replica_address(
+        &self,
+        replica: ReplicaId,
+        address: SocketAddr,
+    ) -> Result<(), TransportError> {
+        let first_index = self.routing_table.replica.to_index() + 1;
+        // A replica with a lower id dials this one.
+        let Some(index) = replica.to_index().checked_sub(first_index) else { return Ok(()) };
+        validate_address(replica, address, first_index + self.dialers.len())?;
+        let workers = [&self.dialers[index], &self.bulk_dialer];
+        for (worker, owner) in workers.into_iter().zip(self.dial_owners.clone()) {
+            let target = DialTarget { link: replica.0.into(), replica, address, owner };
+            worker.mailbox.push_command(Command::AddLink(target));
+        }
+        Ok(())
     }
 
     /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
@@ -202,6 +230,11 @@ impl ReplicaTransport {
     /// Returns the counters of all connections.
     pub fn get_statistics(&self) -> TransportStatistics {
         self.counters.get_statistics()
+    }
+
+    /// Returns the source of [`Self::get_statistics`], which may outlive the transport.
+    pub fn get_counters(&self) -> Arc<Counters> {
+        self.counters.clone()
     }
 
     fn get_client_workers(&self) -> &[Worker] {
@@ -257,19 +290,10 @@ impl ReplicaTransport {
         &mut self,
         config: &ReplicaTransportConfig,
         sink: &Sink,
-        create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
     ) -> Result<(), TransportError> {
         let start_dialer = |worker: &mut Worker, name, profile, route, peers: Range<usize>| {
-            let local_address = select_dial_address(&config.replica_addresses[peers.clone()]);
+            let local_address = select_dial_address(&config.replica_addresses[peers]);
             let socket = PacketSocket::bind(local_address, config.network, |_| Ok(()))?;
-            for index in peers {
-                worker.mailbox.push_command(Command::AddLink(DialTarget {
-                    link: index as LinkId,
-                    replica: ReplicaId(index as u8),
-                    address: config.replica_addresses[index],
-                    owner: create_owner(profile),
-                }));
-            }
             let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
             let (options, acceptor, body_pool) =
                 (config.network, None, Some(self.body_pool.clone()));

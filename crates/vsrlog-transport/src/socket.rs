@@ -158,9 +158,17 @@ impl PacketSocket {
     }
 }
 
-/// Returns the narrowest local address from which all `destinations` are reachable.
-pub(crate) fn select_dial_address(destinations: &[SocketAddr]) -> SocketAddr {
-    let are_all = |predicate: fn(IpAddr) -> bool| destinations.iter().all(|it| predicate(it.ip()));
+/// Returns the narrowest local address from which all `destinations` are reachable. An unknown
+/// one may have any address of a family that this host supports.
+pub(crate) fn select_dial_address(destinations: &[Option<SocketAddr>]) -> SocketAddr {
+    if destinations.contains(&None) {
+        let has_ipv6 = Socket::new(Domain::IPV6, Type::DGRAM, None).is_ok();
+        let ip: IpAddr =
+            if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        return SocketAddr::new(ip, 0);
+    }
+    let are_all =
+        |predicate: fn(IpAddr) -> bool| destinations.iter().flatten().all(|it| predicate(it.ip()));
     let ip: IpAddr = if are_all(|ip| ip.is_ipv4() && ip.is_loopback()) {
         Ipv4Addr::LOCALHOST.into()
     } else if are_all(|ip| ip.is_ipv4()) {

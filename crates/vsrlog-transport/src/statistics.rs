@@ -18,11 +18,13 @@ macro_rules! define_counters {
         #[non_exhaustive]
         pub struct TransportStatistics { $($(#[$attribute])* pub $name: u64,)* }
 
+        /// The live counters of a transport.
         #[derive(Default)]
-        pub(crate) struct Counters { $(pub(crate) $name: Counter,)* }
+        pub struct Counters { $(pub(crate) $name: Counter,)* }
 
         impl Counters {
-            pub(crate) fn get_statistics(&self) -> TransportStatistics {
+            /// Returns their current values.
+            pub fn get_statistics(&self) -> TransportStatistics {
                 TransportStatistics { $($name: self.$name.0.load(Ordering::Relaxed),)* }
             }
         }

@@ -35,7 +35,9 @@ pub use vsrlog_core::types::{
 pub use vsrlog_core::{
     Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
 };
-pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+pub use vsrlog_transport::{
+    CertificateError, ConnectionError, TransportError, TransportStatistics,
+};
 
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,

@@ -6,7 +6,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use vsrlog::{Replica, ReplicaStatus, Role, Standing};
+use vsrlog::{Replica, ReplicaStatus, Role, Standing, TransportStatistics};
 
 pub(super) const METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -17,6 +17,7 @@ pub(super) fn format_metrics(replica: Option<&Replica>, is_ready: bool) -> Strin
     registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
     if let Some(replica) = replica {
         register_status(&mut registry, &replica.get_status());
+        register_transport(&mut registry, &replica.get_transport_statistics());
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string succeeds");
@@ -57,6 +58,21 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("state_transfers", "The checkpoints that it has begun to fetch", status.transfer_count),
         ("repair_requests", "Its requests for ranges of the log", status.repair_request_count),
     ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_transport(registry: &mut Registry, totals: &TransportStatistics) {
+    #[rustfmt::skip]
+    let counters = [
+        ("rejected_messages", "The damaged, truncated or forbidden messages that it received", totals.rejected_message_count),
+        ("dropped_messages", "The messages that it dropped for a full queue or an absent peer", totals.dropped_message_count),
+        ("established_connections", "The connections that it has established", totals.established_connection_count),
+        ("refused_connections", "The connections refused for a certificate, id, version or limit", totals.refused_connection_count),
+        ("slow_clients", "The clients that it disconnected for not reading", totals.slow_client_count),
+        ("lost_packets", "The packets that it sent and that were lost", totals.lost_packet_count),
+    ];
+    for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
 }

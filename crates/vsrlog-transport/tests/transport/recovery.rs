@@ -140,6 +140,32 @@ fn idle_clients_reconnect_after_a_silent_restart() {
 }
 
 #[test]
+fn unknown_and_changed_addresses_are_dialed_once_they_are_set() {
+    let cluster = Cluster::new();
+    let mut config = cluster.configure_replica(0, &[ANY_PORT]);
+    config.replica_addresses[1] = None;
+    let dialer = Replica::start(config);
+    let mut config = cluster.configure_client(&[]);
+    config.replica_addresses = vec![None; 2];
+    let clients: Vec<_> = (0..20).map(|_| cluster.start_client(config.clone())).collect();
+    let mut acceptor = cluster.start_replica(1, &[]);
+    for round in 1..=3 {
+        acceptor = acceptor.restart();
+        dialer.transport.set_replica_address(ReplicaId(1), acceptor.get_address()).unwrap();
+        for client in &clients {
+            client.transport.set_replica_address(ReplicaId(1), acceptor.get_address()).unwrap();
+        }
+        clients.iter().for_each(Client::wait_until_connected);
+        dialer.wait_for_connections(2 * round);
+        assert_delivery_on_both_connections(&dialer, &acceptor, 1);
+    }
+    for (id, address) in [(1, ANY_PORT), (2, acceptor.get_address())] {
+        assert!(dialer.transport.set_replica_address(ReplicaId(id), address).is_err());
+        assert!(clients[0].transport.set_replica_address(ReplicaId(id), address).is_err());
+    }
+}
+
+#[test]
 fn narrow_link_is_not_flooded() {
     let bottleneck = Some((12.5e6, Duration::from_millis(30)));
     let (dialer, relay, acceptor) =

@@ -65,7 +65,7 @@ impl Cluster {
 
     pub(crate) fn configure_client(&self, addresses: &[SocketAddr]) -> ClientTransportConfig {
         let credentials = self.authority.issue_credentials(&Identity::Client("test".into()));
-        ClientTransportConfig::new(self.id, addresses.into(), credentials.unwrap())
+        ClientTransportConfig::new(self.id, addresses.to_vec(), credentials.unwrap())
     }
 
     pub(crate) fn start_client(&self, config: ClientTransportConfig) -> Client {

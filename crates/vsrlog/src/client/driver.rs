@@ -63,7 +63,7 @@ pub(super) struct Driver {
     state: Mutex<State>,
     pub(super) runtime: ClientRuntime,
     clock: Clock,
-    addresses: Vec<SocketAddr>,
+    addresses: Vec<Option<SocketAddr>>,
     retry_timeout: Duration,
     timer_signal: Notify,
     link_signal: Notify,
@@ -192,7 +192,7 @@ impl Driver {
                 }
                 Some(_) => deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT),
                 None if now >= deadline => {
-                    let addresses = self.addresses.clone();
+                    let addresses = self.addresses.iter().flatten().copied().collect();
                     return Err(ClientError::Unreachable { timeout, addresses });
                 }
                 None => {}
@@ -296,7 +296,7 @@ impl Driver {
 
     fn to_error(&self, links: &[Link], replica: ReplicaId) -> Option<ClientError> {
         let Link::Incompatible(cause) = links.get(replica.to_index())? else { return None };
-        let address = self.addresses[replica.to_index()];
+        let address = self.addresses[replica.to_index()]?;
         Some(ClientError::Incompatible { replica, address, cause: cause.clone() })
     }
 }

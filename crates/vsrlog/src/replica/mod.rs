@@ -29,7 +29,10 @@ use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
-use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
+use vsrlog_transport::{
+    Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
+    TransportStatistics,
+};
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
@@ -57,6 +60,7 @@ pub struct ReplicaOptions {
 pub struct Replica {
     lifecycle: Arc<Lifecycle>,
     status: Arc<Mutex<ReplicaStatus>>,
+    transport_counters: Arc<Counters>,
     _monitor: ThreadGroup,
 }
 
@@ -93,6 +97,7 @@ impl Replica {
         let (event_sender, events) = unbounded();
         let transport =
             Arc::new(start_transport(config, Arc::clone(&lifecycle), event_sender.clone())?);
+        let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
@@ -195,12 +200,17 @@ impl Replica {
             monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
             Ok(())
         })?;
-        Ok(Self { lifecycle, status, _monitor: monitor })
+        Ok(Self { lifecycle, status, transport_counters, _monitor: monitor })
     }
 
     /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.
     pub fn get_status(&self) -> ReplicaStatus {
         self.status.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Returns the totals of damaged messages, refused connections and lost packets since the start.
+    pub fn get_transport_statistics(&self) -> TransportStatistics {
+        self.transport_counters.get_statistics()
     }
 
     /// Blocks until the replica has stopped and has released its port and its directory.
