@@ -111,6 +111,7 @@ pub(crate) struct Driver {
     handshake_count: usize,
     queued_bytes: usize,
     small_packet_count: usize,
+    is_stopped: bool,
     /// Allocations that are reused between turns.
     packets: Vec<Packet>,
     commands: Vec<Command>,
@@ -168,6 +169,7 @@ impl Driver {
             handshake_count: 0,
             queued_bytes: 0,
             small_packet_count: 0,
+            is_stopped: false,
             packets: Vec::new(),
             commands: Vec::new(),
             send_buffer: Vec::new(),
@@ -200,15 +202,24 @@ impl Driver {
             packets.iter().filter(|packet| packet.bytes.len() < MIN_FULL_PACKET_BYTES).count();
         packets.drain(..).for_each(|packet| self.handle_packet(now, packet));
         self.packets = packets;
+        self.finish_turn(now, may_have_packets)
+    }
 
+    /// Runs a turn for a thread that only lends its time to send what it has queued.
+    pub(crate) fn run_turn_without_receiving(&mut self) -> NextStep {
+        self.finish_turn(Instant::now(), false)
+    }
+
+    fn finish_turn(&mut self, now: Instant, may_have_packets: bool) -> NextStep {
         let mut commands = mem::take(&mut self.commands);
         self.mailbox.take_commands(&mut commands);
         for command in commands.drain(..) {
-            if !self.handle_command(now, command) {
-                return NextStep::Stop;
-            }
+            self.is_stopped = self.is_stopped || !self.handle_command(now, command);
         }
         self.commands = commands;
+        if self.is_stopped {
+            return NextStep::Stop;
+        }
 
         while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.timers.pop_first();

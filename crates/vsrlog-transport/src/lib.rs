@@ -6,7 +6,7 @@
 //! its peer is disconnected or its queue is full, and the protocol resends what matters.
 //!
 //! Both are made of *drivers*. A driver is one UDP socket, one QUIC endpoint and its connections,
-//! owned by one thread or task, and other threads reach it only through its mailbox.
+//! run by one thread or task at a time, and given work through its mailbox.
 //! `docs/wire-format.md` describes what is sent.
 
 mod body_pool;
@@ -38,3 +38,4 @@ pub use moderation::WakeModerator;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use statistics::TransportStatistics;
+pub use worker::PendingSends;

@@ -28,6 +28,16 @@ pub(crate) enum Command {
     Stop,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PushOutcome {
+    /// The driver is running, or another producer will wake it.
+    Queued,
+    /// The driver is parked, and the caller must run or wake it.
+    NeedsWakeUp,
+    /// While the driver runs, this happens only to messages and packets.
+    Dropped,
+}
+
 #[derive(Default)]
 struct State {
     commands: Vec<Command>,
@@ -47,9 +57,16 @@ impl Mailbox {
         Self { state: Mutex::default(), wake_driver: Box::new(wake_driver) }
     }
 
-    /// Returns false if the command was dropped. While the driver runs, that happens only to
-    /// messages and packets.
+    /// Queues `command` and wakes the driver. Returns false if the command was dropped.
     pub(crate) fn push_command(&self, command: Command) -> bool {
+        let outcome = self.queue_command(command);
+        if outcome == PushOutcome::NeedsWakeUp {
+            self.wake_driver();
+        }
+        outcome != PushOutcome::Dropped
+    }
+
+    pub(crate) fn queue_command(&self, command: Command) -> PushOutcome {
         let size = match &command {
             Command::Send(_, message) | Command::SendToAll(message) => message.estimate_size(),
             Command::Receive(packet) => size_of::<Command>() + packet.bytes.len(),
@@ -57,16 +74,19 @@ impl Mailbox {
         };
         let mut state = self.lock_state();
         if state.is_closed || (size > 0 && state.queued_bytes >= MAX_QUEUED_BYTES) {
-            return false;
+            return PushOutcome::Dropped;
         }
         state.queued_bytes += size;
         state.commands.push(command);
-        let was_parked = mem::take(&mut state.is_parked);
-        drop(state);
-        if was_parked {
-            (self.wake_driver)();
-        }
-        true
+        if mem::take(&mut state.is_parked) { PushOutcome::NeedsWakeUp } else { PushOutcome::Queued }
+    }
+
+    pub(crate) fn wake_driver(&self) {
+        (self.wake_driver)();
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.lock_state().queued_bytes
     }
 
     /// Exchanges the queue with `commands`, which must be empty.

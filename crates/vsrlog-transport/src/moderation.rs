@@ -46,14 +46,20 @@ impl WakeModerator {
         std::thread::sleep(self.compute_pause(Instant::now()));
     }
 
-    fn compute_pause(&mut self, now: Instant) -> Duration {
+    /// Returns whether the rate is high.
+    pub fn poll_active(&mut self, now: Instant) -> bool {
         let elapsed = now.saturating_duration_since(self.sample_started_at);
         if elapsed >= SAMPLE_PERIOD {
             let event_count = std::mem::take(&mut self.sample_event_count);
             self.is_active = event_count as f64 >= self.min_events_per_s * elapsed.as_secs_f64();
             self.sample_started_at = now;
         }
-        if !self.is_active {
+        self.is_active
+    }
+
+    /// Returns how long [`Self::pause_if_active`] would sleep, for a loop that sleeps by itself.
+    pub fn compute_pause(&mut self, now: Instant) -> Duration {
+        if !self.poll_active(now) {
             return Duration::ZERO;
         }
         self.resumed_at = now.max(self.resumed_at + self.interval);

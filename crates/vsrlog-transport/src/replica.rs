@@ -28,7 +28,7 @@ use crate::profile::{NetworkOptions, Profile};
 use crate::routing::{BULK_ROUTE, RoutingTable};
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
-use crate::worker::Worker;
+use crate::worker::{PendingSends, TurnCallback, Worker};
 
 const MAX_CLIENT_THREAD_COUNT: u8 = 16;
 
@@ -136,6 +136,7 @@ pub struct ReplicaTransport {
     local_address: SocketAddr,
     counters: Arc<Counters>,
     body_pool: BodyPool,
+    turn_callback: Arc<TurnCallback>,
 }
 
 impl ReplicaTransport {
@@ -149,15 +150,18 @@ impl ReplicaTransport {
         let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
         let routing_table = RoutingTable { replica, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
-        let create_workers = |count| (0..count).map(|_| Worker::new()).collect::<Result<_, _>>();
+        let turn_callback = Arc::default();
+        let create_workers =
+            |count| (0..count).map(|_| Worker::new(&turn_callback)).collect::<Result<_, _>>();
         let mut transport = Self {
             routing_table,
             acceptors: create_workers(sockets.len())?,
             dialers: create_workers(config.replica_addresses.len() - replica.to_index() - 1)?,
-            bulk_dialer: Worker::new()?,
+            bulk_dialer: Worker::new(&turn_callback)?,
             local_address: sockets[0].get_local_address(),
             counters: Arc::default(),
             body_pool: BodyPool::start()?,
+            turn_callback,
         };
         let bulk_mailbox = transport.bulk_dialer.mailbox.clone();
         let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
@@ -166,9 +170,25 @@ impl ReplicaTransport {
         Ok(transport)
     }
 
+    /// Makes each network thread call `callback` after it has passed a batch of events to the sink.
+    /// The callback may handle those events and send, but must not block. Only the first is kept.
+    pub fn set_turn_callback(&self, callback: impl Fn() + Send + Sync + 'static) {
+        let _ = self.turn_callback.set(Box::new(callback));
+    }
+
     /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
     /// replica is not connected or the queue of its lane is full.
     pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
+        self.queue_for_replica(replica, message, &mut PendingSends::default());
+    }
+
+    /// Like [`Self::send_to_replica`], but the message may wait until `pending` is sent or dropped.
+    pub fn queue_for_replica(
+        &self,
+        replica: ReplicaId,
+        message: Message,
+        pending: &mut PendingSends,
+    ) {
         let (index, own_index) = (replica.to_index(), self.routing_table.replica.to_index());
         let worker = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
             (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer),
@@ -176,21 +196,32 @@ impl ReplicaTransport {
             (_, Some(dialer_index)) => self.dialers.get(dialer_index),
             (_, None) => self.acceptors[..own_index].get(index),
         };
-        self.push_command(worker, Command::Send(replica.0.into(), message));
+        self.queue_command(worker, Command::Send(replica.0.into(), message), pending);
     }
 
     /// Queues `message` for a client. Never blocks. The message is dropped if the connection has
     /// ended. A client whose queue is full is disconnected.
     pub fn send_to_client(&self, connection: ConnectionId, message: Message) {
+        self.queue_for_client(connection, message, &mut PendingSends::default());
+    }
+
+    /// Like [`Self::send_to_client`], but the message may wait until `pending` is sent or dropped.
+    pub fn queue_for_client(
+        &self,
+        connection: ConnectionId,
+        message: Message,
+        pending: &mut PendingSends,
+    ) {
         let workers = self.get_client_workers();
         let worker = workers.get((connection.0 % workers.len() as u64) as usize);
-        self.push_command(worker, Command::Send(connection.0, message));
+        self.queue_command(worker, Command::Send(connection.0, message), pending);
     }
 
     /// Queues `message` for every connected client. Never blocks.
     pub fn send_to_all_clients(&self, message: Message) {
         for worker in self.get_client_workers() {
-            self.push_command(Some(worker), Command::SendToAll(message.clone()));
+            let command = Command::SendToAll(message.clone());
+            self.queue_command(Some(worker), command, &mut PendingSends::default());
         }
     }
 
@@ -208,8 +239,8 @@ impl ReplicaTransport {
         &self.acceptors[self.routing_table.replica.to_index() + 1..]
     }
 
-    fn push_command(&self, worker: Option<&Worker>, command: Command) {
-        if !worker.is_some_and(|worker| worker.mailbox.push_command(command)) {
+    fn queue_command(&self, worker: Option<&Worker>, command: Command, pending: &mut PendingSends) {
+        if !worker.is_some_and(|worker| worker.queue_command(command, pending)) {
             self.counters.dropped_message_count.add(1);
         }
     }

@@ -4,19 +4,19 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
 
-use crossbeam_channel::{Receiver, Sender};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
-use vsrlog_transport::ReplicaTransport;
+use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
-use super::protocol_thread::Event;
+use super::protocol_host::Event;
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -108,16 +108,22 @@ pub(super) fn run_executor(
     checkpointer: &Sender<CheckpointerCommand>,
     transport: &ReplicaTransport,
 ) -> Result<(), ReplicaError> {
-    let StoreContext { lifecycle, events, .. } = &**context;
+    let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
     let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
+    // Whether nothing waits behind the running request, so that this thread has time to send.
+    let is_last_request = Cell::new(false);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
-            transport.send_to_client(connection, message);
+            let mut pending = PendingSends::default();
+            transport.queue_for_client(connection, message, &mut pending);
+            if is_last_request.get() {
+                pending.send_inline();
+            }
         }
         ExecutorOutput::WriteCheckpoint(mut job) => {
             job_store = ManagedStore::new(context);
@@ -134,11 +140,18 @@ pub(super) fn run_executor(
                 ExecutorEvent::CheckpointAdopted => store.set_restoring(false),
                 _ => {}
             }
-            let _ = events.send(Event::Executor(event));
+            protocol.queue_event(Event::Executor(event));
+            protocol.run_queued_events();
         }
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
-        for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        let mut next_command = None;
+        while let Some(command) = next_command.take().or_else(|| commands.recv().ok())
+            && !lifecycle.is_stopping()
+        {
+            next_command = commands.try_recv().ok();
+            let is_range = matches!(&command, ExecutorCommand::Apply(entries) if entries.len() > 1);
+            is_last_request.set(next_command.is_none() && !is_range);
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }

@@ -3,15 +3,16 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
-use crossbeam_channel::{Receiver, Sender};
 use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
 use vsrlog_core::types::OpNumber;
 
 use super::ReplicaError;
 use super::chunks::Pacer;
 use super::lifecycle::{Lifecycle, describe_panic, lower_thread_priority};
-use super::protocol_thread::Event;
+use super::protocol_host::Event;
+use super::protocol_runner::ProtocolRunner;
 
 pub(super) enum CheckpointerCommand {
     Write(CheckpointJob),
@@ -21,7 +22,7 @@ pub(super) enum CheckpointerCommand {
 pub(super) fn run_checkpointer(
     lifecycle: &Lifecycle,
     commands: &Receiver<CheckpointerCommand>,
-    events: &Sender<Event>,
+    protocol: &ProtocolRunner,
 ) -> Result<(), ReplicaError> {
     lower_thread_priority();
     let mut checkpointer = Checkpointer::default();
@@ -40,7 +41,7 @@ pub(super) fn run_checkpointer(
             message: describe_panic(&*panic),
         })?;
         if let Some(event) = event {
-            let _ = events.send(Event::Checkpointer(event));
+            protocol.send_event(Event::Checkpointer(event));
         }
     }
     Ok(())
@@ -52,7 +53,7 @@ pub(super) fn run_chunk_worker(
     store: &Arc<dyn ChunkStore>,
     mut pacer: Pacer,
     commands: &Receiver<ChunkCommand>,
-    events: &Sender<Event>,
+    protocol: &ProtocolRunner,
 ) {
     lower_thread_priority();
     let mut worker = ChunkWorker::new(Arc::clone(store));
@@ -64,6 +65,6 @@ pub(super) fn run_chunk_worker(
             ChunkCommand::Store { bytes, .. } => pacer.wait_for_budget(lifecycle, bytes.len()),
             _ => {}
         }
-        let _ = events.send(Event::Chunk(worker.handle_command(command)));
+        protocol.send_event(Event::Chunk(worker.handle_command(command)));
     }
 }

@@ -6,7 +6,7 @@
 //!        \---messages----/---------/   \--> checkpoint --(result)--> protocol
 //! ```
 //!
-//! The channels never block, because the protocol thread must not. They are bounded at their
+//! The channels never block, because a protocol step must not. They are bounded at their
 //! sources: a network event holds its connection's inbound credit until it is dropped, and the
 //! protocol limits its outstanding writes, reads, executions and chunk commands.
 
@@ -17,13 +17,15 @@ mod error;
 mod lifecycle;
 mod monitor;
 mod paced_disk;
-mod protocol_thread;
+mod protocol_host;
+mod protocol_runner;
 mod storage_threads;
 
 use std::fmt;
+use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crossbeam_channel::{Sender, bounded, unbounded};
+use crossbeam_channel::bounded;
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
@@ -35,7 +37,8 @@ use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::paced_disk::PacedDisk;
-use self::protocol_thread::{Event, ProtocolThread};
+use self::protocol_host::{Event, ProtocolHost};
+use self::protocol_runner::ProtocolRunner;
 use crate::clock::Clock;
 use crate::config::Config;
 
@@ -90,9 +93,9 @@ impl Replica {
         if disk.is_none() && directory.exists() {
             disk = Some(open_disk().map_err(to_error)?);
         }
-        let (event_sender, events) = unbounded();
+        let protocol = ProtocolRunner::new(&lifecycle);
         let transport =
-            Arc::new(start_transport(config, Arc::clone(&lifecycle), event_sender.clone())?);
+            Arc::new(start_transport(config, Arc::clone(&lifecycle), Arc::clone(&protocol))?);
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
@@ -120,18 +123,17 @@ impl Replica {
 
         // The protocol thread starts first: it owns the senders whose closing ends the others.
         let mut workers = ThreadGroup::new(&lifecycle);
-        let (writes, write_receiver) = unbounded();
-        let (reads, read_receiver) = unbounded();
-        let (executions, execution_receiver) = unbounded();
-        let (checkpointer_commands, checkpointer_receiver) = unbounded();
-        let (chunk_commands, chunk_receiver) = unbounded();
+        let (writes, write_receiver) = channel();
+        let (reads, read_receiver) = channel();
+        let (executions, execution_receiver) = channel();
+        let (checkpointer_commands, checkpointer_receiver) = channel();
+        let (chunk_commands, chunk_receiver) = channel();
 
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
-        let protocol = ProtocolThread {
+        let host = ProtocolHost {
             replica: core,
             clock,
             transport: Arc::clone(&transport),
-            events,
             writes,
             reads,
             executions,
@@ -140,18 +142,21 @@ impl Replica {
             disk_load: Arc::clone(&disk_load),
             trace_events,
             status: Arc::clone(&status),
+            next_status_time: Default::default(),
         };
-        workers.spawn_thread("protocol", move |lifecycle| {
-            protocol.run_loop(lifecycle).map_err(ReplicaError::Fatal)
+        let runner = Arc::clone(&protocol);
+        workers.spawn_thread("protocol", move |_| {
+            runner.run_protocol_thread(host);
+            Ok(())
         })?;
-        let (events, load) = (event_sender.clone(), Arc::clone(&disk_load));
+        let (runner, load) = (Arc::clone(&protocol), Arc::clone(&disk_load));
         workers.spawn_storage_thread("wal", move |lifecycle| {
-            storage_threads::run_writer(lifecycle, writer, &write_receiver, &events, &load)
+            storage_threads::run_writer(lifecycle, writer, &write_receiver, &runner, &load)
         })?;
-        let (events, pacer) =
-            (event_sender.clone(), Pacer::new(config.storage.transfer_rate_mib_s, &disk_load));
+        let (runner, pacer) =
+            (Arc::clone(&protocol), Pacer::new(config.storage.transfer_rate_mib_s, &disk_load));
         workers.spawn_storage_thread("read", move |lifecycle| {
-            storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &events)
+            storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &runner)
         })?;
         let load = Arc::clone(&disk_load);
         workers.spawn_storage_thread("maintain", move |lifecycle| {
@@ -162,20 +167,25 @@ impl Replica {
         let store_context = Arc::new(StoreContext {
             lifecycle: Arc::clone(&lifecycle),
             store: Arc::clone(&store),
-            events: event_sender.clone(),
+            protocol: Arc::clone(&protocol),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
             disk_load: Arc::clone(&disk_load),
             restore_pacer: Mutex::new(create_restore_pacer()),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
-        let events = event_sender.clone();
+        let runner = Arc::clone(&protocol);
         workers.spawn_thread("checkpoint", move |lifecycle| {
-            checkpoint_threads::run_checkpointer(lifecycle, &checkpointer_receiver, &events)
+            checkpoint_threads::run_checkpointer(lifecycle, &checkpointer_receiver, &runner)
         })?;
         let pacer = Pacer::new(config.storage.transfer_rate_mib_s, &disk_load);
         workers.spawn_thread("chunk", move |lifecycle| {
-            let (commands, events) = (&chunk_receiver, &event_sender);
-            checkpoint_threads::run_chunk_worker(lifecycle, &store, pacer, commands, events);
+            checkpoint_threads::run_chunk_worker(
+                lifecycle,
+                &store,
+                pacer,
+                &chunk_receiver,
+                &protocol,
+            );
             Ok(())
         })?;
         workers.spawn_thread("apply", move |_| {
@@ -233,7 +243,7 @@ impl fmt::Debug for Replica {
 fn start_transport(
     config: &Config,
     lifecycle: Arc<Lifecycle>,
-    events: Sender<Event>,
+    protocol: Arc<ProtocolRunner>,
 ) -> Result<ReplicaTransport, ReplicaError> {
     let replica = lifecycle.replica;
     let paths = &config.replicas[replica.to_index()];
@@ -254,13 +264,16 @@ fn start_transport(
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
     }
+    let runner = Arc::clone(&protocol);
     let sink = move |event| {
         if let ReplicaEvent::ThreadPanicked { thread, message } = event {
             return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
         }
         monitor::log_link_event(replica, &event);
-        let _ = events.send(Event::Transport(event));
+        protocol.queue_event(Event::Transport(event));
     };
-    ReplicaTransport::start(transport_config, sink)
-        .map_err(|error| ReplicaError::Transport(Arc::new(error)))
+    let transport = ReplicaTransport::start(transport_config, sink)
+        .map_err(|error| ReplicaError::Transport(Arc::new(error)))?;
+    transport.set_turn_callback(move || runner.run_queued_events());
+    Ok(transport)
 }

@@ -1,19 +1,18 @@
-//! The threads that call storage. Each blocks on the disk so that the protocol thread need not.
-//!
-//! A failed send of an event means that the protocol thread has ended, and is ignored: that thread
-//! also drops the command channels, which ends these loops.
+//! The threads that call storage. Each blocks on the disk so that the protocol need not.
+//! They end when the protocol thread drops their command channels.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_storage::{LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
 use super::chunks::{DiskLoad, Pacer, RateMeter};
 use super::lifecycle::Lifecycle;
-use super::protocol_thread::Event;
+use super::protocol_host::Event;
+use super::protocol_runner::ProtocolRunner;
 
 /// The time without commands after which the log is sealed.
 const IDLE_DELAY: Duration = Duration::from_millis(10);
@@ -31,7 +30,7 @@ pub(super) fn run_writer(
     lifecycle: &Lifecycle,
     mut writer: LogWriter,
     commands: &Receiver<WriteCommand>,
-    events: &Sender<Event>,
+    protocol: &ProtocolRunner,
     disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     let mut queue = VecDeque::new();
@@ -41,11 +40,11 @@ pub(super) fn run_writer(
     while !lifecycle.is_stopping() {
         if trimmed_op != writer.get_trimmed_op() {
             trimmed_op = writer.get_trimmed_op();
-            let _ = events.send(Event::LogTrimmed(trimmed_op));
+            protocol.send_event(Event::LogTrimmed(trimmed_op));
         }
         if has_space != writer.has_space() {
             has_space = !has_space;
-            let _ = events.send(Event::LogSpace(has_space));
+            protocol.send_event(Event::LogSpace(has_space));
             let (replica, log_bytes) = (lifecycle.replica.0, writer.get_log_size());
             if has_space {
                 tracing::info!(replica, log_bytes, "the log has space again");
@@ -76,7 +75,10 @@ pub(super) fn run_writer(
             writer.write_batch(&mut queue)
         };
         match result {
-            Ok(Some(id)) => drop(events.send(Event::WriteCompleted(id))),
+            Ok(Some(id)) => {
+                protocol.queue_event(Event::WriteCompleted(id));
+                protocol.run_queued_events();
+            }
             Ok(None) => {}
             Err(error) if error.is_retryable() && has_space => {}
             Err(error) if error.is_retryable() => {
@@ -108,7 +110,7 @@ pub(super) fn run_reader(
     mut reader: LogReader,
     mut pacer: Pacer,
     commands: &Receiver<ReadCommand>,
-    events: &Sender<Event>,
+    protocol: &ProtocolRunner,
 ) -> Result<(), StorageError> {
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         let outcome = reader.read_entries(&command)?;
@@ -117,7 +119,7 @@ pub(super) fn run_reader(
         } else {
             0
         };
-        let _ = events.send(Event::ReadCompleted(command.id, outcome));
+        protocol.send_event(Event::ReadCompleted(command.id, outcome));
         pacer.wait_for_budget(lifecycle, bytes);
     }
     Ok(())

@@ -16,14 +16,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crossbeam_channel::Sender;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
 
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
 pub(super) use self::read_pool::ReadPool;
 use super::lifecycle::Lifecycle;
-use super::protocol_thread::Event;
+use super::protocol_host::Event;
+use super::protocol_runner::ProtocolRunner;
 
 /// How long a read waits for a repair. Its failure makes a restore or a snapshot start over.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) struct StoreContext {
     pub(super) lifecycle: Arc<Lifecycle>,
     pub(super) store: Arc<dyn ChunkStore>,
-    pub(super) events: Sender<Event>,
+    pub(super) protocol: Arc<ProtocolRunner>,
     pub(super) read_pool: ReadPool,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
@@ -76,7 +76,7 @@ impl ManagedStore {
     }
 
     fn read_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
-        let StoreContext { lifecycle, store, events, disk_load, restore_pacer, .. } =
+        let StoreContext { lifecycle, store, protocol, disk_load, restore_pacer, .. } =
             &*self.context;
         // An idle log has no writes to protect, and clients may be waiting for the restore itself.
         if self.is_restoring.load(Ordering::Relaxed) && disk_load.is_log_growing() {
@@ -92,7 +92,7 @@ impl ManagedStore {
             };
             // The chunks of a superseded job are freed everywhere, and must not be reported.
             self.check_active()?;
-            let _ = events.send(Event::Chunk(ChunkEvent::Damaged(id)));
+            protocol.send_event(Event::Chunk(ChunkEvent::Damaged(id)));
             let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
             loop {
                 lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);

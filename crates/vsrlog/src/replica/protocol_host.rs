@@ -1,34 +1,29 @@
-//! The thread that owns the protocol state. It waits only for its next event: it does no I/O and no
-//! logging, and its sends never block.
+//! Connects the sans-I/O replica to the transport and to the other threads. A step does no disk
+//! I/O and no logging, and never blocks.
 //!
 //! It handles every event that is ready before it polls for actions, so batches grow with load and
-//! need no timer. Only at a high rate of client messages does it pause between batches: each batch
-//! becomes a `Prepare`, which wakes several threads of every backup.
+//! need no timer.
 
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
 use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
 use vsrlog_core::types::{ClientAddress, Instant, OpNumber};
 use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent};
-use vsrlog_transport::{ReplicaEvent, ReplicaTransport, WakeModerator};
+use vsrlog_transport::{PendingSends, ReplicaEvent, ReplicaTransport};
 
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
-use super::lifecycle::Lifecycle;
 use crate::clock::Clock;
 
 /// Bounds the time for which a busy input delays timers and actions.
 const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
-/// The age that the published status may reach, and the time that a stop request may wait.
+/// The age that the published status may reach.
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
-/// From this rate of client messages on, a batch starts once per interval.
-const MODERATION_MESSAGES_PER_S: u32 = 25_000;
-const MODERATION_INTERVAL: Duration = Duration::from_micros(500);
 
 pub(super) enum Event {
     Transport(ReplicaEvent),
@@ -41,49 +36,51 @@ pub(super) enum Event {
     Chunk(ChunkEvent),
 }
 
-pub(super) struct ProtocolThread {
+pub(super) struct ProtocolHost {
     pub(super) replica: vsrlog_core::Replica,
     pub(super) clock: Clock,
     pub(super) transport: Arc<ReplicaTransport>,
-    pub(super) events: Receiver<Event>,
     pub(super) writes: Sender<WriteCommand>,
     pub(super) reads: Sender<ReadCommand>,
     pub(super) executions: Sender<ExecutorCommand>,
     pub(super) checkpointer_commands: Sender<CheckpointerCommand>,
     pub(super) chunk_commands: Sender<ChunkCommand>,
     pub(super) disk_load: Arc<DiskLoad>,
-    pub(super) trace_events: Sender<TraceEvent>,
+    pub(super) trace_events: crossbeam_channel::Sender<TraceEvent>,
     pub(super) status: Arc<Mutex<ReplicaStatus>>,
+    pub(super) next_status_time: Instant,
 }
 
-impl ProtocolThread {
-    pub(super) fn run_loop(mut self, lifecycle: &Lifecycle) -> Result<(), FatalError> {
-        let mut status_time = Instant(0);
-        let mut moderator = WakeModerator::new(MODERATION_MESSAGES_PER_S, MODERATION_INTERVAL);
-        while !lifecycle.is_stopping() {
-            self.perform_actions()?;
-            moderator.pause_if_active();
-            let deadline = self.replica.get_next_deadline().min(status_time);
-            let mut next_event =
-                self.events.recv_deadline(self.clock.convert_instant(deadline)).ok();
-            let now = self.clock.read_both();
-            self.replica.handle_time(now);
-            let mut message_count = 0;
-            while let Some(event) = next_event.take() {
-                if let Event::Transport(ReplicaEvent::ClientMessages(_, messages)) = &event {
-                    moderator.record_events(messages.len());
-                }
-                message_count += self.handle_event(event).max(1);
-                if message_count < MAX_BATCH_MESSAGE_COUNT {
-                    next_event = self.events.try_recv().ok();
-                }
+impl ProtocolHost {
+    /// Handles a batch of `events` and performs the resulting actions. Returns the number of client
+    /// messages among them.
+    pub(super) fn run_step(
+        &mut self,
+        mut events: impl Iterator<Item = Event>,
+        pending: &mut PendingSends,
+    ) -> Result<usize, FatalError> {
+        let now = self.clock.read_both();
+        self.replica.handle_time(now);
+        let (mut message_count, mut client_message_count) = (0, 0);
+        while message_count < MAX_BATCH_MESSAGE_COUNT
+            && let Some(event) = events.next()
+        {
+            if let Event::Transport(ReplicaEvent::ClientMessages(_, messages)) = &event {
+                client_message_count += messages.len();
             }
-            if now.monotonic >= status_time {
-                status_time = now.monotonic + STATUS_INTERVAL;
-                self.publish_status();
-            }
+            message_count += self.handle_event(event).max(1);
         }
-        Ok(())
+        self.perform_actions(pending)?;
+        if now.monotonic >= self.next_status_time {
+            self.next_status_time = now.monotonic + STATUS_INTERVAL;
+            self.publish_status();
+        }
+        Ok(client_message_count)
+    }
+
+    /// Returns the time at which the next step is due without an event.
+    pub(super) fn get_deadline(&self) -> std::time::Instant {
+        self.clock.convert_instant(self.replica.get_next_deadline())
     }
 
     fn publish_status(&self) {
@@ -142,14 +139,14 @@ impl ProtocolThread {
     }
 
     /// A channel is closed only if its thread has failed, which also stops this one.
-    fn perform_actions(&mut self) -> Result<(), FatalError> {
+    fn perform_actions(&mut self, pending: &mut PendingSends) -> Result<(), FatalError> {
         while let Some(action) = self.replica.poll_action() {
             match action {
                 Action::SendToReplica(replica, message) => {
-                    self.transport.send_to_replica(replica, message);
+                    self.transport.queue_for_replica(replica, message, pending);
                 }
                 Action::SendToClient(connection, message) => {
-                    self.transport.send_to_client(connection, message);
+                    self.transport.queue_for_client(connection, message, pending);
                 }
                 Action::SendToAllClients(message) => self.transport.send_to_all_clients(message),
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),

@@ -1,0 +1,162 @@
+//! Decides which thread runs the protocol.
+//!
+//! A wake-up takes longer than a protocol step, so the network, log and apply threads queue their
+//! events and then run the step themselves, unless another thread is running one. That one checks
+//! the queue again afterwards. Nobody waits for the mutex but the *protocol thread*, which runs the
+//! timers, the events of background threads, and everything at a high rate of client messages. It
+//! then pauses between steps, because each becomes a `Prepare` that wakes threads on every backup.
+//! See `journal/thread-handoffs.md`.
+
+use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use vsrlog_transport::{PendingSends, WakeModerator};
+
+use super::ReplicaError;
+use super::lifecycle::Lifecycle;
+use super::protocol_host::{Event, ProtocolHost};
+
+/// From this rate of client messages on, a step starts once per interval.
+const MODERATION_MESSAGES_PER_S: u32 = 25_000;
+const MODERATION_INTERVAL: Duration = Duration::from_micros(500);
+/// Bounds the time for which a thread neglects its own work.
+const MAX_INLINE_STEP_COUNT: usize = 3;
+/// The time that a stop request may wait.
+const MAX_SLEEP: Duration = Duration::from_millis(20);
+
+struct RunnerState {
+    host: ProtocolHost,
+    moderator: WakeModerator,
+    /// When the protocol thread wakes by itself.
+    wake_time: Instant,
+    has_failed: bool,
+}
+
+pub(super) struct ProtocolRunner {
+    lifecycle: Arc<Lifecycle>,
+    event_sender: Sender<Event>,
+    events: Receiver<Event>,
+    /// Present while the protocol thread runs.
+    state: Mutex<Option<RunnerState>>,
+    is_moderated: AtomicBool,
+    thread: OnceLock<Thread>,
+}
+
+impl ProtocolRunner {
+    /// Events accumulate until [`Self::run_protocol_thread`] is called.
+    pub(super) fn new(lifecycle: &Arc<Lifecycle>) -> Arc<Self> {
+        let (event_sender, events) = unbounded();
+        Arc::new(Self {
+            lifecycle: Arc::clone(lifecycle),
+            event_sender,
+            events,
+            state: Mutex::default(),
+            is_moderated: AtomicBool::new(false),
+            thread: OnceLock::new(),
+        })
+    }
+
+    /// Queues `event`. The caller then calls [`Self::run_queued_events`].
+    pub(super) fn queue_event(&self, event: Event) {
+        self.event_sender.send(event).expect("this object owns the receiver");
+    }
+
+    /// Passes `event` to the protocol thread. A thread of low priority must not hold the mutex.
+    pub(super) fn send_event(&self, event: Event) {
+        self.queue_event(event);
+        self.wake_protocol_thread();
+    }
+
+    /// Handles the queued events on the calling thread, or leaves them to another. Never blocks.
+    pub(super) fn run_queued_events(&self) {
+        for step_count in 0.. {
+            // Of a thread that queues an event and one that unlocks, at least one sees the other.
+            fence(Ordering::SeqCst);
+            if self.events.is_empty() {
+                return;
+            }
+            if step_count == MAX_INLINE_STEP_COUNT || self.is_moderated.load(Ordering::Relaxed) {
+                return self.wake_protocol_thread();
+            }
+            let Ok(mut guard) = self.state.try_lock() else { return };
+            let Some(state) = &mut *guard else { return };
+            let pending = self.run_step(state);
+            let is_wake_time_late = state.host.get_deadline() < state.wake_time;
+            drop(guard);
+            pending.send_inline();
+            if is_wake_time_late {
+                self.wake_protocol_thread();
+            }
+        }
+    }
+
+    /// Runs until the replica stops, and then drops `host`, whose channels end the other threads.
+    pub(super) fn run_protocol_thread(&self, host: ProtocolHost) {
+        let _ = self.thread.set(thread::current());
+        let moderator = WakeModerator::new(MODERATION_MESSAGES_PER_S, MODERATION_INTERVAL);
+        let wake_time = Instant::now();
+        let _owner = StateOwner(self);
+        *self.lock_state() = Some(RunnerState { host, moderator, wake_time, has_failed: false });
+        // The thread whose step has panicked reports that.
+        while !self.lifecycle.is_stopping()
+            && let Ok(mut guard) = self.state.lock()
+        {
+            let state = guard.as_mut().expect("only this thread removes the state");
+            let pending = self.run_step(state);
+            let now = Instant::now();
+            state.wake_time = state.host.get_deadline().min(now + MAX_SLEEP);
+            let (wake_time, pause) = (state.wake_time, state.moderator.compute_pause(now));
+            drop(guard);
+            if self.is_moderated.load(Ordering::Relaxed) {
+                drop(pending);
+                thread::sleep(pause);
+            } else {
+                pending.send_inline();
+            }
+            fence(Ordering::SeqCst);
+            if self.events.is_empty() {
+                thread::park_timeout(wake_time.saturating_duration_since(Instant::now()));
+            }
+        }
+    }
+
+    fn run_step(&self, state: &mut RunnerState) -> PendingSends {
+        let mut pending = PendingSends::default();
+        if state.has_failed {
+            return pending;
+        }
+        match state.host.run_step(self.events.try_iter(), &mut pending) {
+            Ok(client_message_count) => state.moderator.record_events(client_message_count),
+            Err(error) => {
+                state.has_failed = true;
+                self.lifecycle.record_error(ReplicaError::Fatal(error));
+            }
+        }
+        self.is_moderated.store(state.moderator.poll_active(Instant::now()), Ordering::Relaxed);
+        pending
+    }
+
+    fn wake_protocol_thread(&self) {
+        if let Some(thread) = self.thread.get() {
+            thread.unpark();
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, Option<RunnerState>> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Removes the state when the protocol thread ends, also by a panic.
+struct StateOwner<'a>(&'a ProtocolRunner);
+
+impl Drop for StateOwner<'_> {
+    fn drop(&mut self) {
+        let state = self.0.lock_state().take();
+        // Outside the lock, because this may join the network threads.
+        drop(state);
+    }
+}
