@@ -32,7 +32,6 @@ struct RunnerState {
     moderator: WakeModerator,
     /// When the protocol thread wakes by itself.
     wake_time: Instant,
-    has_failed: bool,
 }
 
 pub(super) struct ProtocolRunner {
@@ -99,7 +98,7 @@ impl ProtocolRunner {
         let moderator = WakeModerator::new(MODERATION_MESSAGES_PER_S, MODERATION_INTERVAL);
         let wake_time = Instant::now();
         let _owner = StateOwner(self);
-        *self.lock_state() = Some(RunnerState { host, moderator, wake_time, has_failed: false });
+        *self.lock_state() = Some(RunnerState { host, moderator, wake_time });
         // The thread whose step has panicked reports that.
         while !self.lifecycle.is_stopping()
             && let Ok(mut guard) = self.state.lock()
@@ -125,15 +124,15 @@ impl ProtocolRunner {
 
     fn run_step(&self, state: &mut RunnerState) -> PendingSends {
         let mut pending = PendingSends::default();
-        if state.has_failed {
+        // After an error the core must not run again.
+        if self.lifecycle.is_stopping() {
             return pending;
         }
         match state.host.run_step(self.events.try_iter(), &mut pending) {
             Ok(client_message_count) => state.moderator.record_events(client_message_count),
-            Err(error) => {
-                state.has_failed = true;
-                self.lifecycle.record_error(ReplicaError::Fatal(error));
-            }
+            // A stop cancels the running checkpoint, which the core takes for a failure.
+            Err(_) if self.lifecycle.is_stopping() => {}
+            Err(error) => self.lifecycle.record_error(ReplicaError::Fatal(error)),
         }
         self.is_moderated.store(state.moderator.poll_active(Instant::now()), Ordering::Relaxed);
         pending
