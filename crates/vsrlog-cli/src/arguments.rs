@@ -48,7 +48,7 @@ pub struct ClientArguments {
     pub(crate) config: ConfigArguments,
     /// How long to wait for a connection, and then for each reply.
     #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
-    pub(crate) timeout_ms: u32,
+    timeout_ms: u32,
 }
 
 impl ClientArguments {
@@ -58,9 +58,20 @@ impl ClientArguments {
         &self,
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.run_with_config(&self.config.load_config()?, action)
+    }
+
+    pub(crate) fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.into())
+    }
+
+    pub(crate) fn run_with_config<T>(
+        &self,
+        config: &Config,
+        action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         install_logger(CLIENT_LOG_FILTER);
-        let timeout = Duration::from_millis(self.timeout_ms.into());
-        let connector = create_connector(&self.config.load_config()?, timeout)?;
+        let connector = create_connector(config, self.get_timeout())?;
         run_async(async {
             let client = connector.connect().await?;
             let result = action(&client).await;

@@ -34,6 +34,7 @@
 //! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones.
 
 mod arguments;
+mod certificate;
 mod cluster;
 mod init;
 mod output;
@@ -80,6 +81,9 @@ pub enum OperatorCommand {
     Cluster(cluster::Arguments),
     /// Show the state of each replica. Fails, with the reason, if the cluster is not committing.
     Status(status::Arguments),
+    /// List, issue and renew certificates, and rotate their authority.
+    #[command(subcommand)]
+    Certificate(certificate::Command),
 }
 
 impl OperatorCommand {
@@ -94,6 +98,7 @@ impl OperatorCommand {
             Self::Start(arguments) => start::run_command(arguments, create_state_machine),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
+            Self::Certificate(command) => certificate::run_command(command),
         }
     }
 }

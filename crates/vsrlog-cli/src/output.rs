@@ -1,5 +1,7 @@
 //! Formatting for terminals.
 
+use std::time::SystemTime;
+
 /// Formats left-aligned columns, with one line per row.
 pub fn format_table(rows: &[Vec<String>]) -> String {
     let get_width = |column: usize| {
@@ -24,6 +26,11 @@ pub(crate) fn format_list(items: impl IntoIterator<Item: ToString>) -> String {
 
 pub(crate) fn format_mib(size_bytes: u64) -> String {
     format!("{:.1} MiB", size_bytes as f64 / 1_048_576.0)
+}
+
+/// Formats `time` as RFC 3339, in UTC and to the second.
+pub(crate) fn format_time(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string()
 }
 
 #[cfg(test)]

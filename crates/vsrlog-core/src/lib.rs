@@ -25,6 +25,6 @@ pub mod types;
 pub use config::ProtocolConfig;
 pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
-    TransferProgress, WaitReason,
+    Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
+    TraceEvent, TransferProgress, WaitReason,
 };

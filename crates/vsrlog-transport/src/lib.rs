@@ -29,7 +29,7 @@ mod statistics;
 mod worker;
 
 pub use certificates::{
-    CertificateAuthority, CertificateError, Credentials, Identity, IssuedCertificate,
+    Certificate, CertificateAuthority, CertificateError, Credentials, Identity, IssuedCertificate,
 };
 pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig};
 pub use connection::MessageBatch;

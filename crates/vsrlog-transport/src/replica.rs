@@ -134,6 +134,7 @@ pub struct ReplicaTransport {
     dialers: Vec<Worker>,
     bulk_dialer: Worker,
     local_address: SocketAddr,
+    credentials: Credentials,
     counters: Arc<Counters>,
     body_pool: BodyPool,
 }
@@ -156,6 +157,7 @@ impl ReplicaTransport {
             dialers: create_workers(config.replica_addresses.len() - replica.to_index() - 1)?,
             bulk_dialer: Worker::new()?,
             local_address: sockets[0].get_local_address(),
+            credentials: config.credentials.clone(),
             counters: Arc::default(),
             body_pool: BodyPool::start()?,
         };
@@ -197,6 +199,11 @@ impl ReplicaTransport {
     /// Returns the bound address, which tells the port if `listen_address` had port 0.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the credentials with which it authenticates itself.
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
     }
 
     /// Returns the counters of all connections.

@@ -56,7 +56,7 @@ pub enum CreateError {
 /// | Path | Content |
 /// |---|---|
 /// | `cluster.toml` | The returned configuration |
-/// | `certificates/` | The authority, one certificate per replica, one for clients, and their keys |
+/// | `certificates/` | The authority, one certificate per replica, one for clients, one for operators, and their keys |
 /// | `replica-N/` | The initial data directory of replica N |
 ///
 /// Move each data directory to its machine, and keep no copy: a replica that started from it again
@@ -103,9 +103,11 @@ pub fn create_cluster(
 
 fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateError> {
     let authority = CertificateAuthority::generate()?;
-    authority.save(&config.authority_certificate, directory.join("authority.key"))?;
+    authority.save(&config.authority_certificate, &config.authority_key)?;
     let client = authority.issue_certificate(&Identity::Client("default".to_owned()))?;
     client.save(&config.client_certificate, &config.client_key)?;
+    let operator = authority.issue_certificate(&Identity::Operator("default".to_owned()))?;
+    operator.save(&config.operator_certificate, &config.operator_key)?;
     for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
         let issued = authority.issue_certificate(&Identity::Replica(replica))?;
         issued.save(&replica_config.certificate, &replica_config.key)?;

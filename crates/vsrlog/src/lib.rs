@@ -12,6 +12,7 @@ mod client;
 mod clock;
 mod config;
 mod create;
+mod files;
 mod log_reader;
 mod replica;
 pub mod testing;
@@ -29,7 +30,8 @@ pub use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
-    Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
+    CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,
+    WaitReason,
 };
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
@@ -38,6 +40,13 @@ pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, Stora
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, read_log};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+
+/// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
+pub mod certificates {
+    pub use vsrlog_transport::{
+        Certificate, CertificateAuthority, Credentials, Identity, IssuedCertificate,
+    };
+}
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {

@@ -1,6 +1,8 @@
 //! A replica's Prometheus metrics. They are computed from its status at each request, so they cost
 //! nothing on the path of a commit.
 
+use std::time::UNIX_EPOCH;
+
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -51,6 +53,12 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value.cast_signed()));
+    }
+    if let Some(time) =
+        status.certificate.and_then(|it| it.expiry_time.duration_since(UNIX_EPOCH).ok())
+    {
+        let (name, help) = ("certificate_expiry_time_seconds", "When its certificate expires");
+        registry.register(name, help, ConstGauge::new(time.as_secs().cast_signed()));
     }
     for (name, help, value) in [
         ("checkpoints", "The checkpoints that it has taken", status.checkpoint_count),

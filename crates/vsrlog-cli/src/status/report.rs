@@ -1,12 +1,14 @@
 //! The statuses of all replicas, as a table or as JSON, with an explanation in words.
 
+use std::time::SystemTime;
+
 use serde::Serialize;
 use vsrlog::{
     Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Role, TransferProgress,
     WaitReason,
 };
 
-use crate::output::{create_header, format_list, format_mib, format_table};
+use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
 const NO_ANSWER: &str = "no answer";
 
@@ -29,7 +31,7 @@ pub(crate) struct ReplicaReport {
     pub(crate) status: Option<ReplicaStatus>,
     /// The number of committed ops that the replica has not applied.
     lag_op_count: Option<u64>,
-    error: Option<String>,
+    pub(crate) error: Option<String>,
 }
 
 impl ClusterStatus {
@@ -107,6 +109,12 @@ impl ClusterStatus {
                 notes.push(format!("no link to these running replicas: {}", format_list(unlinked)));
             }
             notes.extend(list_storage_notes(status));
+            if let Some(expiry) = status.certificate
+                && SystemTime::now() >= expiry.warning_time
+            {
+                let expiry_time = format_time(expiry.expiry_time);
+                notes.push(format!("warning: its certificate expires at {expiry_time}; renew it"));
+            }
         }
         notes.retain(|note| !self.explanation.ends_with(note));
         notes

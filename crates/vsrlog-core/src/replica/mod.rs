@@ -49,7 +49,7 @@ pub use action::{Action, FatalError, TraceEvent};
 pub use clock::Now;
 pub use determinism::Divergence;
 pub use state_transfer::TransferProgress;
-pub use status::{ReplicaStatus, WaitReason};
+pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 
 use self::action::Actions;
 use self::admission::Submission;

@@ -1,5 +1,7 @@
 //! A snapshot of a replica's state for operators, including what it is waiting for.
 
+use std::time::SystemTime;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Divergence, Phase, Replica, TransferProgress};
@@ -60,6 +62,17 @@ pub struct ReplicaStatus {
     pub repair_response_count: u64,
     /// Why it is not fully serving, if it is not.
     pub wait_reason: Option<WaitReason>,
+    /// When its certificate expires. The server sets it, because the protocol knows no certificates.
+    pub certificate: Option<CertificateExpiry>,
+}
+
+/// The end of a certificate's validity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateExpiry {
+    /// After this time, the certificate cannot open connections.
+    pub expiry_time: SystemTime,
+    /// From this time on, it is due for renewal.
+    pub warning_time: SystemTime,
 }
 
 /// Why a replica is not fully serving. `Display` gives an explanation for operators.
@@ -133,6 +146,7 @@ impl Replica {
             repair_request_count: self.repair.sent_request_count,
             repair_response_count: self.repair.received_range_count,
             wait_reason: self.find_quorum_wait().or_else(|| self.find_local_wait()),
+            certificate: None,
         }
     }
 

@@ -4,14 +4,17 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
 };
 use vsrlog_core::types::Checksum;
 
-use super::{ANY_REPLICA_NAME, CertificateError, Credentials, Identity, PemFile};
+use super::pem_file::WARNING_PERIOD;
+use super::validation::CredentialFiles;
+use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
 
 /// A certificate and its private key.
 #[derive(Clone)]
@@ -39,39 +42,65 @@ impl IssuedCertificate {
 
 /// The signer of a cluster's certificates. Replicas and clients need only its certificate.
 pub struct CertificateAuthority {
+    certificate: Certificate,
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
+    validity: Duration,
 }
 
 impl CertificateAuthority {
-    /// Generates an authority with a new key.
+    /// The number of days for which an issued certificate is valid by default.
+    pub const DEFAULT_VALIDITY_DAYS: u16 = 3650;
+
+    /// Generates an authority with a new key. It never expires.
     pub fn generate() -> Result<Self, CertificateError> {
         let key = generate_key()?;
-        let parameters = build_authority_parameters(&key);
-        let certificate_pem = parameters.self_signed(&key)?.pem();
-        Ok(Self { certificate_pem, issuer: Issuer::new(parameters, key) })
+        let pem = build_authority_parameters(&key).self_signed(&key)?.pem();
+        Self::new(PemFile::from_generated_text(pem).parse_certificates()?.remove(0), key)
     }
 
-    /// Loads an authority that [`Self::save`] wrote.
+    /// Loads the authority, among those in `certificate_path`, that has the given private key.
     pub fn load(
         certificate_path: impl AsRef<Path>,
         private_key_path: impl AsRef<Path>,
     ) -> Result<Self, CertificateError> {
-        let certificate = PemFile::read(certificate_path.as_ref())?;
+        let certificates = Certificate::load_all(&certificate_path)?;
         let private_key = PemFile::read(private_key_path.as_ref())?;
-        let key = KeyPair::from_pem(&private_key.text)
+        let key = KeyPair::try_from(&private_key.parse_private_key()?)
             .map_err(|error| private_key.report_malformed("private key", error))?;
-        let issuer = Issuer::new(build_authority_parameters(&key), key);
-        let authority = Self { certificate_pem: certificate.text.clone(), issuer };
-        // The key matches if what it signs is valid under the certificate.
-        match authority.issue_credentials_under(&certificate, &Identity::Client("check".into())) {
-            Ok(_) => Ok(authority),
-            Err(CertificateError::WrongAuthority { reason, .. }) => {
-                let (certificate, private_key) = (certificate.path, private_key.path);
-                Err(CertificateError::WrongKey { certificate, private_key, reason })
-            }
-            Err(error) => Err(error),
+        let public_key = key.subject_public_key_info();
+        let Some(certificate) = certificates.into_iter().find(|it| it.public_key == public_key)
+        else {
+            return Err(CertificateError::WrongKey {
+                certificate: certificate_path.as_ref().into(),
+                private_key: private_key.path,
+                reason: "no certificate in the file has its public key".to_owned(),
+            });
+        };
+        let (expiry_time, current_time) = (certificate.expiry_time, SystemTime::now());
+        if current_time > expiry_time {
+            let certificate = certificate_path.as_ref().into();
+            return Err(CertificateError::Expired { certificate, expiry_time, current_time });
         }
+        Self::new(certificate, key)
+    }
+
+    fn new(certificate: Certificate, key: KeyPair) -> Result<Self, CertificateError> {
+        let issuer = Issuer::from_ca_cert_der(&certificate.der, key)?;
+        let (certificate_pem, validity) = (certificate.to_pem(), Duration::ZERO);
+        let authority = Self { certificate, certificate_pem, issuer, validity };
+        Ok(authority.with_validity_days(Self::DEFAULT_VALIDITY_DAYS))
+    }
+
+    /// Sets the time for which further certificates are valid. None outlives the authority.
+    pub fn with_validity_days(self, day_count: u16) -> Self {
+        Self { validity: Duration::from_secs(u64::from(day_count) * 86_400), ..self }
+    }
+
+    /// Returns the authority's certificate and private key.
+    pub fn to_pem(&self) -> IssuedCertificate {
+        let private_key_pem = self.issuer.key().serialize_pem();
+        IssuedCertificate { certificate_pem: self.certificate_pem.clone(), private_key_pem }
     }
 
     /// Creates and syncs both files, the key with mode 0600. Fails if either file exists.
@@ -80,10 +109,12 @@ impl CertificateAuthority {
         certificate_path: impl AsRef<Path>,
         private_key_path: impl AsRef<Path>,
     ) -> Result<(), CertificateError> {
-        let certificate_pem = self.certificate_pem.clone();
-        let private_key_pem = self.issuer.key().serialize_pem();
-        IssuedCertificate { certificate_pem, private_key_pem }
-            .save(certificate_path, private_key_path)
+        self.to_pem().save(certificate_path, private_key_path)
+    }
+
+    /// Returns the authority's certificate.
+    pub fn get_certificate(&self) -> &Certificate {
+        &self.certificate
     }
 
     /// Returns the authority's certificate, as PEM.
@@ -96,6 +127,34 @@ impl CertificateAuthority {
         &self,
         identity: &Identity,
     ) -> Result<IssuedCertificate, CertificateError> {
+        let key = generate_key()?;
+        let certificate_pem = self.sign_public_key(identity, &key)?;
+        Ok(IssuedCertificate { certificate_pem, private_key_pem: key.serialize_pem() })
+    }
+
+    /// Returns, as PEM, a new certificate for the identity and the key of the one in `path`. Its owner
+    /// keeps its private key, so only one public file has to be replaced.
+    pub fn renew_certificate(&self, path: impl AsRef<Path>) -> Result<String, CertificateError> {
+        let Certificate { identity, public_key, .. } = Certificate::load_all(&path)?.remove(0);
+        let identity =
+            identity.ok_or_else(|| CertificateError::NoIdentity(path.as_ref().into()))?;
+        self.sign_public_key(&identity, &SubjectPublicKeyInfo::from_der(&public_key)?)
+    }
+
+    /// Generates credentials for `identity` without writing files.
+    pub fn issue_credentials(&self, identity: &Identity) -> Result<Credentials, CertificateError> {
+        let issued = self.issue_certificate(identity)?;
+        let [authority, certificate, private_key] =
+            [self.certificate_pem.clone(), issued.certificate_pem, issued.private_key_pem]
+                .map(PemFile::from_generated_text);
+        Credentials::parse(&CredentialFiles { authority, certificate, private_key })
+    }
+
+    fn sign_public_key(
+        &self,
+        identity: &Identity,
+        public_key: &impl PublicKeyData,
+    ) -> Result<String, CertificateError> {
         if !identity.is_valid() {
             return Err(CertificateError::InvalidIdentity(identity.clone()));
         }
@@ -109,26 +168,15 @@ impl CertificateAuthority {
         parameters.distinguished_name.push(DnType::CommonName, identity.to_string());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
-        let key = generate_key()?;
-        let certificate_pem = parameters.signed_by(&key, &self.issuer)?.pem();
-        Ok(IssuedCertificate { certificate_pem, private_key_pem: key.serialize_pem() })
-    }
-
-    /// Generates credentials for `identity` without writing files.
-    pub fn issue_credentials(&self, identity: &Identity) -> Result<Credentials, CertificateError> {
-        let authority = PemFile::from_generated_text(self.certificate_pem.clone());
-        self.issue_credentials_under(&authority, identity)
-    }
-
-    fn issue_credentials_under(
-        &self,
-        authority: &PemFile,
-        identity: &Identity,
-    ) -> Result<Credentials, CertificateError> {
-        let issued = self.issue_certificate(identity)?;
-        let certificate = PemFile::from_generated_text(issued.certificate_pem);
-        let private_key = PemFile::from_generated_text(issued.private_key_pem);
-        Credentials::parse(authority, &certificate, &private_key)
+        // rcgen would derive it from the public key, which a renewal keeps.
+        parameters.serial_number = Some(rand::random::<u64>().max(1).into());
+        let now = SystemTime::now();
+        parameters.not_after = self.certificate.expiry_time.min(now + self.validity).into();
+        // Valid from rcgen's default of 1975, a short-lived certificate would be due from its start.
+        if self.validity < 4 * WARNING_PERIOD {
+            parameters.not_before = (now - self.validity).into();
+        }
+        Ok(parameters.signed_by(public_key, &self.issuer)?.pem())
     }
 }
 
@@ -137,7 +185,7 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
-/// The name derives from the key: it differs between clusters, and loading needs no X.509 parser.
+/// The name derives from the key, so it differs between clusters and between rotations.
 fn build_authority_parameters(key: &KeyPair) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     let name = format!("vsrlog authority {}", Checksum::compute(key.public_key_raw()));

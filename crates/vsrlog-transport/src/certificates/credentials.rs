@@ -7,16 +7,13 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::Resumption;
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
+use vsrlog_core::CertificateExpiry;
 
-use super::{CertificateError, Identity, PemFile};
+use super::reload::ReloadedState;
+use super::validation::{CredentialFiles, build_provider};
+use super::{CertificateError, Identity};
 
 const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
 
@@ -24,6 +21,7 @@ const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
 #[derive(Clone)]
 pub struct Credentials {
     identity: Identity,
+    state: Arc<ReloadedState>,
     pub(crate) dialer_tls: Arc<QuicClientConfig>,
     pub(crate) acceptor_tls: Arc<QuicServerConfig>,
     /// Signs stateless resets. It derives from the private key, so a restarted replica can prove
@@ -34,16 +32,18 @@ pub struct Credentials {
 impl Credentials {
     /// Loads PEM files, and checks that the key matches the certificate and that an authority in
     /// `authority_path` issued it. That file may hold several authorities during a rotation.
+    ///
+    /// Changes of the files apply to new connections within about a second, if they are valid and keep
+    /// the identity. A certificate that is due for renewal is logged as a warning every hour.
     pub fn load(
         authority_path: impl AsRef<Path>,
         certificate_path: impl AsRef<Path>,
         private_key_path: impl AsRef<Path>,
     ) -> Result<Self, CertificateError> {
-        Self::parse(
-            &PemFile::read(authority_path.as_ref())?,
-            &PemFile::read(certificate_path.as_ref())?,
-            &PemFile::read(private_key_path.as_ref())?,
-        )
+        let paths = [authority_path.as_ref(), certificate_path.as_ref(), private_key_path.as_ref()];
+        let files = CredentialFiles::read(paths)?;
+        let (validated, reset_key) = (files.validate()?, derive_reset_key(&files)?);
+        Ok(Self::new(ReloadedState::follow_files(files, validated)?, reset_key))
     }
 
     /// Returns the owner of the certificate.
@@ -51,66 +51,41 @@ impl Credentials {
         &self.identity
     }
 
-    pub(super) fn parse(
-        authority: &PemFile,
-        certificate: &PemFile,
-        private_key: &PemFile,
-    ) -> Result<Self, CertificateError> {
+    /// Returns when the current certificate expires.
+    pub fn get_expiry(&self) -> CertificateExpiry {
+        self.state.get_current().expiry
+    }
+
+    pub(super) fn parse(files: &CredentialFiles) -> Result<Self, CertificateError> {
+        Ok(Self::new(ReloadedState::create_constant(files.validate()?), derive_reset_key(files)?))
+    }
+
+    fn new(state: Arc<ReloadedState>, reset_key: hmac::Key) -> Self {
         let provider = Arc::new(build_provider());
-        let mut roots = RootCertStore::empty();
-        for root in parse_certificates(authority)? {
-            roots.add(root).map_err(|error| authority.report_malformed("certificate", error))?;
-        }
-        let roots = Arc::new(roots);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .expect("the root store is not empty");
-
-        let chain = parse_certificates(certificate)?;
-        let identity = Identity::from_certificate(&chain[0])
-            .ok_or_else(|| CertificateError::NoIdentity(certificate.path.clone()))?;
-        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(|error| {
-            CertificateError::WrongAuthority {
-                certificate: certificate.path.clone(),
-                authority: authority.path.clone(),
-                reason: error.to_string(),
-            }
-        })?;
-
-        let key = PrivateKeyDer::from_pem_slice(private_key.text.as_bytes())
-            .map_err(|error| private_key.report_malformed("private key", error))?;
-        let reset_secret =
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key.secret_der()), b"vsrlog reset");
-        let certified_key = CertifiedKey::from_der(chain, key, &provider).map_err(|error| {
-            CertificateError::WrongKey {
-                certificate: certificate.path.clone(),
-                private_key: private_key.path.clone(),
-                reason: error.to_string(),
-            }
-        })?;
-        let resolver = Arc::new(SingleCertAndKey::from(certified_key));
-
         let mut dialer = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_root_certificates(roots)
-            .with_client_cert_resolver(resolver.clone());
+            // The verifier delegates to the standard one of the current authorities.
+            .dangerous()
+            .with_custom_certificate_verifier(state.clone())
+            .with_client_cert_resolver(state.clone());
         dialer.alpn_protocols = vec![APPLICATION_PROTOCOL.into()];
         dialer.resumption = Resumption::disabled();
         let mut acceptor = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(resolver);
+            .with_client_cert_verifier(state.clone())
+            .with_cert_resolver(state.clone());
         acceptor.alpn_protocols = vec![APPLICATION_PROTOCOL.into()];
         acceptor.send_tls13_tickets = 0;
 
-        Ok(Self {
-            identity,
+        Self {
+            identity: state.get_current().identity.clone(),
+            state,
             dialer_tls: Arc::new(dialer.try_into().expect("the provider has AES-128-GCM")),
             acceptor_tls: Arc::new(acceptor.try_into().expect("the provider has AES-128-GCM")),
-            reset_key: Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_secret.as_ref())),
-        })
+            reset_key: Arc::new(reset_key),
+        }
     }
 }
 
@@ -120,22 +95,8 @@ impl fmt::Debug for Credentials {
     }
 }
 
-/// With X25519 alone, each flight of the handshake fits one packet, which matters under loss.
-fn build_provider() -> CryptoProvider {
-    CryptoProvider {
-        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![kx_group::X25519],
-        ..default_provider()
-    }
-}
-
-/// Returns at least one certificate.
-fn parse_certificates(file: &PemFile) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(file.text.as_bytes())
-        .collect::<Result<_, _>>()
-        .map_err(|error| file.report_malformed("certificate", error))?;
-    if certificates.is_empty() {
-        return Err(file.report_malformed("certificate", "no CERTIFICATE section"));
-    }
-    Ok(certificates)
+fn derive_reset_key(files: &CredentialFiles) -> Result<hmac::Key, CertificateError> {
+    let key =
+        hmac::Key::new(hmac::HMAC_SHA256, files.private_key.parse_private_key()?.secret_der());
+    Ok(hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, b"vsrlog reset").as_ref()))
 }

@@ -2,20 +2,26 @@
 //!
 //! A cluster has one certificate authority. Each certificate that it issues holds one
 //! [`Identity`] as a DNS name, so a peer's role and replica id are authenticated by TLS and never
-//! depend on its address. Certificates are valid at all times, because a wrong clock must not stop
-//! a cluster.
+//! depend on its address. A certificate that is issued here is valid from the distant
+//! past, so that only a clock beyond its expiry can cut a machine off.
 
 mod authority;
 mod credentials;
 mod identity;
+mod pem_file;
+mod reload;
+mod validation;
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::io;
+use std::path::PathBuf;
+use std::time::SystemTime;
 
 pub use authority::{CertificateAuthority, IssuedCertificate};
 pub use credentials::Credentials;
 pub(crate) use identity::ANY_REPLICA_NAME;
 pub use identity::Identity;
+pub use pem_file::Certificate;
+use pem_file::PemFile;
 
 /// Why certificates cannot be generated, saved or loaded.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +37,24 @@ pub enum CertificateError {
     WrongAuthority { certificate: PathBuf, authority: PathBuf, reason: String },
     #[error("private key {private_key} does not match certificate {certificate}: {reason}")]
     WrongKey { certificate: PathBuf, private_key: PathBuf, reason: String },
-    #[error("certificate {0} does not name a vsrlog replica, client or operator")]
+    #[error(
+        "certificate {certificate} expired at {}, and this machine's clock shows {}",
+        format_time(*expiry_time), format_time(*current_time)
+    )]
+    Expired { certificate: PathBuf, expiry_time: SystemTime, current_time: SystemTime },
+    #[error(
+        "replica certificate {certificate} needs the DNS name {ANY_REPLICA_NAME} and the extended \
+         key usage serverAuth: {reason}"
+    )]
+    NotServer { certificate: PathBuf, reason: String },
+    #[error("certificate {certificate} now belongs to {actual}, expected {expected}")]
+    ChangedIdentity { certificate: PathBuf, expected: Identity, actual: Identity },
+    #[error("cannot start the thread that reloads certificates: {0}")]
+    Thread(io::Error),
+    #[error(
+        "certificate {0} has no DNS name of the form ID.replica.vsrlog.internal, \
+         NAME.client.vsrlog.internal or NAME.operator.vsrlog.internal"
+    )]
     NoIdentity(PathBuf),
     #[error(
         "{0} is not a valid identity: a name has 1 to 63 lowercase letters, digits and inner \
@@ -43,26 +66,6 @@ pub enum CertificateError {
     Generation(#[from] rcgen::Error),
 }
 
-/// PEM text, and the path by which errors refer to it.
-struct PemFile {
-    path: PathBuf,
-    text: String,
-}
-
-impl PemFile {
-    fn read(path: &Path) -> Result<Self, CertificateError> {
-        match fs::read_to_string(path) {
-            Ok(text) => Ok(Self { path: path.into(), text }),
-            Err(source) => Err(CertificateError::Read { path: path.into(), source }),
-        }
-    }
-
-    fn from_generated_text(text: String) -> Self {
-        Self { path: "(generated)".into(), text }
-    }
-
-    fn report_malformed(&self, expected: &'static str, reason: impl ToString) -> CertificateError {
-        let (path, reason) = (self.path.clone(), reason.to_string());
-        CertificateError::Malformed { path, expected, reason }
-    }
+fn format_time(time: SystemTime) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH))
 }

@@ -8,11 +8,11 @@ mod address;
 mod tests;
 mod tuning;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
@@ -21,6 +21,7 @@ use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
 pub use self::tuning::{NetworkConfig, StorageConfig};
+use crate::files::replace_file;
 
 /// The directory of the default certificate paths.
 pub(crate) const CERTIFICATE_DIRECTORY: &str = "certificates";
@@ -36,12 +37,21 @@ pub struct Config {
     /// The certificate of the authority that signs all other certificates.
     #[serde(default)]
     pub authority_certificate: PathBuf,
+    /// The private key of that authority. Only the commands that issue certificates read it.
+    #[serde(default)]
+    pub authority_key: PathBuf,
     /// The certificate that clients present.
     #[serde(default)]
     pub client_certificate: PathBuf,
     /// The private key of `client_certificate`.
     #[serde(default)]
     pub client_key: PathBuf,
+    /// The certificate for the calls that only an operator may make.
+    #[serde(default)]
+    pub operator_certificate: PathBuf,
+    /// The private key of `operator_certificate`.
+    #[serde(default)]
+    pub operator_key: PathBuf,
     /// The replicas. The id of a replica is its index.
     pub replicas: Vec<ReplicaConfig>,
     /// The protocol's limits and timers.
@@ -133,23 +143,31 @@ impl Config {
         (0..=u8::MAX).take(self.replicas.len()).map(ReplicaId)
     }
 
+    /// Returns a copy whose clients present the operator's certificate.
+    pub fn to_operator_config(&self) -> Self {
+        let (client_certificate, client_key) =
+            (self.operator_certificate.clone(), self.operator_key.clone());
+        Self { client_certificate, client_key, ..self.clone() }
+    }
+
     /// Creates a configuration with the default paths below `directory`.
     pub(crate) fn new(
         cluster_id: ClusterId,
         replicas: Vec<ReplicaConfig>,
         directory: &Path,
     ) -> Self {
-        let (authority_certificate, client_certificate, client_key, protocol, storage, network) =
-            Default::default();
         let mut config = Self {
             cluster_id,
-            authority_certificate,
-            client_certificate,
-            client_key,
+            authority_certificate: PathBuf::new(),
+            authority_key: PathBuf::new(),
+            client_certificate: PathBuf::new(),
+            client_key: PathBuf::new(),
+            operator_certificate: PathBuf::new(),
+            operator_key: PathBuf::new(),
             replicas,
-            protocol,
-            storage,
-            network,
+            protocol: ProtocolConfig::default(),
+            storage: StorageConfig::default(),
+            network: NetworkConfig::default(),
         };
         config.complete_paths(directory);
         config
@@ -219,9 +237,16 @@ impl Config {
 
     /// Calls `visit` with each path and its default.
     fn visit_paths(&mut self, mut visit: impl FnMut(&mut PathBuf, String)) {
-        visit(&mut self.authority_certificate, format!("{CERTIFICATE_DIRECTORY}/authority.pem"));
-        visit(&mut self.client_certificate, format!("{CERTIFICATE_DIRECTORY}/client.pem"));
-        visit(&mut self.client_key, format!("{CERTIFICATE_DIRECTORY}/client.key"));
+        for (path, name) in [
+            (&mut self.authority_certificate, "authority.pem"),
+            (&mut self.authority_key, "authority.key"),
+            (&mut self.client_certificate, "client.pem"),
+            (&mut self.client_key, "client.key"),
+            (&mut self.operator_certificate, "operator.pem"),
+            (&mut self.operator_key, "operator.key"),
+        ] {
+            visit(path, format!("{CERTIFICATE_DIRECTORY}/{name}"));
+        }
         for (index, replica) in self.replicas.iter_mut().enumerate() {
             visit(&mut replica.data_directory, format!("replica-{index}"));
             visit(&mut replica.certificate, format!("{CERTIFICATE_DIRECTORY}/replica-{index}.pem"));
@@ -250,13 +275,7 @@ impl Config {
             };
         });
         let text = toml::to_string(&config).map_err(io::Error::other)?;
-        let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()));
-        let mut file = File::create_new(&temporary_path)?;
-        file.write_all(text.as_bytes())
-            .and_then(|()| file.sync_all())
-            .and_then(|()| fs::rename(&temporary_path, path))
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        File::open(directory)?.sync_all()
+        replace_file(path, text.as_bytes())
     }
 }
 
@@ -275,22 +294,14 @@ fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Accepts UTF-8 with or without a byte order mark, and UTF-16 with one, as Windows tools write it.
-fn decode_text(bytes: &[u8]) -> Result<String, String> {
-    let decode_utf16 = |bytes: &[u8], convert: fn([u8; 2]) -> u16| {
-        let (pairs, remainder) = bytes.as_chunks();
-        let units: Vec<u16> = pairs.iter().copied().map(convert).collect();
-        let text = String::from_utf16(&units).ok().filter(|_| remainder.is_empty());
-        text.ok_or_else(|| "it has a UTF-16 byte order mark but is not valid UTF-16".to_owned())
-    };
-    match bytes {
-        [0xff, 0xfe, text @ ..] => decode_utf16(text, u16::from_le_bytes),
-        [0xfe, 0xff, text @ ..] => decode_utf16(text, u16::from_be_bytes),
-        [0xef, 0xbb, 0xbf, text @ ..] | text => String::from_utf8(text.to_vec()).map_err(|error| {
-            let valid_text = &text[..error.utf8_error().valid_up_to()];
-            let line_number = valid_text.split(|&byte| byte == b'\n').count();
-            format!("line {line_number} is not valid UTF-8")
-        }),
+fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, String> {
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
+    if has_errors {
+        let valid_text = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
+        let line_number = valid_text.split('\n').count();
+        return Err(format!("line {line_number} is not valid {}", encoding.name()));
     }
+    Ok(text)
 }
 
 /// TOML integers have 64 bits, so a cluster id is a string.

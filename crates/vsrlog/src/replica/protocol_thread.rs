@@ -86,8 +86,14 @@ impl ProtocolThread {
         Ok(())
     }
 
+    fn get_status(&self) -> ReplicaStatus {
+        let mut status = self.replica.get_status();
+        status.certificate = Some(self.transport.get_credentials().get_expiry());
+        status
+    }
+
     fn publish_status(&self) {
-        let status = self.replica.get_status();
+        let status = self.get_status();
         self.disk_load.record_status(&status);
         if let Ok(mut published) = self.status.try_lock() {
             *published = status;
@@ -129,7 +135,7 @@ impl ProtocolThread {
         let Payload::RequestStatus(query) = message.payload else {
             return self.replica.handle_client_message(client, message);
         };
-        let status = self.replica.get_status();
+        let status = self.get_status();
         let json = serde_json::to_vec(&status).expect("a status has only string keys");
         let reply = Message {
             epoch: message.epoch,

@@ -1,0 +1,218 @@
+//! `certificate` lists, issues and renews certificates, and rotates their authority.
+//!
+//! These commands change local files. The operator copies them to their machines, where running
+//! replicas and clients reload them.
+
+mod rotation;
+
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use atomic_write_file::AtomicWriteFile;
+use vsrlog::certificates::{Certificate, CertificateAuthority, Credentials, Identity};
+use vsrlog::{Config, ReplicaId};
+
+use self::rotation::ProbeArguments;
+use crate::arguments::ConfigArguments;
+use crate::output::{create_header, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Check the certificates on this machine. Fails if one is invalid or due for renewal.
+    List(ConfigArguments),
+    /// Create a key and a certificate for a replica, a client or an operator.
+    Issue(IssueArguments),
+    /// Sign certificates again, with the current authority. Their keys stay the same.
+    Renew(RenewArguments),
+    /// Start a rotation: trust a new authority besides the old one, and sign with it from now on.
+    AddAuthority(ConfigArguments),
+    /// End a rotation: trust only the current authority.
+    RemoveOldAuthority(ProbeArguments),
+}
+
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+    #[command(flatten)]
+    owner: OwnerArguments,
+    /// Where to write the two files. Nothing is overwritten [default: the authority's directory].
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+    #[command(flatten)]
+    validity: ValidityArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct OwnerArguments {
+    /// Write replica-ID.pem and replica-ID.key.
+    #[arg(long, value_name = "ID")]
+    replica: Option<u8>,
+    /// Write client-NAME.pem and client-NAME.key.
+    #[arg(long, value_name = "NAME")]
+    client: Option<String>,
+    /// Write operator-NAME.pem and operator-NAME.key.
+    #[arg(long, value_name = "NAME")]
+    operator: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RenewArguments {
+    /// The certificates to replace [default: those that `certificate list` shows].
+    #[arg(value_name = "FILE")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    validity: ValidityArguments,
+    #[command(flatten)]
+    probe: ProbeArguments,
+}
+
+#[derive(clap::Args)]
+struct ValidityArguments {
+    /// The number of days from now until the expiry.
+    #[arg(
+        long,
+        value_name = "DAYS",
+        default_value_t = CertificateAuthority::DEFAULT_VALIDITY_DAYS,
+        value_parser = clap::value_parser!(u16).range(1..)
+    )]
+    valid_days: u16,
+}
+
+pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::List(arguments) => list_certificates(&arguments.load_config()?),
+        Command::Issue(arguments) => issue_certificate(arguments),
+        Command::Renew(arguments) => renew_certificates(arguments),
+        Command::AddAuthority(arguments) => rotation::add_authority(&arguments.load_config()?),
+        Command::RemoveOldAuthority(arguments) => rotation::remove_old_authority(&arguments),
+    }
+}
+
+fn list_certificates(config: &Config) -> anyhow::Result<()> {
+    let mut rows = vec![create_header("FILE OWNER EXPIRES")];
+    let mut add_row = |path: &Path, certificate: &Certificate| {
+        let owner = certificate.identity.as_ref().map(Identity::to_string);
+        let owner = owner.unwrap_or_else(|| certificate.subject.clone());
+        rows.push(vec![path.display().to_string(), owner, format_time(certificate.expiry_time)]);
+    };
+    for authority in Certificate::load_all(&config.authority_certificate)? {
+        add_row(&config.authority_certificate, &authority);
+    }
+    let mut problems = Vec::new();
+    for (path, key_path) in find_certificate_files(config)? {
+        let mut check_certificate = || {
+            let chain = Certificate::load_all(&path)?;
+            add_row(&path, &chain[0]);
+            if key_path.exists() {
+                Credentials::load(&config.authority_certificate, &path, &key_path)?;
+            }
+            let is_due = chain.iter().any(|it| SystemTime::now() >= it.warning_time);
+            ensure!(!is_due, "certificate {} is due for renewal", path.display());
+            Ok(())
+        };
+        problems.extend(check_certificate().err().map(|error| error.to_string()));
+    }
+    std::io::stdout().write_all(format_table(&rows).as_bytes())?;
+    ensure!(problems.is_empty(), problems.join("; "));
+    Ok(())
+}
+
+fn issue_certificate(arguments: IssueArguments) -> anyhow::Result<()> {
+    let config = arguments.config.load_config()?;
+    let (file_stem, identity) = match arguments.owner {
+        OwnerArguments { replica: Some(id), .. } => {
+            (format!("replica-{id}"), Identity::Replica(ReplicaId(id)))
+        }
+        OwnerArguments { client: Some(name), .. } => {
+            (format!("client-{name}"), Identity::Client(name))
+        }
+        OwnerArguments { operator, .. } => {
+            let name = operator.expect("clap requires one of the three options");
+            (format!("operator-{name}"), Identity::Operator(name))
+        }
+    };
+    let authority = load_authority(&config)?.with_validity_days(arguments.validity.valid_days);
+    let issued = authority.issue_certificate(&identity)?;
+    let directory =
+        arguments.output_directory.unwrap_or(config.authority_certificate.with_file_name(""));
+    std::fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let [path, key_path] =
+        ["pem", "key"].map(|suffix| directory.join(format!("{file_stem}.{suffix}")));
+    issued.save(&path, &key_path)?;
+    Ok(writeln!(std::io::stdout(), "Wrote {} and {}", path.display(), key_path.display())?)
+}
+
+fn renew_certificates(arguments: RenewArguments) -> anyhow::Result<()> {
+    let config = arguments.probe.client.config.load_config()?;
+    let authority = load_authority(&config)?.with_validity_days(arguments.validity.valid_days);
+    let mut paths = arguments.paths;
+    if paths.is_empty() {
+        paths.extend(find_certificate_files(&config)?.into_iter().map(|(path, _)| path));
+    }
+    ensure!(!paths.is_empty(), "none of the configured certificates is on this machine");
+    let renew = |path| authority.renew_certificate(path);
+    let contents = paths.iter().map(renew).collect::<Result<Vec<_>, _>>()?;
+    rotation::check_authority_is_trusted(&config, &authority, &arguments.probe)?;
+    for (path, content) in paths.iter().zip(contents) {
+        replace_file(path, &content, CERTIFICATE_MODE)?;
+    }
+    let mut output = std::io::stdout();
+    paths.iter().try_for_each(|path| writeln!(output, "Renewed {}", path.display()))?;
+    Ok(writeln!(output, "Copy each file to its machine. No restart is needed.")?)
+}
+
+fn load_authority(config: &Config) -> anyhow::Result<CertificateAuthority> {
+    Ok(CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?)
+}
+
+/// Returns each certificate on this machine and the path of its key: those of the configuration, and
+/// others from the same authorities in the authority's directory, where `issue` puts them.
+fn find_certificate_files(config: &Config) -> anyhow::Result<Vec<(PathBuf, PathBuf)>> {
+    let replicas = config.replicas.iter().map(|replica| (&replica.certificate, &replica.key));
+    let others = [
+        (&config.client_certificate, &config.client_key),
+        (&config.operator_certificate, &config.operator_key),
+    ];
+    let configured = replicas.chain(others).filter(|(path, _)| path.exists());
+    let mut files: Vec<_> = configured.map(|(path, key)| (path.clone(), key.clone())).collect();
+
+    let authorities = Certificate::load_all(&config.authority_certificate)?;
+    let is_issued_here = |certificate: &Certificate| {
+        certificate.identity.is_some()
+            && authorities.iter().any(|authority| authority.subject == certificate.issuer)
+    };
+    let directory = config.authority_certificate.with_file_name("");
+    let entries = std::fs::read_dir(&directory)
+        .with_context(|| format!("cannot list {}", directory.display()))?;
+    let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
+    paths.sort();
+    for path in paths {
+        if path.extension().is_some_and(|extension| extension == "pem")
+            && files.iter().all(|(known_path, _)| *known_path != path)
+            && Certificate::load_all(&path).is_ok_and(|chain| is_issued_here(&chain[0]))
+        {
+            files.push((path.clone(), path.with_extension("key")));
+        }
+    }
+    Ok(files)
+}
+
+const CERTIFICATE_MODE: u32 = 0o644;
+const KEY_MODE: u32 = 0o600;
+
+/// Replaces `path` atomically, because running processes read it at any time. `mode` applies if the
+/// file is new.
+fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> anyhow::Result<()> {
+    let write_file = || {
+        let mut file = AtomicWriteFile::options().mode(mode).open(path)?;
+        file.write_all(content.as_ref())?;
+        file.commit()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}

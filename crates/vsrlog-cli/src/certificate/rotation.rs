@@ -1,0 +1,131 @@
+//! Replaces the certificate authority of a running cluster, in three steps: trust both authorities,
+//! renew every certificate, trust only the new one.
+//!
+//! A step that is taken before the files of the previous one have reached every replica would cut those
+//! replicas off at their next connection, which may be weeks later. So the second and the third step
+//! first connect to each replica in a way that succeeds only if it has those files.
+
+use std::io::Write;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use vsrlog::Config;
+use vsrlog::certificates::{Certificate, CertificateAuthority, Identity};
+
+use super::{CERTIFICATE_MODE, KEY_MODE, find_certificate_files, load_authority, replace_file};
+use crate::arguments::{ClientArguments, create_connector};
+use crate::process::run_async;
+use crate::status::ClusterStatus;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct ProbeArguments {
+    #[command(flatten)]
+    pub(super) client: ClientArguments,
+    /// During a rotation, do not check that every replica has the files of the previous step.
+    #[arg(long)]
+    force: bool,
+}
+
+pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
+    let (path, key_path) = (&config.authority_certificate, &config.authority_key);
+    let authorities = Certificate::load_all(path)?;
+    ensure!(
+        authorities.len() == 1,
+        "{} has {} authorities; end the previous rotation with `certificate remove-old-authority`",
+        path.display(),
+        authorities.len()
+    );
+    // A lost key is one reason for a rotation.
+    if key_path.exists() {
+        let suffix = format!("retired-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
+        let key = std::fs::read(key_path)
+            .with_context(|| format!("cannot read {}", key_path.display()))?;
+        replace_file(&key_path.with_added_extension(suffix), key, KEY_MODE)?;
+    }
+    // After a crash between these writes, `remove-old-authority` removes the certificate without a key.
+    let new = CertificateAuthority::generate()?.to_pem();
+    replace_file(path, authorities[0].to_pem() + &new.certificate_pem, CERTIFICATE_MODE)?;
+    replace_file(key_path, &new.private_key_pem, KEY_MODE)?;
+    Ok(writeln!(
+        std::io::stdout(),
+        "Added an authority. Copy {} to every replica and client, then run `certificate renew`.",
+        path.display()
+    )?)
+}
+
+/// During a rotation, fails unless every replica accepts a certificate from `authority`.
+pub(super) fn check_authority_is_trusted(
+    config: &Config,
+    authority: &CertificateAuthority,
+    arguments: &ProbeArguments,
+) -> anyhow::Result<()> {
+    let path = &config.authority_certificate;
+    let authorities = Certificate::load_all(path)?;
+    if authorities.len() == 1 {
+        return Ok(());
+    }
+    let trusted_pem: String = authorities.iter().map(Certificate::to_pem).collect();
+    probe_replicas(config, authority, &trusted_pem, arguments)
+        .with_context(|| format!("copy {} to every replica first, or pass --force", path.display()))
+}
+
+pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result<()> {
+    let config = arguments.client.config.load_config()?;
+    let (path, authority) = (&config.authority_certificate, load_authority(&config)?);
+    ensure!(Certificate::load_all(path)?.len() > 1, "{} has only one authority", path.display());
+    for (certificate_path, _) in find_certificate_files(&config)? {
+        ensure!(
+            Certificate::load_all(&certificate_path)?[0].issuer
+                == authority.get_certificate().subject,
+            "{} is from an old authority; run `certificate renew`, or delete the file",
+            certificate_path.display()
+        );
+    }
+    probe_replicas(&config, &authority, authority.get_certificate_pem(), arguments)
+        .context("copy its renewed certificate to every replica first, or pass --force")?;
+    replace_file(path, authority.get_certificate_pem(), CERTIFICATE_MODE)?;
+    Ok(writeln!(
+        std::io::stdout(),
+        "Removed the old authority. Copy {} to every replica and client.",
+        path.display()
+    )?)
+}
+
+/// Connects to every replica with a certificate from `authority`, and trusts only `trusted_pem`.
+fn probe_replicas(
+    config: &Config,
+    authority: &CertificateAuthority,
+    trusted_pem: &str,
+    arguments: &ProbeArguments,
+) -> anyhow::Result<()> {
+    if arguments.force {
+        return Ok(());
+    }
+    let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let mut config = config.clone();
+    [config.authority_certificate, config.client_certificate, config.client_key] =
+        ["authority.pem", "probe.pem", "probe.key"].map(|name| directory.path().join(name));
+    replace_file(&config.authority_certificate, trusted_pem, CERTIFICATE_MODE)?;
+    let issued = authority.issue_certificate(&Identity::Client("rotation-probe".to_owned()))?;
+    issued.save(&config.client_certificate, &config.client_key)?;
+    let timeout = arguments.client.get_timeout();
+    let connector = create_connector(&config, timeout)?;
+    // Ctrl-C must not leave a valid key behind.
+    drop(directory);
+    run_async(async {
+        let (client, start_time) = (connector.connect_in_background()?, Instant::now());
+        // A replica may not have reloaded a file that was copied a moment ago.
+        loop {
+            let replicas = ClusterStatus::fetch_statuses(&client, &config).await.replicas;
+            match replicas.into_iter().find_map(|replica| Some((replica.id, replica.error?))) {
+                None => return Ok(()),
+                Some((id, error)) if start_time.elapsed() >= timeout => {
+                    bail!("replica {id}: {error}")
+                }
+                Some(_) => tokio::time::sleep(PROBE_INTERVAL).await,
+            }
+        }
+    })
+}

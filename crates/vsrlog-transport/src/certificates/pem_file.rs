@@ -1,0 +1,121 @@
+//! Reads PEM files, and the fields of certificates that operators need.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_parser::time::ASN1Time;
+
+use super::{CertificateError, Identity};
+
+/// How long before the expiry of a long-lived certificate the warnings start.
+pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
+
+/// PEM text, and the path by which errors refer to it.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct PemFile {
+    pub(super) path: PathBuf,
+    text: String,
+}
+
+impl PemFile {
+    pub(super) fn read(path: &Path) -> Result<Self, CertificateError> {
+        let bytes = fs::read(path)
+            .map_err(|source| CertificateError::Read { path: path.into(), source })?;
+        // Text that was pasted from YAML or a terminal is indented or padded.
+        let text = encoding_rs::UTF_8.decode(&bytes).0;
+        let lines = text.split(['\n', '\r']).map(|line| line.trim_matches(is_padding));
+        Ok(Self { path: path.into(), text: lines.flat_map(|line| [line, "\n"]).collect() })
+    }
+
+    pub(super) fn from_generated_text(text: String) -> Self {
+        Self { path: "(generated)".into(), text }
+    }
+
+    /// Returns at least one certificate.
+    pub(super) fn parse_certificates(&self) -> Result<Vec<Certificate>, CertificateError> {
+        let certificates: Vec<_> = CertificateDer::pem_slice_iter(self.text.as_bytes())
+            .map(|der| Certificate::parse(der.map_err(|error| error.to_string())?))
+            .collect::<Result<_, _>>()
+            .map_err(|reason| self.report_malformed("certificate", reason))?;
+        if certificates.is_empty() {
+            return Err(self.report_malformed("certificate", "no CERTIFICATE section"));
+        }
+        Ok(certificates)
+    }
+
+    pub(super) fn parse_private_key(&self) -> Result<PrivateKeyDer<'static>, CertificateError> {
+        PrivateKeyDer::from_pem_slice(self.text.as_bytes()).map_err(|error| {
+            let reason = if self.text.contains("ENCRYPTED") {
+                "it is encrypted; remove the passphrase with `openssl pkey`".to_owned()
+            } else {
+                error.to_string()
+            };
+            self.report_malformed("private key", reason)
+        })
+    }
+
+    pub(super) fn report_malformed(
+        &self,
+        expected: &'static str,
+        reason: impl ToString,
+    ) -> CertificateError {
+        let (path, reason) = (self.path.clone(), reason.to_string());
+        CertificateError::Malformed { path, expected, reason }
+    }
+}
+
+/// Concatenating files leaves byte order marks in the middle.
+fn is_padding(character: char) -> bool {
+    character.is_whitespace() || character == '\u{feff}'
+}
+
+/// A parsed X.509 certificate, whose signature has not been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    /// The subject's distinguished name.
+    pub subject: String,
+    /// The issuer's distinguished name.
+    pub issuer: String,
+    /// The replica, client or operator that it names; `None` for an authority.
+    pub identity: Option<Identity>,
+    /// The end of its validity.
+    pub expiry_time: SystemTime,
+    /// When it is due for renewal: 90 days before its expiry, or a quarter of a shorter lifetime.
+    pub warning_time: SystemTime,
+    pub(super) der: CertificateDer<'static>,
+    /// The DER encoding of the `SubjectPublicKeyInfo`.
+    pub(super) public_key: Vec<u8>,
+}
+
+impl Certificate {
+    /// Reads the certificates of a PEM file, of which there is at least one.
+    pub fn load_all(path: impl AsRef<Path>) -> Result<Vec<Self>, CertificateError> {
+        PemFile::read(path.as_ref())?.parse_certificates()
+    }
+
+    /// Encodes the certificate as PEM.
+    pub fn to_pem(&self) -> String {
+        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        pem::encode_config(&pem::Pem::new("CERTIFICATE", self.der.to_vec()), config)
+    }
+
+    fn parse(der: CertificateDer<'static>) -> Result<Self, String> {
+        let (_, fields) =
+            x509_parser::parse_x509_certificate(&der).map_err(|error| error.to_string())?;
+        let to_system_time = |time: ASN1Time| SystemTime::from(time.to_datetime());
+        let expiry_time = to_system_time(fields.validity.not_after);
+        let lifetime = expiry_time.duration_since(to_system_time(fields.validity.not_before));
+        Ok(Self {
+            subject: fields.subject.to_string(),
+            issuer: fields.issuer.to_string(),
+            identity: Identity::from_certificate(&der),
+            expiry_time,
+            warning_time: expiry_time - WARNING_PERIOD.min(lifetime.unwrap_or_default() / 4),
+            public_key: fields.public_key().raw.to_vec(),
+            der: der.clone(),
+        })
+    }
+}
