@@ -10,7 +10,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::records::{Account, AccountState, Summary, Transfer, TransferState};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, decode_reply, encode_request,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, decode_reply, decode_results,
+    encode_request, encode_transfers,
 };
 
 /// The failure of a whole call. The failures of single items are results, not errors.
@@ -85,7 +86,8 @@ impl WriteBatch<AccountResult> {
 impl WriteBatch<TransferResult> {
     /// Encodes a batch that executes `transfers`.
     pub fn from_transfers(transfers: &[Transfer]) -> Result<Self, LedgerError> {
-        let body = encode_batch(Operation::CreateTransfers, transfers)?;
+        check_batch_size(transfers.len())?;
+        let body = encode_transfers(transfers).into();
         Ok(Self { body, item_count: transfers.len(), decode_result: TransferResult::from_code })
     }
 }
@@ -138,11 +140,17 @@ impl LedgerClient {
     }
 
     /// Submits a batch that was encoded earlier.
-    pub fn submit_batch<R: Send>(
+    pub fn submit_batch<R: Clone + Send>(
         &self,
         batch: WriteBatch<R>,
     ) -> impl Future<Output = Result<BatchReply<R>, LedgerError>> + Send + use<R> {
-        receive_reply(Ok(self.client.submit(batch.body)), batch.item_count, batch.decode_result)
+        let WriteBatch { body, item_count, decode_result } = batch;
+        let call = self.client.submit(body);
+        async move {
+            let reply = call.await?;
+            let (time, results) = decode_results(&reply.body, item_count, decode_result)?;
+            Ok(BatchReply { op: reply.op, time, results })
+        }
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`] accounts at one op. An unknown id yields `None`.
@@ -186,13 +194,18 @@ impl LedgerClient {
     }
 }
 
+fn check_batch_size(item_count: usize) -> Result<(), LedgerError> {
+    match item_count {
+        1..=MAX_BATCH_SIZE => Ok(()),
+        _ => Err(LedgerError::BatchSize { item_count }),
+    }
+}
+
 fn encode_batch<T: IntoBytes + Immutable>(
     operation: Operation,
     items: &[T],
 ) -> Result<Bytes, LedgerError> {
-    if !(1..=MAX_BATCH_SIZE).contains(&items.len()) {
-        return Err(LedgerError::BatchSize { item_count: items.len() });
-    }
+    check_batch_size(items.len())?;
     Ok(encode_request(operation, items).into())
 }
 

@@ -55,7 +55,7 @@ define_codes! {
             "the operation is unknown, or is a read sent as a write or the reverse";
         ItemCountOutOfRange = 5, "item_count_out_of_range",
             "a batch has 1 to 8000 items, and a summary query has none";
-        SizeMismatch = 6, "size_mismatch", "the body size does not match item_count";
+        MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use fernhollow::wire::{Operation, decode_reply, encode_request};
+use fernhollow::wire::{Operation, decode_results, encode_request, encode_transfers};
 use fernhollow::{Account, MAX_BATCH_SIZE, Transfer, TransferResult, compose_transfer_id};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -147,9 +147,9 @@ impl Benchmark {
         transfers: &[Transfer],
         is_retry: bool,
     ) -> anyhow::Result<Duration> {
-        let request = encode_request(Operation::CreateTransfers, transfers);
+        let request = encode_transfers(transfers);
         let (reply, duration) = self.driver.apply_request(&request)?;
-        let (_, results) = decode_reply(&reply, transfers.len(), TransferResult::from_code)?;
+        let (_, results) = decode_results(&reply, transfers.len(), TransferResult::from_code)?;
         let expected = match is_retry {
             true => [TransferResult::Exists, TransferResult::IdAlreadyFailed],
             false => [TransferResult::Ok, TransferResult::ExceedsCredits],

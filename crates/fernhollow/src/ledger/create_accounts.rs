@@ -9,13 +9,13 @@ use crate::records::Account;
 use crate::results::AccountResult;
 use crate::table::IdHash;
 use crate::table::PrefetchQueue;
-use crate::wire::begin_reply;
+use crate::wire::encode_results;
 
 impl Ledger {
     pub(super) fn create_accounts(&mut self, accounts: &[Unalign<Account>]) -> Vec<u8> {
-        let mut reply = begin_reply::<AccountResult>(self.get_time(), accounts.len());
-        run_stages(AccountBatch { ledger: self, accounts, reply: &mut reply }, accounts.len());
-        reply
+        let mut codes = Vec::with_capacity(accounts.len());
+        run_stages(AccountBatch { ledger: self, accounts, codes: &mut codes }, accounts.len());
+        encode_results(self.get_time(), &mut codes)
     }
 
     #[inline]
@@ -44,7 +44,7 @@ impl Ledger {
 struct AccountBatch<'a> {
     ledger: &'a mut Ledger,
     accounts: &'a [Unalign<Account>],
-    reply: &'a mut Vec<u8>,
+    codes: &'a mut Vec<u8>,
 }
 
 impl Stages for AccountBatch<'_> {
@@ -65,6 +65,6 @@ impl Stages for AccountBatch<'_> {
     fn execute_item(&mut self, item_index: usize, lookup: &AccountLookup) {
         // The candidate is ignored: an earlier item of this batch may have created the account since.
         let result = self.ledger.create_account(&self.accounts[item_index].get(), lookup.hash);
-        self.reply.push(result as u8);
+        self.codes.push(result as u8);
     }
 }

@@ -1,7 +1,6 @@
 //! The rules of `create_transfers`, in the order of `docs/ledger.md`.
 
 use vsrlog::OpNumber;
-use zerocopy::Unalign;
 
 use super::accounts::{AccountLookup, AccountRow, Posting};
 use super::history::TransferRecord;
@@ -12,7 +11,7 @@ use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::table::IdHash;
 use crate::table::PrefetchQueue;
-use crate::wire::begin_reply;
+use crate::wire::encode_results;
 
 #[derive(Clone, Copy, Default)]
 struct TransferLookup {
@@ -22,21 +21,17 @@ struct TransferLookup {
 }
 
 impl Ledger {
-    pub(super) fn create_transfers(
-        &mut self,
-        op: OpNumber,
-        transfers: &[Unalign<Transfer>],
-    ) -> Vec<u8> {
+    pub(super) fn create_transfers(&mut self, op: OpNumber, transfers: &[Transfer]) -> Vec<u8> {
         self.history.advance_window(self.counters.timestamp_ns / 1_000_000, transfers.len());
         self.counters.batch_count = self.counters.batch_count.saturating_add(1);
         self.counters.transfer_count =
             self.counters.transfer_count.saturating_add(transfers.len() as u64);
-        let mut reply = begin_reply::<TransferResult>(self.get_time(), transfers.len());
+        let mut reply = Vec::with_capacity(transfers.len());
         run_stages(
             TransferBatch { ledger: self, op, transfers, reply: &mut reply },
             transfers.len(),
         );
-        reply
+        encode_results(self.get_time(), &mut reply)
     }
 
     #[inline]
@@ -167,7 +162,7 @@ impl Ledger {
 struct TransferBatch<'a> {
     ledger: &'a mut Ledger,
     op: OpNumber,
-    transfers: &'a [Unalign<Transfer>],
+    transfers: &'a [Transfer],
     reply: &'a mut Vec<u8>,
 }
 
@@ -177,7 +172,7 @@ impl Stages for TransferBatch<'_> {
     #[inline]
     fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> TransferLookup {
         let Ledger { hasher, accounts, history, previewed_accounts, .. } = &*self.ledger;
-        let transfer = self.transfers[item_index].get();
+        let transfer = self.transfers[item_index];
         let id_hash = hasher.hash_id(transfer.id);
         history.prefetch_bucket(transfer.id, id_hash, queue);
         let Transfer { debit_account_id, credit_account_id, .. } = transfer;
@@ -204,7 +199,7 @@ impl Stages for TransferBatch<'_> {
         queue: &mut PrefetchQueue,
     ) {
         self.ledger.history.probe_first_bucket(
-            self.transfers[item_index].get().id,
+            self.transfers[item_index].id,
             lookup.id_hash,
             queue,
         );
@@ -224,7 +219,7 @@ impl Stages for TransferBatch<'_> {
 
     #[inline]
     fn execute_item(&mut self, item_index: usize, lookup: &TransferLookup) {
-        let transfer = self.transfers[item_index].get();
+        let transfer = self.transfers[item_index];
         let result = self.ledger.create_transfer(self.op, item_index, &transfer, lookup);
         self.reply.push(result as u8);
     }

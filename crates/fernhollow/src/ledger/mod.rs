@@ -126,7 +126,9 @@ impl StateMachine for Ledger {
         self.counters.timestamp_ns = self.counters.timestamp_ns.max(context.timestamp.0);
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
-            Write::CreateTransfers(transfers) => self.create_transfers(context.op, transfers),
+            Write::CreateTransfers(transfers) => {
+                self.create_transfers(context.op, &transfers.iter_transfers().collect::<Vec<_>>())
+            }
         }
     }
 
@@ -158,7 +160,7 @@ impl StateMachine for Ledger {
 
     fn preview_request(&mut self, request: &[u8]) {
         if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
-            self.preview_transfers(transfers);
+            self.preview_transfers(&transfers.iter_transfers().collect::<Vec<_>>());
         }
     }
 
@@ -169,7 +171,7 @@ impl StateMachine for Ledger {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { return Ok(()) };
-        let ids = transfers.iter().map(|transfer| transfer.get().id);
+        let ids = (0..transfers.count_transfers()).map(|index| transfers.get_id(index));
         self.history.fetch_records(ids, &self.hasher, checkpoint)
     }
 

@@ -9,7 +9,6 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use zerocopy::Unalign;
 
 use super::Ledger;
 use super::accounts::{AccountLookup, AccountTable, FoundAccount};
@@ -34,11 +33,11 @@ static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 pub(super) type AccountPair = [Option<FoundAccount>; 2];
 
 impl Ledger {
-    pub(super) fn preview_transfers(&mut self, transfers: &[Unalign<Transfer>]) {
+    pub(super) fn preview_transfers(&mut self, transfers: &[Transfer]) {
         let Self { hasher, accounts: table, previewed_accounts, .. } = self;
         let (hasher, table) = (&*hasher, &*table);
         previewed_accounts.resize(transfers.len(), [None; 2]);
-        let preview_share = |(transfers, pairs): (&[Unalign<Transfer>], &mut [AccountPair])| {
+        let preview_share = |(transfers, pairs): (&[Transfer], &mut [AccountPair])| {
             run_stages(PreviewBatch { hasher, table, transfers, pairs }, transfers.len());
         };
         let Some(pool) = &*THREAD_POOL else {
@@ -59,7 +58,7 @@ impl Ledger {
 struct PreviewBatch<'a> {
     hasher: &'a IdHasher,
     table: &'a AccountTable,
-    transfers: &'a [Unalign<Transfer>],
+    transfers: &'a [Transfer],
     pairs: &'a mut [AccountPair],
 }
 
@@ -68,7 +67,7 @@ impl Stages for PreviewBatch<'_> {
 
     #[inline]
     fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> Self::Lookup {
-        let Transfer { debit_account_id, credit_account_id, .. } = self.transfers[item_index].get();
+        let Transfer { debit_account_id, credit_account_id, .. } = self.transfers[item_index];
         [
             self.table.begin_lookup(self.hasher.hash_id(debit_account_id), queue).without_totals(),
             self.table.begin_lookup(self.hasher.hash_id(credit_account_id), queue).without_totals(),
@@ -91,7 +90,7 @@ impl Stages for PreviewBatch<'_> {
 
     #[inline]
     fn execute_item(&mut self, item_index: usize, [debit, credit]: &Self::Lookup) {
-        let Transfer { debit_account_id, credit_account_id, .. } = self.transfers[item_index].get();
+        let Transfer { debit_account_id, credit_account_id, .. } = self.transfers[item_index];
         self.pairs[item_index] = [
             self.table.finish_lookup(debit_account_id, debit),
             self.table.finish_lookup(credit_account_id, credit),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
-use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
+use fernhollow::wire::{ReplyError, decode_reply, encode_transfers};
 use fernhollow::{LedgerError, MAX_BATCH_SIZE, Refusal, Transfer, generate_transfer_id};
 use vsrlog::{Checksum, Config, Execution};
 
@@ -50,11 +50,8 @@ async fn oversized_and_malformed_requests_change_nothing() {
 
     let log_client = client.get_log_client();
     for (body, expected) in [
-        (encode_request(Operation::CreateTransfers, &oversized), Refusal::ItemCountOutOfRange),
-        (
-            encode_request(Operation::CreateTransfers, &[transfer])[..50].to_vec(),
-            Refusal::SizeMismatch,
-        ),
+        (encode_transfers(&oversized), Refusal::ItemCountOutOfRange),
+        (encode_transfers(&[transfer])[..20].to_vec(), Refusal::MalformedItems),
         (b"transfer 100 to account 2".to_vec(), Refusal::UnsupportedVersion),
         (Vec::new(), Refusal::HeaderTruncated),
     ] {

@@ -1,6 +1,6 @@
 //! Checkpoints, restores and the ids on disk change no reply, and cost what `docs/ledger.md` says.
 
-use fernhollow::wire::{Operation, encode_request};
+use fernhollow::wire::{Operation, encode_request, encode_transfers};
 use fernhollow::{
     AccountResult, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult, TransferState,
 };
@@ -140,7 +140,7 @@ proptest! {
                 Step::CreateAccounts(accounts) => encode_request(Operation::CreateAccounts, &accounts),
                 Step::CreateTransfers(transfers) => {
                     sample.extend(transfers.iter().take(5));
-                    encode_request(Operation::CreateTransfers, &transfers)
+                    encode_transfers(&transfers)
                 }
             };
             let queries = encode_queries(&ACCOUNT_IDS, &sample);
@@ -170,7 +170,7 @@ fn replicas_agree_on_a_large_state() {
             transfers.iter_mut().for_each(|transfer| transfer.amount = rng.random());
             sample.extend(&transfers[..200]);
             transfers.extend(sample.sample(rng, 1_000));
-            encode_request(Operation::CreateTransfers, &transfers)
+            encode_transfers(&transfers)
         };
         let account_ids: Vec<_> = (0..2_000).map(|_| rng.random_range(1..=account_count)).collect();
         let transfers: Vec<_> = sample.sample(rng, 500).copied().collect();

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use fernhollow::wire::{LedgerTime, Operation, decode_reply, encode_request};
+use fernhollow::wire::{
+    LedgerTime, Operation, decode_reply, decode_results, encode_request, encode_transfers,
+};
 use fernhollow::{
     Account, AccountResult, AccountState, Ledger, LedgerLimits, Transfer, TransferResult,
     TransferState, compose_transfer_id,
@@ -99,13 +101,13 @@ impl TestLedger {
 
     pub(crate) fn create_accounts(&mut self, accounts: &[Account]) -> Vec<AccountResult> {
         let reply = self.apply_request(&encode_request(Operation::CreateAccounts, accounts));
-        decode_reply(&reply, accounts.len(), AccountResult::from_code).unwrap().1
+        decode_results(&reply, accounts.len(), AccountResult::from_code).unwrap().1
     }
 
     pub(crate) fn create_transfers(&mut self, transfers: &[Transfer]) -> Vec<TransferResult> {
-        let reply = self.apply_request(&encode_request(Operation::CreateTransfers, transfers));
+        let reply = self.apply_request(&encode_transfers(transfers));
         let (time, results) =
-            decode_reply(&reply, transfers.len(), TransferResult::from_code).unwrap();
+            decode_results(&reply, transfers.len(), TransferResult::from_code).unwrap();
         self.time = time;
         results
     }

@@ -1,6 +1,9 @@
 //! Tests of the ledger through the `StateMachine` interface, without replication.
 
 mod checkpoints;
+#[expect(dead_code, reason = "the binary uses the other conversions")]
+#[path = "../../src/commands/bench/conversion.rs"]
+mod conversion;
 mod encoding;
 mod fixture;
 mod reference;

@@ -8,39 +8,26 @@ use proptest::sample::select;
 use vsrlog_harness::records::{self, Batch};
 use vsrlog_harness::verifier::ReferenceLedger;
 
+use crate::conversion::{export_account_state, export_summary};
 use crate::fixture::TestLedger;
 use crate::steps::{ACCOUNT_IDS, Step, generate_step};
 
-fn convert_account(account: &Account) -> records::Account {
+fn export_account(account: &Account) -> records::Account {
     let &Account { id, ledger, code, flags, .. } = account;
     records::Account { id, ledger, code, flags }
 }
 
-fn convert_transfer(transfer: &Transfer) -> records::Transfer {
+pub(crate) fn export_transfer(transfer: &Transfer) -> records::Transfer {
     let &Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
         transfer;
     records::Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
 }
 
 fn compare_states(ledger: &TestLedger, reference: &ReferenceLedger) {
-    for (state, id) in ledger.lookup_accounts(&ACCOUNT_IDS).iter().zip(ACCOUNT_IDS) {
-        let account = convert_account(&state.account);
-        let actual =
-            records::AccountState { account, debits: state.debits, credits: state.credits };
-        assert_eq!(actual, reference.lookup_account(id).unwrap_or_default());
+    for (state, id) in ledger.lookup_accounts(&ACCOUNT_IDS).into_iter().zip(ACCOUNT_IDS) {
+        assert_eq!(export_account_state(state), reference.lookup_account(id).unwrap_or_default());
     }
-    let summary = ledger.ledger.get_summary();
-    let actual = records::Summary {
-        total_debits: summary.total_debits,
-        total_credits: summary.total_credits,
-        account_count: summary.account_count,
-        batch_count: summary.batch_count,
-        transfer_count: summary.transfer_count,
-        ok_transfer_count: summary.ok_transfer_count,
-        remembered_id_count: summary.remembered_id_count,
-        balance_digest: summary.balance_digest,
-    };
-    assert_eq!(actual, reference.compute_summary());
+    assert_eq!(export_summary(&ledger.ledger.get_summary()), reference.compute_summary());
 }
 
 proptest! {
@@ -60,11 +47,11 @@ proptest! {
                     continue;
                 }
                 Step::CreateAccounts(accounts) => (
-                    Batch::Accounts(accounts.iter().map(convert_account).collect()),
+                    Batch::Accounts(accounts.iter().map(export_account).collect()),
                     ledger.create_accounts(&accounts).into_iter().map(|result| result as u8).collect(),
                 ),
                 Step::CreateTransfers(transfers) => (
-                    Batch::Transfers(transfers.iter().map(convert_transfer).collect()),
+                    Batch::Transfers(transfers.iter().map(export_transfer).collect()),
                     ledger.create_transfers(&transfers).into_iter().map(|result| result as u8).collect(),
                 ),
             };

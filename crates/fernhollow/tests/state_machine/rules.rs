@@ -170,7 +170,7 @@ fn accounts_with_equal_hashes_stay_distinct() {
 
 #[test]
 fn stale_preview_does_not_affect_results() {
-    use fernhollow::wire::{Operation, encode_request};
+    use fernhollow::wire::encode_transfers;
     use vsrlog::StateMachine;
 
     let mut ledger = TestLedger::new();
@@ -179,7 +179,7 @@ fn stale_preview_does_not_affect_results() {
         Transfer { debit_account_id: 2, credit_account_id: 1, ..build_transfer(START_MS, 2) };
     ledger.create_accounts(&[build_account(4)]);
     let previewed = [to_new_account, build_transfer(START_MS, 2)];
-    ledger.ledger.preview_request(&encode_request(Operation::CreateTransfers, &previewed));
+    ledger.ledger.preview_request(&encode_transfers(&previewed));
     ledger.create_accounts(&[build_account(3)]);
     assert_eq!(ledger.create_transfers(&[to_new_account, reversed]), [TransferResult::Ok; 2]);
     assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(10, 10), (10, 0), (0, 10)]);

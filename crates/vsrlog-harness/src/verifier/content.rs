@@ -9,15 +9,15 @@ const CREATE_ACCOUNTS: u8 = 1;
 const CREATE_TRANSFERS: u8 = 2;
 const HEADER_SIZE: usize = 8;
 const ACCOUNT_SIZE: usize = 32;
-const TRANSFER_SIZE: usize = 64;
 const MAX_ITEM_COUNT: usize = 8000;
 
 fn read_bytes<const N: usize>(item: &[u8], offset: usize) -> [u8; N] {
     item[offset..offset + N].try_into().expect("the slice has N bytes")
 }
 
-/// Returns `None` for a body that no [`Batch`] encodes to, which no client of the harness sends.
-pub(super) fn decode_batch(body: &[u8]) -> Option<Batch> {
+/// Decodes a write request. Returns `None` for a body that no [`Batch`] encodes to, which no
+/// client of the harness sends.
+pub fn decode_batch(body: &[u8]) -> Option<Batch> {
     let (&[VERSION, operation, 0, 0, ref count @ ..], items) =
         body.split_first_chunk::<HEADER_SIZE>()?
     else {
@@ -32,9 +32,7 @@ pub(super) fn decode_batch(body: &[u8]) -> Option<Batch> {
             let accounts = items.as_chunks().0.iter().map(decode_account);
             accounts.collect::<Option<_>>().map(Batch::Accounts)
         }
-        CREATE_TRANSFERS if items.len() == item_count * TRANSFER_SIZE => {
-            Some(Batch::Transfers(items.as_chunks().0.iter().map(decode_transfer).collect()))
-        }
+        CREATE_TRANSFERS => decode_transfers(items, item_count).map(Batch::Transfers),
         _ => None,
     }
 }
@@ -48,21 +46,82 @@ fn decode_account(item: &[u8; ACCOUNT_SIZE]) -> Option<Account> {
     })
 }
 
-fn decode_transfer(item: &[u8; TRANSFER_SIZE]) -> Transfer {
-    Transfer {
-        id: u128::from_le_bytes(read_bytes(item, 0)),
-        debit_account_id: u128::from_le_bytes(read_bytes(item, 16)),
-        credit_account_id: u128::from_le_bytes(read_bytes(item, 32)),
-        amount: u64::from_le_bytes(read_bytes(item, 48)),
-        ledger: u32::from_le_bytes(read_bytes(item, 56)),
-        code: u16::from_le_bytes(read_bytes(item, 60)),
-        flags: u16::from_le_bytes(read_bytes(item, 62)),
+/// Removes a column of `value_count` integers of `type_size` bytes from the start of `bytes`.
+fn take_column(bytes: &mut &[u8], value_count: usize, type_size: usize) -> Option<Vec<u64>> {
+    let descriptor = usize::from(*bytes.split_off_first()?);
+    let (size, width) = (descriptor / 16, descriptor % 16);
+    if !(width <= size && size <= type_size) {
+        return None;
     }
+    let mut shared = [0; 8];
+    shared[width..size].copy_from_slice(bytes.split_off(..size - width)?);
+    let low_bytes = bytes.split_off(..value_count * width)?;
+    let decode_value = |index: usize| {
+        let numbered_bytes = (0..).zip(&low_bytes[index * width..][..width]);
+        let low_bits: u64 = numbered_bytes.map(|(at, &byte)| u64::from(byte) << (8 * at)).sum();
+        u64::from_le_bytes(shared) + low_bits
+    };
+    Some((0..value_count).map(decode_value).collect())
+}
+
+/// Removes the two columns that hold the halves of `id_count` ids.
+fn take_ids(bytes: &mut &[u8], id_count: usize) -> Option<Vec<u128>> {
+    let (lows, highs) = (take_column(bytes, id_count, 8)?, take_column(bytes, id_count, 8)?);
+    let halves = lows.into_iter().zip(highs);
+    Some(halves.map(|(low, high)| u128::from(low) + (u128::from(high) << 64)).collect())
+}
+
+/// Removes the bitmap, the indexes and the list, and returns the account id of each side.
+fn take_sides(bytes: &mut &[u8], side_count: usize) -> Option<Vec<u128>> {
+    let bitmap = bytes.split_off(..side_count.div_ceil(8))?;
+    let is_set = |bit: usize| bitmap[bit / 8] & (1 << (bit % 8)) != 0;
+    if (side_count..8 * bitmap.len()).any(is_set) {
+        return None;
+    }
+    let set_count = (0..side_count).filter(|&side| is_set(side)).count();
+    let indexes = bytes.split_off(..2 * set_count)?.as_chunks().0;
+    let mut stored_indexes = indexes.iter().map(|&index| usize::from(u16::from_le_bytes(index)));
+    let (list, mut next_indexes) = (take_ids(bytes, side_count - set_count)?, 0..);
+    let find_id = |side| {
+        let index = if is_set(side) { stored_indexes.next() } else { next_indexes.next() };
+        list.get(index?).copied()
+    };
+    (0..side_count).map(find_id).collect()
+}
+
+fn decode_transfers(mut items: &[u8], item_count: usize) -> Option<Vec<Transfer>> {
+    let sides = take_sides(&mut items, 2 * item_count)?;
+    let ids = take_ids(&mut items, item_count)?;
+    let amounts = take_column(&mut items, item_count, 8)?;
+    let ledgers = take_column(&mut items, item_count, 4)?;
+    let codes = take_column(&mut items, item_count, 2)?;
+    let flags = take_column(&mut items, item_count, 2)?;
+    let build_transfer = |index: usize| Transfer {
+        id: ids[index],
+        debit_account_id: sides[2 * index],
+        credit_account_id: sides[2 * index + 1],
+        amount: amounts[index],
+        ledger: ledgers[index] as u32,
+        code: codes[index] as u16,
+        flags: flags[index] as u16,
+    };
+    items.is_empty().then(|| (0..item_count).map(build_transfer).collect())
+}
+
+/// Appends a column that shares no bytes.
+fn append_column<const N: usize>(body: &mut Vec<u8>, values: impl Iterator<Item = [u8; N]>) {
+    body.push((16 * N + N) as u8);
+    body.extend(values.flatten());
+}
+
+fn append_ids(body: &mut Vec<u8>, ids: impl Iterator<Item = u128> + Clone) {
+    append_column(body, ids.clone().map(|id| (id as u64).to_le_bytes()));
+    append_column(body, ids.map(|id| ((id >> 64) as u64).to_le_bytes()));
 }
 
 /// Returns the request body for `batch`, for building logs without the real ledger.
 pub fn encode_batch(batch: &Batch) -> Vec<u8> {
-    let mut body = Vec::with_capacity(HEADER_SIZE + batch.count_items() * TRANSFER_SIZE);
+    let mut body = Vec::new();
     let operation = match batch {
         Batch::Accounts(_) => CREATE_ACCOUNTS,
         Batch::Transfers(_) => CREATE_TRANSFERS,
@@ -77,15 +136,18 @@ pub fn encode_batch(batch: &Batch) -> Vec<u8> {
             body.extend(account.flags.to_le_bytes());
             body.extend([0; 8]);
         }),
-        Batch::Transfers(transfers) => transfers.iter().for_each(|transfer| {
-            body.extend(transfer.id.to_le_bytes());
-            body.extend(transfer.debit_account_id.to_le_bytes());
-            body.extend(transfer.credit_account_id.to_le_bytes());
-            body.extend(transfer.amount.to_le_bytes());
-            body.extend(transfer.ledger.to_le_bytes());
-            body.extend(transfer.code.to_le_bytes());
-            body.extend(transfer.flags.to_le_bytes());
-        }),
+        Batch::Transfers(transfers) => {
+            let items = transfers.iter();
+            body.resize(HEADER_SIZE + (2 * transfers.len()).div_ceil(8), 0);
+            let sides =
+                items.clone().flat_map(|item| [item.debit_account_id, item.credit_account_id]);
+            append_ids(&mut body, sides);
+            append_ids(&mut body, items.clone().map(|item| item.id));
+            append_column(&mut body, items.clone().map(|item| item.amount.to_le_bytes()));
+            append_column(&mut body, items.clone().map(|item| item.ledger.to_le_bytes()));
+            append_column(&mut body, items.clone().map(|item| item.code.to_le_bytes()));
+            append_column(&mut body, items.map(|item| item.flags.to_le_bytes()));
+        }
     }
     body
 }

@@ -29,7 +29,7 @@ use std::fmt::Display;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
 
-pub use content::encode_batch;
+pub use content::{decode_batch, encode_batch};
 pub use error::{Operation, VerificationError};
 pub use reference::{ReferenceLedger, compute_balance_digest};
 use vsrlog_core::entry::Entry;

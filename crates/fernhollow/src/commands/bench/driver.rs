@@ -1,13 +1,15 @@
-//! The harness's [`Driver`], over the typed client. The harness has its own copies of the ledger's
-//! records, so this file converts between the two.
+//! The harness's [`Driver`], over the typed client.
 
 use fernhollow::{
-    Account, AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, Summary, Transfer,
-    TransferResult, TransferState, WriteBatch,
+    AccountResult, BatchReply, LedgerClient, LedgerError, TransferResult, WriteBatch,
 };
 use vsrlog::{Execution, ReplicaId};
 use vsrlog_harness::driver::{Driver, DriverError, LookupReply, WriteReply};
 use vsrlog_harness::records;
+
+use super::conversion::{
+    export_account_state, export_summary, export_transfer_state, import_account, import_transfer,
+};
 
 pub(super) struct LedgerDriver(LedgerClient);
 
@@ -29,11 +31,11 @@ impl Driver for LedgerDriver {
     fn prepare_request(batch: &records::Batch) -> Self::Request {
         let request = match batch {
             records::Batch::Accounts(accounts) => {
-                let accounts: Vec<_> = accounts.iter().map(convert_account).collect();
+                let accounts: Vec<_> = accounts.iter().map(import_account).collect();
                 WriteBatch::from_accounts(&accounts).map(Write::Accounts)
             }
             records::Batch::Transfers(transfers) => {
-                let transfers: Vec<_> = transfers.iter().map(convert_transfer).collect();
+                let transfers: Vec<_> = transfers.iter().map(import_transfer).collect();
                 WriteBatch::from_transfers(&transfers).map(Write::Transfers)
             }
         };
@@ -63,7 +65,7 @@ impl Driver for LedgerDriver {
     ) -> Result<LookupReply, DriverError> {
         let reply = self.0.with_read_replica(replica).lookup_accounts(ids).await;
         let BatchReply { op, results, .. } = reply.map_err(convert_error)?;
-        let states = results.into_iter().map(|state| state.map(convert_state)).collect();
+        let states = results.into_iter().map(|state| state.map(export_account_state)).collect();
         Ok(LookupReply { op: op.0, states })
     }
 
@@ -73,51 +75,12 @@ impl Driver for LedgerDriver {
         ids: &[u128],
     ) -> Result<Vec<records::TransferState>, DriverError> {
         let reply = self.0.with_read_replica(Some(replica)).lookup_transfers(ids).await;
-        Ok(reply.map_err(convert_error)?.results.into_iter().map(convert_transfer_state).collect())
+        Ok(reply.map_err(convert_error)?.results.into_iter().map(export_transfer_state).collect())
     }
 
     async fn get_summary(&self, replica: ReplicaId) -> Result<records::Summary, DriverError> {
         let reply = self.0.with_read_replica(Some(replica)).get_summary().await;
-        Ok(convert_summary(&reply.map_err(convert_error)?.summary))
-    }
-}
-
-fn convert_account(account: &records::Account) -> Account {
-    let records::Account { id, ledger, code, flags } = *account;
-    Account { id, ledger, code, flags, reserved: 0 }
-}
-
-fn convert_transfer(transfer: &records::Transfer) -> Transfer {
-    let records::Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        *transfer;
-    Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
-}
-
-fn convert_state(state: AccountState) -> records::AccountState {
-    let AccountState { account: Account { id, ledger, code, flags, .. }, debits, credits } = state;
-    records::AccountState { account: records::Account { id, ledger, code, flags }, debits, credits }
-}
-
-fn convert_transfer_state(state: TransferState) -> records::TransferState {
-    match state {
-        TransferState::NotFound => records::TransferState::NotFound,
-        TransferState::Found { op, item_index, result } => {
-            records::TransferState::Found { op: op.0, item_index, result_code: result as u8 }
-        }
-        TransferState::BelowWindow => records::TransferState::BelowWindow,
-    }
-}
-
-fn convert_summary(summary: &Summary) -> records::Summary {
-    records::Summary {
-        total_debits: summary.total_debits,
-        total_credits: summary.total_credits,
-        account_count: summary.account_count,
-        batch_count: summary.batch_count,
-        transfer_count: summary.transfer_count,
-        ok_transfer_count: summary.ok_transfer_count,
-        remembered_id_count: summary.remembered_id_count,
-        balance_digest: summary.balance_digest,
+        Ok(export_summary(&reply.map_err(convert_error)?.summary))
     }
 }
 

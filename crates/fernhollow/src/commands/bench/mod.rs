@@ -1,6 +1,7 @@
 //! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/benchmarks.md`).
 
 mod children;
+mod conversion;
 mod driver;
 
 use std::fs::File;

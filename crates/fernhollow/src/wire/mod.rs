@@ -1,10 +1,16 @@
-//! The encoding of requests and replies: a header and an array of fixed-size items.
+//! The encoding of requests and replies: a header, and then fixed-size items, except that
+//! transfers and the results of writes are packed.
 //!
 //! Requests are stored in the log, so the meaning of a version never changes. A body can start at
 //! any address, which is why decoded items are [`Unalign`]ed.
 
+mod column;
+mod transfers;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
+use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
+pub use self::transfers::PackedTransfers;
 use crate::records::{Account, Transfer};
 use crate::results::Refusal;
 
@@ -38,6 +44,20 @@ struct RequestHeader {
     item_count: u32,
 }
 
+impl RequestHeader {
+    fn new(operation: Operation, item_count: usize) -> Self {
+        let item_count = u32::try_from(item_count).unwrap_or(u32::MAX);
+        Self { version: VERSION, operation: operation as u8, reserved: 0, item_count }
+    }
+
+    /// Returns the item count of a request that has items.
+    fn check_item_count(&self) -> Result<usize, Refusal> {
+        Some(self.item_count as usize)
+            .filter(|item_count| (1..=MAX_BATCH_SIZE).contains(item_count))
+            .ok_or(Refusal::ItemCountOutOfRange)
+    }
+}
+
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct ReplyHeader {
@@ -62,23 +82,32 @@ pub struct LedgerTime {
     pub window_end_ms: u64,
 }
 
-/// Encodes a request. `items` is not validated.
+/// Encodes a request other than [`Operation::CreateTransfers`]. `items` is not validated.
 pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T]) -> Vec<u8> {
-    let header = RequestHeader {
-        version: VERSION,
-        operation: operation as u8,
-        reserved: 0,
-        item_count: u32::try_from(items.len()).unwrap_or(u32::MAX),
-    };
-    [header.as_bytes(), items.as_bytes()].concat()
+    [RequestHeader::new(operation, items.len()).as_bytes(), items.as_bytes()].concat()
+}
+
+/// Encodes a [`Operation::CreateTransfers`] request. The ledger refuses it unless there are 1 to
+/// [`MAX_BATCH_SIZE`] `transfers`.
+pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
+    // The columns' descriptors, the bitmap's last byte, and the excess of the last value written.
+    const SPARE_BYTES: usize = 32;
+    let header = RequestHeader::new(Operation::CreateTransfers, transfers.len());
+    let mut body = Vec::with_capacity(size_of_val(transfers) + transfers.len() / 4 + SPARE_BYTES);
+    body.extend_from_slice(header.as_bytes());
+    if header.check_item_count().is_ok() {
+        transfers::encode_items(transfers, &mut body);
+    }
+    body
 }
 
 /// A valid request that changes the ledger.
+#[expect(clippy::large_enum_variant, reason = "it is never stored, and a box would allocate")]
 pub enum Write<'a> {
     /// Creates accounts.
     CreateAccounts(&'a [Unalign<Account>]),
     /// Executes transfers.
-    CreateTransfers(&'a [Unalign<Transfer>]),
+    CreateTransfers(PackedTransfers<'a>),
 }
 
 impl<'a> Write<'a> {
@@ -88,7 +117,8 @@ impl<'a> Write<'a> {
         if header.operation == Operation::CreateAccounts as u8 {
             decode_batch(&header, items).map(Self::CreateAccounts)
         } else if header.operation == Operation::CreateTransfers as u8 {
-            decode_batch(&header, items).map(Self::CreateTransfers)
+            let transfers = PackedTransfers::decode(items, header.check_item_count()?);
+            transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
         } else {
             Err(Refusal::UnsupportedOperation)
         }
@@ -114,7 +144,7 @@ impl<'a> Query<'a> {
         } else if header.item_count != 0 {
             Err(Refusal::ItemCountOutOfRange)
         } else if !items.is_empty() {
-            Err(Refusal::SizeMismatch)
+            Err(Refusal::MalformedItems)
         } else {
             Ok(Self::GetSummary)
         }
@@ -137,11 +167,8 @@ fn decode_batch<'a, T: FromBytes + Immutable>(
     header: &RequestHeader,
     items: &'a [u8],
 ) -> Result<&'a [Unalign<T>], Refusal> {
-    let item_count = header.item_count as usize;
-    if !(1..=MAX_BATCH_SIZE).contains(&item_count) {
-        return Err(Refusal::ItemCountOutOfRange);
-    }
-    FromBytes::ref_from_bytes_with_elems(items, item_count).map_err(|_| Refusal::SizeMismatch)
+    let item_count = header.check_item_count()?;
+    FromBytes::ref_from_bytes_with_elems(items, item_count).map_err(|_| Refusal::MalformedItems)
 }
 
 /// Returns a reply header in a buffer that has capacity for the `item_count` items of type `T` that
@@ -156,6 +183,19 @@ pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
     };
     let mut reply = Vec::with_capacity(size_of::<ReplyHeader>() + item_count * size_of::<T>());
     reply.extend_from_slice(header.as_bytes());
+    reply
+}
+
+/// Encodes the reply to a write: a bitmap of the results that are not `ok`, and a column of their codes.
+pub(crate) fn encode_results(time: LedgerTime, result_codes: &mut [u8]) -> Vec<u8> {
+    let mut reply = begin_reply::<u8>(time, result_codes.len());
+    encode_bitmap(result_codes, &mut reply);
+    let mut failure_count = 0;
+    for index in 0..result_codes.len() {
+        result_codes[failure_count] = result_codes[index];
+        failure_count += usize::from(result_codes[index] != 0);
+    }
+    encode_column(&result_codes[..failure_count], |&code| code.into(), &mut reply);
     reply
 }
 
@@ -179,11 +219,40 @@ pub enum ReplyError {
     },
 }
 
-/// Decodes a reply of `item_count` items of wire type `T`, and converts each with `convert_item`.
+/// Decodes the reply to a read of `item_count` items of wire type `T`, and converts each with
+/// `convert_item`.
 pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
     body: &[u8],
     item_count: usize,
     convert_item: impl Fn(T) -> Option<U>,
+) -> Result<(LedgerTime, Vec<U>), ReplyError> {
+    decode_reply_items(body, item_count, |items| {
+        let items = <[Unalign<T>]>::ref_from_bytes_with_elems(items, item_count).ok()?;
+        items.iter().map(|item| convert_item(item.get())).collect()
+    })
+}
+
+/// Decodes the reply to a write of `item_count` items, and converts each result with `convert_code`.
+pub fn decode_results<R: Clone>(
+    body: &[u8],
+    item_count: usize,
+    convert_code: impl Fn(u8) -> Option<R>,
+) -> Result<(LedgerTime, Vec<R>), ReplyError> {
+    decode_reply_items(body, item_count, |mut items| {
+        let failures = Bitmap::split_from(&mut items, item_count)?;
+        let codes = PackedColumn::split_from::<u8>(&mut items, failures.count_set_bits())?;
+        let mut results = vec![convert_code(0)?; item_count];
+        for (failure_index, item_index) in failures.iter_set_bits().enumerate() {
+            results[item_index] = convert_code(codes.get_value(failure_index) as u8)?;
+        }
+        items.is_empty().then_some(results)
+    })
+}
+
+fn decode_reply_items<U>(
+    body: &[u8],
+    item_count: usize,
+    decode_items: impl FnOnce(&[u8]) -> Option<Vec<U>>,
 ) -> Result<(LedgerTime, Vec<U>), ReplyError> {
     let malformed = ReplyError::Malformed { size: body.len() };
     let (header, items) = ReplyHeader::read_from_prefix(body).map_err(|_| malformed)?;
@@ -193,13 +262,8 @@ pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
     if header.status != 0 {
         return Err(Refusal::from_code(header.status).map_or(malformed, ReplyError::Refused));
     }
-    let items = <[Unalign<T>]>::ref_from_bytes(items).map_err(|_| malformed)?;
-    if header.item_count as usize != item_count || items.len() != item_count {
+    if header.item_count as usize != item_count {
         return Err(malformed);
     }
-    let mut converted = Vec::with_capacity(item_count);
-    for item in items {
-        converted.push(convert_item(item.get()).ok_or(malformed)?);
-    }
-    Ok((header.time, converted))
+    Ok((header.time, decode_items(items).ok_or(malformed)?))
 }

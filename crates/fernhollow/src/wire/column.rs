@@ -1,0 +1,120 @@
+//! A column of integers of up to 8 bytes, without the high bytes that all of its values share.
+//!
+//! It is a descriptor byte, the shared bytes, and the same number of low bytes for each value. A value
+//! is therefore read in place, by index, with one load.
+
+/// A column inside a message body.
+#[derive(Clone, Copy)]
+pub(super) struct PackedColumn<'a> {
+    /// Extends to the end of the body, so that all but the last few values are read as 8 bytes.
+    low_bytes: &'a [u8],
+    width: usize,
+    low_mask: u64,
+    shared_bits: u64,
+}
+
+fn count_significant_bytes(value: u64) -> usize {
+    (u64::BITS - value.leading_zeros()).div_ceil(8) as usize
+}
+
+/// Reads at most 8 `bytes` as a little-endian integer.
+fn read_integer(bytes: &[u8]) -> u64 {
+    bytes.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte))
+}
+
+/// Appends the column of `get_value` of each of `items` to `body`.
+pub(super) fn encode_column<T>(items: &[T], get_value: impl Fn(&T) -> u64, body: &mut Vec<u8>) {
+    let first = items.first().map_or(0, &get_value);
+    let varying_bits = items.iter().fold(0, |bits, item| bits | get_value(item) ^ first);
+    let width = count_significant_bytes(varying_bits);
+    let size = count_significant_bytes(first).max(width);
+    body.push((size << 4 | width) as u8);
+    body.extend_from_slice(&first.to_le_bytes()[width..size]);
+    if width == 0 {
+        return;
+    }
+    // Each value is stored as 8 bytes, and the next value overwrites the excess.
+    let (start, end) = (body.len(), body.len() + items.len() * width);
+    body.resize(end + 8, 0);
+    let low_bytes = &mut body[start..];
+    for (index, item) in items.iter().enumerate() {
+        low_bytes[index * width..][..8].copy_from_slice(&get_value(item).to_le_bytes());
+    }
+    body.truncate(end);
+}
+
+impl<'a> PackedColumn<'a> {
+    /// Removes a column of `value_count` values of type `T` from the start of `body`.
+    #[inline]
+    pub(super) fn split_from<T>(body: &mut &'a [u8], value_count: usize) -> Option<Self> {
+        let descriptor = usize::from(*body.split_off_first()?);
+        let (size, width) = (descriptor >> 4, descriptor & 0xf);
+        if width > size || size > size_of::<T>() {
+            return None;
+        }
+        let shared_bytes = body.split_off(..size - width)?;
+        let low_bytes = *body;
+        body.split_off(..value_count * width)?;
+        let low_bit_count = 8 * width as u32;
+        Some(Self {
+            low_bytes,
+            width,
+            low_mask: !u64::MAX.unbounded_shl(low_bit_count),
+            shared_bits: read_integer(shared_bytes).unbounded_shl(low_bit_count),
+        })
+    }
+
+    /// Returns the value at `index`, which is below the column's `value_count`.
+    #[inline(always)]
+    pub(super) fn get_value(&self, index: usize) -> u64 {
+        let offset = index * self.width;
+        let low_bits = match self.low_bytes.get(offset..offset + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("the range has 8 bytes")),
+            None => read_integer(&self.low_bytes[offset..]),
+        };
+        self.shared_bits | low_bits & self.low_mask
+    }
+}
+
+/// A sequence of bits inside a message body, lowest bit first.
+#[derive(Clone, Copy)]
+pub(super) struct Bitmap<'a>(&'a [u8]);
+
+/// Appends a bitmap to `body`, with a bit set for each of `bytes` that is not zero.
+pub(super) fn encode_bitmap(bytes: &[u8], body: &mut Vec<u8>) {
+    let pack_bits = |group: &[u8]| group.iter().rfold(0, |bits, &it| bits << 1 | u8::from(it != 0));
+    let (groups, last_group) = bytes.as_chunks::<8>();
+    body.extend(groups.iter().map(|group| pack_bits(group)));
+    body.extend((!last_group.is_empty()).then(|| pack_bits(last_group)));
+}
+
+impl<'a> Bitmap<'a> {
+    /// Removes a bitmap of `bit_count` bits from the start of `body`. Its unused bits must be zero.
+    #[inline]
+    pub(super) fn split_from(body: &mut &'a [u8], bit_count: usize) -> Option<Self> {
+        let bytes = body.split_off(..bit_count.div_ceil(8))?;
+        let unused_bits = bytes.get(bit_count / 8).map_or(0, |byte| byte >> (bit_count % 8));
+        (unused_bits == 0).then_some(Self(bytes))
+    }
+
+    pub(super) fn count_set_bits(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones()).sum::<u32>() as usize
+    }
+
+    /// Yields the indexes of the set bits, in ascending order.
+    pub(super) fn iter_set_bits(&self) -> impl Iterator<Item = usize> + use<'a> {
+        self.0.chunks(8).enumerate().flat_map(|(word_index, bytes)| {
+            let mut word = read_integer(bytes);
+            (0..word.count_ones()).map(move |_| {
+                let index = 64 * word_index + word.trailing_zeros() as usize;
+                word &= word - 1;
+                index
+            })
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn is_set(&self, index: usize) -> bool {
+        self.0[index / 8] >> (index % 8) & 1 != 0
+    }
+}
