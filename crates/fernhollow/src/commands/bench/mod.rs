@@ -1,4 +1,4 @@
-//! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/benchmarks.md`).
+//! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/scenarios.md`).
 
 mod children;
 mod conversion;
@@ -53,7 +53,7 @@ pub(super) fn run_on_ledger(
     scenario: &Scenario,
     options: &RunOptions,
 ) -> anyhow::Result<Report> {
-    crate::install_logger("off");
+    vsrlog_cli::install_logger("off");
     let executable = std::env::current_exe().context("cannot find the path of this program")?;
     run_scenario(name, scenario, options, &ChildCommands { executable }, LedgerDriver::new)
 }
