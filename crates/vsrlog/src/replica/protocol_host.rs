@@ -83,8 +83,14 @@ impl ProtocolHost {
         self.clock.convert_instant(self.replica.get_next_deadline())
     }
 
+    fn get_status(&self) -> ReplicaStatus {
+        let mut status = self.replica.get_status();
+        status.certificate = Some(self.transport.get_credentials().get_expiry());
+        status
+    }
+
     fn publish_status(&self) {
-        let status = self.replica.get_status();
+        let status = self.get_status();
         self.disk_load.record_status(&status);
         if let Ok(mut published) = self.status.try_lock() {
             *published = status;
@@ -126,7 +132,7 @@ impl ProtocolHost {
         let Payload::RequestStatus(query) = message.payload else {
             return self.replica.handle_client_message(client, message);
         };
-        let status = self.replica.get_status();
+        let status = self.get_status();
         let json = serde_json::to_vec(&status).expect("a status has only string keys");
         let reply = Message {
             epoch: message.epoch,
