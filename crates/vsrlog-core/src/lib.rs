@@ -15,6 +15,7 @@ pub mod entry;
 pub mod executor;
 pub mod history;
 pub mod message;
+pub mod operator;
 pub mod quorum;
 pub mod replica;
 pub mod session;

@@ -149,6 +149,18 @@ impl Checksum {
     }
 }
 
+impl ClientIdentity {
+    /// Returns the identity with `name_hash`, of which the lowest bit is replaced by the role.
+    pub fn new(name_hash: u128, is_operator: bool) -> Self {
+        (name_hash & !1 | u128::from(is_operator)).into()
+    }
+
+    /// Returns whether the certificate is an operator's.
+    pub fn is_operator(self) -> bool {
+        self.0[0] & 1 == 1
+    }
+}
+
 impl ReplicaId {
     /// Returns the id as an index into per-replica tables.
     pub fn to_index(self) -> usize {

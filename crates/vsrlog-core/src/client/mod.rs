@@ -27,6 +27,7 @@ use self::queries::{QueryKind, QueryQueue};
 use self::requests::RequestPipeline;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{Message, Payload, RejectionReason};
+use crate::operator::{OperatorCommand, encode_command};
 use crate::quorum::Membership;
 use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
 
@@ -171,6 +172,19 @@ impl Client {
         self.start_query(now, target, QueryKind::Status, Body::new(Bytes::new()), deadline)
     }
 
+    /// Sends `command` to `replica`, perhaps more than once. Pass the body of the reply to
+    /// [`decode_result`](crate::operator::decode_result).
+    pub fn send_operator_command(
+        &mut self,
+        now: Instant,
+        replica: ReplicaId,
+        command: &OperatorCommand,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let target = ReadTarget::Replica(replica);
+        self.start_query(now, target, QueryKind::Operator, encode_command(command), deadline)
+    }
+
     /// Completes the call with [`CallError::Cancelled`], unless it is already complete.
     pub fn cancel(&mut self, now: Instant, id: CallId) {
         self.context.now = now;
@@ -254,7 +268,7 @@ impl Client {
             Payload::ReadReply(reply, body) => {
                 self.complete_query(CallId(reply.read_id), to_reply(reply.op, body));
             }
-            Payload::StatusReply(query, body) => {
+            Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
                 self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
             }
             Payload::Rejection(rejection) => match rejection.reason {

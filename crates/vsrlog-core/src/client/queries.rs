@@ -14,6 +14,7 @@ use crate::types::{Instant, ReplicaId};
 pub(super) enum QueryKind {
     Read,
     Status,
+    Operator,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +42,9 @@ impl Query {
         let id = self.call.id.0;
         let payload = match self.kind {
             QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
+            QueryKind::Operator => {
+                Payload::OperatorRequest(StatusQuery { query_id: id }, self.call.body.clone())
+            }
             QueryKind::Status => Payload::RequestStatus(StatusQuery { query_id: id }),
         };
         if let Some(receiver) = self.receiver {

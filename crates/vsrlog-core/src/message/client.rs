@@ -136,7 +136,8 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Asks for (`RequestStatus`) or carries (`StatusReply`) a replica's status as JSON.
+    /// Asks for (`RequestStatus`) or carries (`StatusReply`) a replica's status as JSON. It also
+    /// identifies an [operator's command](crate::operator) and its result.
     StatusQuery {
         /// Chosen by the client.
         query_id: u64,

@@ -119,6 +119,8 @@ impl Message {
             + match &self.payload {
                 Payload::Prepare(_, entries) => entries.compute_encoded_size(),
                 Payload::Chunk(_, body)
+                | Payload::OperatorRequest(_, body)
+                | Payload::OperatorResponse(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::Reply(_, body)
@@ -218,9 +220,11 @@ define_commands! {
         Chunk = 17,
         Request = 65,
         Read = 67,
+        OperatorRequest = 72,
         Reply = 129,
         ReadReply = 130,
         StatusReply = 133,
+        OperatorResponse = 136,
     }
     with_history {
         DoViewChange = 4,

@@ -66,6 +66,7 @@ pub enum Payload {
     CloseSession(CloseSession),
     Read(Read, Body),
     RequestStatus(StatusQuery),
+    OperatorRequest(StatusQuery, Body),
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
@@ -73,6 +74,7 @@ pub enum Payload {
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     StatusReply(StatusQuery, Body),
+    OperatorResponse(StatusQuery, Body),
 }
 
 /// A class of traffic. Messages of different lanes must not queue behind one another. Within a
@@ -123,12 +125,14 @@ impl Payload {
             | Self::Request(..)
             | Self::AwaitReply(_)
             | Self::CloseSession(_)
+            | Self::OperatorRequest(..)
             | Self::Read(..)
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReadReply(..)
             | Self::Rejection(_)
+            | Self::OperatorResponse(..)
             | Self::ViewNotice(_)
             | Self::StatusReply(..) => Lane::ToClient,
         }

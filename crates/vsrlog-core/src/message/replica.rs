@@ -89,8 +89,10 @@ define_wire_struct! {
         heard: ReplicaSet,
         /// The replicas that the sender has recently heard and that hear it.
         linked: ReplicaSet,
-        /// The sender's round-trip time to a replication quorum, in microseconds.
-        quorum_round_trip_us: u32,
+        /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
+        successor: ReplicaSet,
+        /// Twice the sender's round trip to a replication quorum, plus that to its farthest peer.
+        distance_us: u32,
         /// The sender's standing.
         standing: Standing,
         /// The sender's role.
@@ -103,6 +105,14 @@ define_wire_struct! {
         has_space: bool,
         /// Whether the sender's disk or state machine stays behind those of its peers.
         is_lagging: bool,
+        /// Whether they are behind by enough to prolong a view change.
+        is_behind: bool,
+        /// Whether the sender was recently paused, down or cut off.
+        is_unstable: bool,
+        /// Whether the sender asks for a heartbeat at every tick.
+        is_urgent: bool,
+        /// Whether an operator asked for the handover to `successor`.
+        is_handover_requested: bool,
         /// Whether this boot of the sender captured `checkpoint` from its own state.
         is_checkpoint_captured: bool,
         /// Whether the sender's state is known not to be a copy of a single, possibly wrong one.

@@ -67,7 +67,9 @@ define_trace_events! {
     Complained,
     /// The primary began to offer its resignation.
     OfferedResignation,
-    /// A suspected primary was heard again soon afterwards, so the timeout grew.
+    /// The replica entered the view that the primary had offered to it.
+    AcceptedHandover,
+    /// A suspected primary was heard again, so the timeout grew unless that took very long.
     SuspicionWasFalse,
     /// The replica had a quorum of complaints and entered a view that it would lead.
     ProposedView,

@@ -34,10 +34,12 @@ impl Clock {
         }
     }
 
-    pub(super) fn advance_to(&mut self, now: Now) {
+    /// Returns the machine time since the last call.
+    pub(super) fn advance_to(&mut self, now: Now) -> Duration {
         let step = now.monotonic - self.machine.monotonic;
         self.running_time = self.running_time + step.min(self.max_step);
         self.machine = Now { monotonic: self.machine.monotonic + step, wall: now.wall };
+        step
     }
 
     /// Returns the time for which this replica has been running. Timeouts use it: a replica that

@@ -4,23 +4,18 @@
 //! that hears V current complaints, and that is linked to the voters it would need, enters the next
 //! view of which it is the primary; the others follow when they see the higher view. So one deaf or
 //! flapping replica deposes nobody, dead replicas are skipped without a timeout each, and a cluster
-//! without a quorum does not run up its view number. Nothing here affects safety.
+//! without a quorum does not run up its view number. `placement` ranks the candidates, and `handover`
+//! ends a view that still works. Nothing here affects safety.
 
 use std::time::Duration;
 
 use super::action::TraceEvent;
 use super::{Phase, Replica};
-use crate::message::{Heartbeat, Role, Standing, StartView};
+use crate::message::{Role, Standing, StartView};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId};
 
 /// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts.
 const MAX_BACKOFF_EXPONENT: u32 = 5;
-/// After this many views without a commit, replicas take turns regardless of their penalties.
-const MAX_PREFERRED_ATTEMPTS: u32 = 2;
-/// A suspicion was false if the primary is heard again within this many timeouts.
-const FALSE_SUSPICION_TIMEOUTS: u32 = 4;
-/// A replica is distant if its quorum round trip exceeds twice the best one by this much.
-const DISTANCE_MARGIN_US: u32 = 5_000;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Election {
@@ -31,13 +26,12 @@ pub(super) struct Election {
     progress_at: Option<Instant>,
     /// Since when this replica has had a quorum of complaints.
     evidence_since: Option<Instant>,
-    /// Since when the primary has had a reason to yield that is not urgent.
-    impaired_since: Option<Instant>,
-    /// The primary that was last suspected, its boot, and when.
+    /// Since when the primary has had a damaged entry that is not committed.
+    damaged_since: Option<Instant>,
+    /// The commit number at the last tick, and when it last advanced.
+    last_commit: (OpNumber, Instant),
+    /// The primary that was last suspected, its boot, and when it had been heard.
     suspicion: Option<(ReplicaId, BootId, Instant)>,
-    /// An op that the peers had processed at the given time.
-    lag_mark: (OpNumber, Instant),
-    is_behind_peers: bool,
 }
 
 impl Election {
@@ -54,16 +48,8 @@ impl Election {
         self.attempt_count = self.attempt_count.saturating_add(1);
         self.progress_at = Some(now);
         self.evidence_since = None;
-        self.impaired_since = None;
+        self.damaged_since = None;
     }
-}
-
-/// The reasons against a primary, in descending order of weight. Lower is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Penalty {
-    is_lagging: bool,
-    lacks_space: bool,
-    is_distant: bool,
 }
 
 impl Replica {
@@ -71,13 +57,12 @@ impl Replica {
         // Every input of the periodic part changes at a tick or with a heartbeat, and a delay of one
         // tick does no harm. Only the count of complaints is evaluated for each batch of events.
         if self.is_heartbeat_due {
-            self.update_lag();
-            if self
-                .find_view_start()
-                .is_some_and(|(start, _)| self.known_commit >= start.view_start_op)
-            {
+            self.update_placement();
+            if self.is_view_start_committed() {
                 self.election.attempt_count = 0;
             }
+            self.update_offer();
+            self.accept_offer();
             self.update_complaint();
         }
         if self.count_complaints() < self.membership.get_view_change_quorum() || !self.can_lead() {
@@ -90,16 +75,32 @@ impl Replica {
             self.get_now(),
             self.election.progress_at.is_none() && self.find_view_start().is_none(),
         );
-        let delay = self.peers.get_timeout() / 3
-            * (self.count_better_candidates() + u32::from(is_boot_view));
+        let better_count = self.count_better_candidates(self.election.attempt_count);
+        let delay = self.peers.get_timeout() / 3 * (better_count + u32::from(is_boot_view));
         if now >= *self.election.evidence_since.get_or_insert(now) + delay {
-            let view = self.membership.find_next_view(self.view, self.id);
-            self.trace_event(TraceEvent::ProposedView);
-            if view > self.view + 1 {
-                self.trace_event(TraceEvent::SkippedViews);
-            }
-            self.enter_view(view);
+            self.propose_view();
         }
+    }
+
+    /// Enters the next view of which this replica is the primary.
+    pub(super) fn propose_view(&mut self) {
+        let view = self.membership.find_next_view(self.view, self.id);
+        self.trace_event(TraceEvent::ProposedView);
+        if view > self.view + 1 {
+            self.trace_event(TraceEvent::SkippedViews);
+        }
+        self.enter_view(view);
+    }
+
+    pub(super) fn is_view_start_committed(&self) -> bool {
+        self.find_view_start().is_some_and(|(start, _)| self.known_commit >= start.view_start_op)
+    }
+
+    /// Returns the time until this backup suspects the primary, if that is still to come.
+    pub(super) fn find_time_to_suspicion(&self) -> Option<Duration> {
+        let Phase::Backup(backup) = &self.phase else { return None };
+        let deadline = backup.primary_heard_at + self.peers.get_timeout();
+        (deadline > self.get_now()).then(|| deadline - self.get_now())
     }
 
     fn update_complaint(&mut self) {
@@ -114,16 +115,19 @@ impl Replica {
         let is_complaining = match &self.phase {
             Phase::Primary(primary) => {
                 let (start, started_at) = (primary.start, primary.started_at);
-                let is_yielding = self.update_impairment(started_at);
-                let lacks_support =
-                    self.count_supporters(&start) < self.membership.get_replication_quorum();
-                is_yielding || lacks_support && now - started_at >= timeout
+                if self.election.last_commit.0 != self.log.get_commit() {
+                    self.election.last_commit = (self.log.get_commit(), now);
+                }
+                // A commit proves the support, however late the heartbeats are.
+                let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
+                    && self.count_supporters(&start) < self.membership.get_replication_quorum();
+                self.update_damage(started_at) || lacks_support || self.find_offer().is_some()
             }
             Phase::Backup(backup) => {
                 let is_silent = now - backup.primary_heard_at >= timeout;
                 if is_silent && !self.election.is_complaining {
                     let boot_id = self.peers.compute_echo(primary_id, &self.clock).1;
-                    self.election.suspicion = Some((primary_id, boot_id, now));
+                    self.election.suspicion = Some((primary_id, boot_id, backup.primary_heard_at));
                 }
                 is_silent || has_primary_given_up
             }
@@ -157,13 +161,13 @@ impl Replica {
         self.get_now() - self.election.progress_at.unwrap_or_default()
     }
 
+    /// Adapts the timeout when a suspected primary is heard again, in whatever view.
     pub(super) fn detect_false_suspicion(&mut self, sender: ReplicaId, sender_boot_id: BootId) {
-        if let Some((_, boot_id, time)) =
+        if let Some((_, boot_id, heard_at)) =
             self.election.suspicion.take_if(|(replica, ..)| *replica == sender)
             && boot_id == sender_boot_id
-            && self.get_now() - time < self.peers.get_timeout() * FALSE_SUSPICION_TIMEOUTS
+            && self.peers.record_silence(self.get_now() - heard_at)
         {
-            self.peers.grow_timeout();
             self.trace_event(TraceEvent::SuspicionWasFalse);
         }
     }
@@ -195,78 +199,19 @@ impl Replica {
     pub(super) fn can_lead(&self) -> bool {
         let (vote_count, quorum) = self.count_reachable_votes();
         self.standing != Standing::Empty
+            && !self.is_shutting_down()
             && vote_count >= quorum
             && self.peers.get_linked().count_replicas() + 1
                 >= self.membership.get_replication_quorum()
     }
 
-    pub(super) fn is_lagging(&self) -> bool {
-        self.election.is_behind_peers
-            || !self.log.is_complete()
-            || self.checkpoints.is_executor_blocked()
-            || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
-    }
-
-    /// A replica is behind while it takes longer than `lag_timeout_ms` to process what a replication
-    /// quorum of its peers has processed.
-    fn update_lag(&mut self) {
-        let (marked_op, marked_at) = self.election.lag_mark;
-        let is_late =
-            self.get_now() - marked_at >= Duration::from_millis(self.config.lag_timeout_ms);
-        if self.get_processed_op() >= marked_op {
-            let processed_ops =
-                self.peers.iter_heard().map(|(_, heartbeat)| heartbeat.processed_op);
-            self.election.lag_mark =
-                (self.membership.find_replicated_value(processed_ops), self.get_now());
-            self.election.is_behind_peers = is_late;
-        } else if is_late {
-            self.election.is_behind_peers = true;
-        }
-    }
-
-    /// Returns whether the primary should yield: another replica would do better, or an entry that
-    /// has not committed is damaged and may have no other copy.
-    fn update_impairment(&mut self, started_at: Instant) -> bool {
+    /// Returns whether the primary should yield because an entry that has not committed is damaged,
+    /// and may have no other copy.
+    fn update_damage(&mut self, started_at: Instant) -> bool {
         let now = self.get_now();
-        let penalties = self.compute_penalties();
-        let own_penalty = penalties[0].1;
-        if self.log.find_damage_after(self.log.get_commit()).is_none()
-            && penalties.iter().all(|&(_, penalty)| penalty >= own_penalty)
-        {
-            self.election.impaired_since = None;
-            return false;
-        }
-        now - *self.election.impaired_since.get_or_insert(now) >= self.peers.get_timeout() * 2
-            && now - started_at >= Duration::from_millis(self.config.handover_interval_ms)
-    }
-
-    /// Returns the penalty of this replica, followed by those of the heard replicas that can lead.
-    fn compute_penalties(&self) -> Vec<(ReplicaId, Penalty)> {
-        let own_heartbeat = self.describe_self();
-        let candidates: Vec<(ReplicaId, &Heartbeat)> = std::iter::once((self.id, &own_heartbeat))
-            .chain(self.peers.iter_heard().filter(|(_, heartbeat)| heartbeat.can_lead))
-            .collect();
-        let best_us = candidates.iter().map(|(_, heartbeat)| heartbeat.quorum_round_trip_us).min();
-        let max_near_us = best_us.unwrap_or(0).saturating_mul(2).saturating_add(DISTANCE_MARGIN_US);
-        let compute_penalty = |heartbeat: &Heartbeat| Penalty {
-            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
-            lacks_space: !heartbeat.has_space,
-            is_distant: heartbeat.quorum_round_trip_us > max_near_us,
-        };
-        candidates
-            .into_iter()
-            .map(|(replica, heartbeat)| (replica, compute_penalty(heartbeat)))
-            .collect()
-    }
-
-    fn count_better_candidates(&self) -> u32 {
-        let uses_penalties = self.election.attempt_count <= MAX_PREFERRED_ATTEMPTS;
-        let compute_rank = |&(replica, penalty): &(ReplicaId, Penalty)| {
-            let next_view = self.membership.find_next_view(self.view, replica);
-            (replica == self.get_primary(), uses_penalties.then_some(penalty), next_view)
-        };
-        let penalties = self.compute_penalties();
-        let own_rank = compute_rank(&penalties[0]);
-        penalties.iter().filter(|candidate| compute_rank(candidate) < own_rank).count() as u32
+        let damage = self.log.find_damage_after(self.log.get_commit());
+        self.election.damaged_since = damage.map(|_| self.election.damaged_since.unwrap_or(now));
+        self.election.damaged_since.is_some_and(|time| now - time >= self.peers.get_timeout() * 2)
+            && now - started_at >= self.get_handover_interval()
     }
 }

@@ -1,22 +1,39 @@
 //! Heartbeats, which every replica sends to every other. They replace the paper's `Commit` and
 //! `StartViewChange` messages, and repeat acknowledgements.
+//!
+//! A heartbeat leaves at each tick at which it has news, and otherwise only once per idle interval.
+//! That is too rare to tell loss from a crash, so a replica that misses one makes its own heartbeats
+//! *urgent* for a while: they leave at every tick, and each peer then answers at every tick.
+
+use std::time::Duration;
 
 use super::Replica;
 use crate::message::{Heartbeat, Payload, Role};
-use crate::types::{BootId, Instant, ReplicaId, View};
+use crate::types::{BootId, Instant, ReplicaId, Timestamp, View};
+
+/// Heartbeats stay urgent for this many suspicion timeouts after one was overdue.
+const URGENCY_TIMEOUTS: u32 = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct HeartbeatSchedule {
+    last_sent_at: Instant,
+    /// The last description that went to all peers, its view, and when it is due again.
+    announced: Option<(Box<Heartbeat>, View, Instant)>,
+    urgent_until: Instant,
+}
 
 impl Replica {
-    /// Returns what this replica's heartbeat says now, without the fields of a single link.
+    /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.log.get_head();
-        let quorum_round_trip =
-            self.peers.find_round_trip(self.membership.get_replication_quorum() - 1);
+        let distance = self.peers.find_distance(self.membership.get_replication_quorum() - 1);
+        let offer = self.find_offer();
         Heartbeat {
             boot_id: self.boot_id,
-            sent_at: self.last_heartbeat_at,
+            sent_at: Instant(0),
             echo: Instant(0),
             echo_boot_id: BootId(0),
-            wall_time: self.clock.get_machine_time().wall,
+            wall_time: Timestamp(0),
             head_op: head.op,
             commit: self.log.get_commit(),
             acknowledged_op: self.get_acknowledged_op(),
@@ -28,7 +45,8 @@ impl Replica {
             head_view: head.view,
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
-            quorum_round_trip_us: quorum_round_trip
+            successor: offer.iter().map(|offer| offer.successor).collect(),
+            distance_us: distance
                 .and_then(|time| time.as_micros().try_into().ok())
                 .unwrap_or(u32::MAX),
             standing: self.standing,
@@ -37,6 +55,12 @@ impl Replica {
             can_lead: self.can_lead(),
             has_space: self.has_space,
             is_lagging: self.is_lagging(),
+            is_behind: self.is_behind(),
+            is_unstable: self.is_unstable(),
+            is_urgent: self.get_now() < self.heartbeats.urgent_until
+                || self.election.is_complaining()
+                || self.find_view_start().is_none(),
+            is_handover_requested: offer.is_some_and(|offer| offer.is_requested),
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
         }
@@ -46,14 +70,32 @@ impl Replica {
         if !std::mem::take(&mut self.is_heartbeat_due) {
             return;
         }
-        let machine_time = self.clock.get_machine_time().monotonic;
-        self.last_heartbeat_at = machine_time.max(Instant(self.last_heartbeat_at.0 + 1));
+        let now = self.get_now();
+        if self.peers.find_overdue(now).count_replicas() > 0 {
+            self.heartbeats.urgent_until = now + self.peers.get_timeout() * URGENCY_TIMEOUTS;
+        }
         let description = self.describe_self();
         self.compare_results(self.id, &description);
+        let is_for_all = description.is_urgent
+            || self.heartbeats.announced.as_ref().is_none_or(|(announced, view, due_at)| {
+                **announced != description || *view != self.view || now >= *due_at
+            });
+        if is_for_all {
+            // The last tick before the idle interval ends.
+            let tick = Duration::from_millis(self.config.heartbeat_interval_ms);
+            let due_at = now + self.peers.get_idle_interval().saturating_sub(tick * 9 / 10);
+            self.heartbeats.announced = Some((Box::new(description), self.view, due_at));
+        }
+        let machine_time = self.clock.get_machine_time();
+        let sent_at = machine_time.monotonic.max(Instant(self.heartbeats.last_sent_at.0 + 1));
+        self.heartbeats.last_sent_at = sent_at;
         for replica in self.iter_other_replicas() {
-            let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
-            let heartbeat = Heartbeat { echo, echo_boot_id, ..description };
-            self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
+            if is_for_all || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent) {
+                let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
+                let wall_time = machine_time.wall;
+                let heartbeat = Heartbeat { sent_at, echo, echo_boot_id, wall_time, ..description };
+                self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
+            }
         }
     }
 
@@ -68,6 +110,8 @@ impl Replica {
             return;
         }
         self.learn_commit(heartbeat.commit);
+        // A resignation is acted on at once, and not at the next tick.
+        self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.view {

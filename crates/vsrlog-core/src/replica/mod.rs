@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
 //! | `admission` | Sessions and backpressure at the primary |
-//! | `heartbeat`, `election` | Complaints, resignation and the choice of the next primary |
+//! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
+//! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
@@ -27,10 +28,12 @@ mod chunks;
 mod clock;
 mod determinism;
 mod election;
+mod handover;
 mod heartbeat;
 mod log;
 mod normal;
 mod peers;
+mod placement;
 mod range_server;
 mod reads;
 mod recovery;
@@ -59,9 +62,12 @@ use self::chunks::ChunkFetcher;
 use self::clock::Clock;
 use self::determinism::Determinism;
 use self::election::Election;
+use self::handover::Handover;
+use self::heartbeat::HeartbeatSchedule;
 use self::log::{Log, Reader};
 use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
+use self::placement::Placement;
 use self::range_server::RangeServer;
 use self::reads::Reads;
 use self::recovery::RecoveryProgress;
@@ -124,6 +130,8 @@ pub struct Replica {
     clock: Clock,
     peers: Peers,
     election: Election,
+    placement: Placement,
+    handover: Handover,
     recovery: RecoveryProgress,
     repair: Repair,
     salvage: Salvage,
@@ -140,7 +148,7 @@ pub struct Replica {
     determinism: Determinism,
     /// In machine time.
     next_tick_at: Instant,
-    last_heartbeat_at: Instant,
+    heartbeats: HeartbeatSchedule,
     is_heartbeat_due: bool,
     has_new_events: bool,
     actions: Actions,
@@ -167,6 +175,8 @@ impl Replica {
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
             election: Election::default(),
+            placement: Placement::default(),
+            handover: Handover::default(),
             recovery: RecoveryProgress::default(),
             repair: Repair::new(boot_id),
             salvage: Salvage::default(),
@@ -180,7 +190,7 @@ impl Replica {
             served_chunk_counts: Default::default(),
             determinism: Determinism::default(),
             next_tick_at: now.monotonic,
-            last_heartbeat_at: Instant(0),
+            heartbeats: HeartbeatSchedule::default(),
             is_heartbeat_due: false,
             has_new_events: true,
             actions: Actions::new(),
@@ -193,16 +203,18 @@ impl Replica {
 
     /// Advances the clocks. Call it before each batch of events, and at the next deadline.
     pub fn handle_time(&mut self, now: Now) {
-        self.clock.advance_to(now);
+        let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
         if machine_time >= self.next_tick_at {
             // Every timer expires at a tick, so without jitter all of them would keep their phase
             // against a periodic loss.
             let permille =
                 fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
-            self.next_tick_at =
-                machine_time + Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+            let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+            self.record_interruption(step);
             self.peers.handle_tick(self.get_now());
+            self.next_tick_at = machine_time
+                + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));
             self.is_heartbeat_due = true;
             self.has_new_events = true;
         }
@@ -279,6 +291,9 @@ impl Replica {
             }
             Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
+            Payload::OperatorRequest(query, command) => {
+                self.handle_operator_request(client, query, &command)
+            }
             Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
             _ => {}
         }

@@ -104,7 +104,11 @@ impl Replica {
     pub(super) fn record_primary_heard(&mut self, sender: ReplicaId) {
         let (now, is_primary) = (self.get_now(), sender == self.get_primary());
         if is_primary && let Phase::Backup(backup) = &mut self.phase {
-            backup.primary_heard_at = now;
+            let silence = now - std::mem::replace(&mut backup.primary_heard_at, now);
+            // A longer one was a suspicion, which only a heartbeat of the same boot shows to be false.
+            if silence < self.peers.get_timeout() {
+                self.peers.record_silence(silence);
+            }
         }
     }
 

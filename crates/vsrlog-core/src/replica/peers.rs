@@ -13,6 +13,11 @@ use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 /// Round-trip times are the minimum over one to two of these periods, which excludes queueing and
 /// pauses. The growth of the timeout decays once per period.
 const SAMPLING_PERIOD: Duration = Duration::from_secs(1);
+/// Distances use the minimum over one to two such spans of sampling periods. A shorter one would
+/// make a busy primary look more distant than its idle backups.
+const DISTANCE_PERIOD_COUNT: u32 = 16;
+/// A silence of this many timeouts was an outage, and says nothing about the next delay.
+const OUTAGE_TIMEOUTS: u32 = 4;
 /// The largest ratio of the effective to the configured suspicion timeout.
 const MAX_TIMEOUT_GROWTH: u32 = 16;
 
@@ -26,8 +31,27 @@ struct Peer {
     arrived_at: Instant,
     /// An upper bound of the time for which `heartbeat` was in transit.
     max_delay: Duration,
-    /// The minimum round trip of the current and of the previous sampling period.
-    round_trips: [Option<Duration>; 2],
+    round_trips: MinimumWindow,
+    /// The same over [`DISTANCE_PERIOD_COUNT`] periods.
+    path_round_trips: MinimumWindow,
+}
+
+/// The minimum of the samples in the current and the previous period.
+#[derive(Clone, Copy, Debug, Default)]
+struct MinimumWindow([Option<Duration>; 2]);
+
+impl MinimumWindow {
+    fn add_sample(&mut self, sample: Duration) {
+        self.0[0] = Some(self.0[0].map_or(sample, |minimum| minimum.min(sample)));
+    }
+
+    fn begin_period(&mut self) {
+        self.0 = [None, self.0[0]];
+    }
+
+    fn find_minimum(self) -> Option<Duration> {
+        self.0.into_iter().flatten().min()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -38,11 +62,12 @@ pub(super) struct Peers {
     heard: ReplicaSet,
     linked: ReplicaSet,
     base_timeout: Duration,
-    /// Added to `base_timeout` after false suspicions.
+    /// Added to `base_timeout` after silences that came close to it or exceeded it.
     timeout_growth: Duration,
     /// The median round trip to the linked peers.
     round_trip: Duration,
     next_period_at: Instant,
+    period_count: u32,
 }
 
 impl Peers {
@@ -57,6 +82,7 @@ impl Peers {
             timeout_growth: Duration::ZERO,
             round_trip: Duration::ZERO,
             next_period_at: Instant(0) + SAMPLING_PERIOD,
+            period_count: 0,
         }
     }
 
@@ -70,9 +96,39 @@ impl Peers {
         self.base_timeout / 8 + self.round_trip * 2
     }
 
-    pub(super) fn grow_timeout(&mut self) {
-        let growth = self.timeout_growth + (self.base_timeout + self.timeout_growth) / 2;
-        self.timeout_growth = growth.min(self.base_timeout * (MAX_TIMEOUT_GROWTH - 1));
+    /// Returns the longest time between two heartbeats to a peer.
+    pub(super) fn get_idle_interval(&self) -> Duration {
+        self.base_timeout / 3
+    }
+
+    /// Records a `silence` that has ended, and returns whether it was unusually long. Starved
+    /// processes and bursts of loss cause longer ones next, so the timeout then grows, by a factor of
+    /// at most two.
+    pub(super) fn record_silence(&mut self, silence: Duration) -> bool {
+        let (excess, timeout) =
+            (silence.saturating_sub(self.get_idle_interval() * 2), self.get_timeout());
+        if silence < timeout * OUTAGE_TIMEOUTS {
+            let max_growth =
+                (self.timeout_growth + timeout).min(self.base_timeout * (MAX_TIMEOUT_GROWTH - 1));
+            self.timeout_growth = self.timeout_growth.max((excess * 3).min(max_growth));
+        }
+        !excess.is_zero()
+    }
+
+    /// Returns for how long fewer than `peer_count` replicas have been heard, or zero if that many
+    /// never were.
+    pub(super) fn compute_silence(&self, now: Instant, peer_count: usize) -> Duration {
+        let mut silences: Vec<Duration> =
+            self.peers.iter().flatten().map(|peer| now - peer.heard_at).collect();
+        silences.push(Duration::ZERO);
+        silences.sort_unstable();
+        silences.get(peer_count).copied().unwrap_or_default()
+    }
+
+    /// Returns the heard replicas of which a heartbeat seems to be lost.
+    pub(super) fn find_overdue(&self, now: Instant) -> ReplicaSet {
+        let is_overdue = |peer: &Peer| now - peer.heard_at > self.get_timeout() / 2;
+        self.heard.iter().filter(|&id| self.find_peer(id).is_some_and(is_overdue)).collect()
     }
 
     /// Returns the replicas whose last heartbeat is more recent than the timeout.
@@ -138,14 +194,22 @@ impl Peers {
         })
     }
 
-    /// Returns the round trip within which `peer_count` linked replicas answer.
-    pub(super) fn find_round_trip(&self, peer_count: usize) -> Option<Duration> {
+    /// Returns the round trips to this replica and the linked ones, in ascending order.
+    fn list_round_trips(&self, select_window: impl Fn(&Peer) -> MinimumWindow) -> Vec<Duration> {
         let mut round_trips: Vec<Duration> = (self.linked.iter())
-            .filter_map(|replica| self.find_peer(replica)?.round_trips.into_iter().flatten().min())
+            .filter_map(|replica| select_window(self.find_peer(replica)?).find_minimum())
             .chain([Duration::ZERO])
             .collect();
         round_trips.sort_unstable();
-        round_trips.get(peer_count).copied()
+        round_trips
+    }
+
+    /// Returns how unsuitable this replica's location is for a primary. Every request waits for the
+    /// round trip to `peer_count` peers, which therefore counts twice. The slowest requests also
+    /// come from beside the farthest peer.
+    pub(super) fn find_distance(&self, peer_count: usize) -> Option<Duration> {
+        let round_trips = self.list_round_trips(|peer| peer.path_round_trips);
+        Some(*round_trips.get(peer_count)? * 2 + *round_trips.last()?)
     }
 
     /// Returns the replica through which a message reaches `receiver`.
@@ -180,15 +244,17 @@ impl Peers {
             return false;
         }
         let (heard_at, arrived_at) = (clock.get_running_time(), clock.get_machine_time().monotonic);
-        let mut round_trips = previous.map_or([None; 2], |peer| peer.round_trips);
+        let (mut round_trips, mut path_round_trips) =
+            previous.map(|peer| (peer.round_trips, peer.path_round_trips)).unwrap_or_default();
         let mut max_delay = Duration::MAX;
         if heartbeat.echo_boot_id == self.own_boot_id {
             max_delay = arrived_at - heartbeat.echo;
             let sample = max_delay.min(self.base_timeout * MAX_TIMEOUT_GROWTH);
-            round_trips[0] = Some(round_trips[0].map_or(sample, |minimum| minimum.min(sample)));
+            round_trips.add_sample(sample);
+            path_round_trips.add_sample(sample);
         }
         let peer =
-            Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, max_delay, round_trips };
+            Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, max_delay, round_trips, path_round_trips };
         match &mut self.peers[sender.to_index()] {
             Some(slot) => **slot = peer,
             slot => *slot = Some(Box::new(peer)),
@@ -201,13 +267,18 @@ impl Peers {
         if now >= self.next_period_at {
             self.next_period_at = now + SAMPLING_PERIOD;
             self.timeout_growth = self.timeout_growth * 7 / 8;
+            self.period_count = (self.period_count + 1) % DISTANCE_PERIOD_COUNT;
             for peer in self.peers.iter_mut().flatten() {
-                peer.round_trips = [None, peer.round_trips[0]];
+                peer.round_trips.begin_period();
+                if self.period_count == 0 {
+                    peer.path_round_trips.begin_period();
+                }
             }
         }
         self.update_links(now);
+        let round_trips = self.list_round_trips(|peer| peer.round_trips);
         let median_index = self.linked.count_replicas().div_ceil(2);
-        self.round_trip = self.find_round_trip(median_index).unwrap_or(self.round_trip);
+        self.round_trip = round_trips.get(median_index).copied().unwrap_or(self.round_trip);
     }
 
     fn update_links(&mut self, now: Instant) {

@@ -232,6 +232,10 @@ impl Replica {
             return self.repair.fetches[slot].reset_transfer();
         };
         let (now, first_op) = (self.get_now(), *demand.ops.start());
+        let fetch = &mut self.repair.fetches[slot];
+        if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
+            fetch.timeout_count = 0;
+        }
         let deadline = now + self.draw_transfer_timeout(slot);
         let is_disk_busy = self.log.get_unsynced_bytes() > self.config.repair_window_bytes;
         let fetch = &mut self.repair.fetches[slot];
@@ -251,8 +255,7 @@ impl Replica {
                 // The window stays where it is until the disk has caught up.
                 return transfer.deadline = deadline;
             } else if first_op > transfer.request.first_op {
-                (transfer.request.first_op, transfer.deadline, fetch.timeout_count) =
-                    (first_op, deadline, 0);
+                (transfer.request.first_op, transfer.deadline) = (first_op, deadline);
                 let transfer = *transfer;
                 return self.send_range_request(transfer);
             } else if now >= transfer.deadline || !self.peers.get_linked().contains(transfer.source)

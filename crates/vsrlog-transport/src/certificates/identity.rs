@@ -29,7 +29,8 @@ impl Identity {
     /// name, so sessions survive the replacement of a certificate.
     pub fn to_client_identity(&self) -> ClientIdentity {
         let hash = digest(&SHA256, self.to_dns_name().as_bytes());
-        ClientIdentity(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
+        let prefix = *hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes");
+        ClientIdentity::new(u128::from_le_bytes(prefix), matches!(self, Self::Operator(_)))
     }
 
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {

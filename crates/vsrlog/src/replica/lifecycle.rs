@@ -21,6 +21,8 @@ use super::ReplicaError;
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
     data_directory: PathBuf,
+    /// The protocol thread hands over if it must, and then requests the stop.
+    is_shutting_down: AtomicBool,
     is_stopping: AtomicBool,
     /// Never sent on. Dropping it wakes every sleeping thread.
     stop_sender: Mutex<Option<Sender<()>>>,
@@ -36,6 +38,7 @@ impl Lifecycle {
         Self {
             replica,
             data_directory,
+            is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             stop_sender: Mutex::new(Some(stop_sender)),
             stop_receiver,
@@ -43,6 +46,14 @@ impl Lifecycle {
             stopped_signal: OnceLock::new(),
             async_stopped_signal: SetOnce::new(),
         }
+    }
+
+    pub(super) fn request_shutdown(&self) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Ordering::Relaxed)
     }
 
     pub(super) fn request_stop(&self) {

@@ -216,10 +216,11 @@ impl Replica {
         self.lifecycle.wait_until_stopped_async().await
     }
 
-    /// Stops the replica and then [waits](Replica::wait). The log is sealed, and requests that it
-    /// had not answered are retried by their clients. An unfinished checkpoint is abandoned.
+    /// Stops the replica and then [waits](Replica::wait). A primary first hands over to a backup, for
+    /// at most 8 suspicion timeouts. The log is sealed, and requests that the replica had not answered
+    /// are retried by their clients. An unfinished checkpoint is abandoned.
     pub fn shutdown(&self) -> Result<(), ReplicaError> {
-        self.lifecycle.request_stop();
+        self.lifecycle.request_shutdown();
         self.wait()
     }
 }

@@ -61,7 +61,13 @@ impl ProtocolThread {
         let mut status_time = Instant(0);
         let mut moderator = WakeModerator::new(MODERATION_MESSAGES_PER_S, MODERATION_INTERVAL);
         while !lifecycle.is_stopping() {
+            if lifecycle.is_shutting_down() {
+                self.replica.begin_shutdown();
+            }
             self.perform_actions()?;
+            if self.replica.is_ready_to_stop() {
+                lifecycle.request_stop();
+            }
             moderator.pause_if_active();
             let deadline = self.replica.get_next_deadline().min(status_time);
             let mut next_event =

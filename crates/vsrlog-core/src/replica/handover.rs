@@ -1,0 +1,165 @@
+//! The planned end of a view: at an operator's request, at shutdown, or for a better primary.
+//!
+//! The primary names a successor in its heartbeats and keeps serving. The successor enters its next
+//! view at once, without a timeout or a count of complaints, and an ordinary view change follows. If
+//! it does not, the offer still makes the backups complain. Nothing here affects safety.
+
+use super::action::TraceEvent;
+use super::{Phase, Replica};
+use crate::entry::Body;
+use crate::message::{Heartbeat, Payload, Role, StatusQuery};
+use crate::operator::{OperatorCommand, OperatorError, OperatorReply, OperatorResult};
+use crate::operator::{decode_command, encode_result};
+use crate::types::{ClientAddress, Instant, ReplicaId, View};
+
+/// An offer stays unchanged for this many suspicion timeouts, so that two successors do not compete.
+const OFFER_TIMEOUTS: u32 = 2;
+/// A replica that is shutting down waits this many suspicion timeouts for the next view.
+const SHUTDOWN_TIMEOUTS: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub(super) successor: ReplicaId,
+    /// Whether an operator asked for it.
+    pub(super) is_requested: bool,
+    view: View,
+    expires_at: Instant,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Handover {
+    /// The last offer of this boot.
+    offer: Option<Offer>,
+    /// Since when this primary has known a better one.
+    outranked_since: Option<Instant>,
+    /// The view that this replica entered at an operator's request.
+    pinned_view: Option<View>,
+    shutdown_deadline: Option<Instant>,
+    has_led_during_shutdown: bool,
+}
+
+impl Replica {
+    /// Makes this replica hand over if it is the primary, and refuse to become it again. Keep
+    /// driving the replica until [`Replica::is_ready_to_stop`].
+    pub fn begin_shutdown(&mut self) {
+        if !self.is_shutting_down() {
+            let deadline = self.get_now() + self.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
+            self.handover.shutdown_deadline = Some(deadline);
+            self.update_offer();
+            (self.is_heartbeat_due, self.has_new_events) = (true, true);
+        }
+    }
+
+    /// Returns whether the shutdown has begun, and waiting longer would not help the clients.
+    pub fn is_ready_to_stop(&self) -> bool {
+        let Some(deadline) = self.handover.shutdown_deadline else { return false };
+        let is_needed = match self.phase {
+            Phase::Primary(_) => self.find_offer().is_some(),
+            _ => self.handover.has_led_during_shutdown && !self.is_view_start_committed(),
+        };
+        !is_needed || self.get_now() >= deadline
+    }
+
+    pub(super) fn is_shutting_down(&self) -> bool {
+        self.handover.shutdown_deadline.is_some()
+    }
+
+    /// Returns whether an operator chose this primary, which then does not yield to a nearer one.
+    pub(super) fn is_view_pinned(&self) -> bool {
+        self.handover.pinned_view == Some(self.view)
+    }
+
+    pub(super) fn find_offer(&self) -> Option<Offer> {
+        (self.handover.offer)
+            .filter(|offer| offer.view == self.view && self.get_now() < offer.expires_at)
+    }
+
+    fn offer_view(&mut self, successor: ReplicaId, is_requested: bool) {
+        let expires_at = self.get_now() + self.peers.get_timeout() * OFFER_TIMEOUTS;
+        self.handover.offer = Some(Offer { successor, is_requested, view: self.view, expires_at });
+        self.is_heartbeat_due = true;
+    }
+
+    pub(super) fn update_offer(&mut self) {
+        let Phase::Primary(primary) = &self.phase else {
+            return self.handover.outranked_since = None;
+        };
+        let (now, started_at) = (self.get_now(), primary.started_at);
+        let successor = if self.is_shutting_down() {
+            self.handover.has_led_during_shutdown = true;
+            self.find_best_successor(|_| true)
+        } else {
+            let successor = self.find_better_primary();
+            let since = successor.map(|_| self.handover.outranked_since.unwrap_or(now));
+            self.handover.outranked_since = since;
+            // Only a primary that delays commits hurries.
+            let is_impaired = self.is_lagging() || !self.has_space;
+            let interval = self.get_handover_interval();
+            let delay = if is_impaired { self.peers.get_timeout() * 2 } else { interval };
+            successor.filter(|_| {
+                since.is_some_and(|time| now - time >= delay) && now - started_at >= interval
+            })
+        };
+        if let Some(successor) = successor.filter(|_| self.find_offer().is_none()) {
+            self.offer_view(successor, false);
+        }
+    }
+
+    fn find_offering_heartbeat(&self) -> Option<&Heartbeat> {
+        let heartbeat = self.peers.find_heartbeat_in_view(self.get_primary(), self.view);
+        heartbeat.filter(|heartbeat| heartbeat.role == Role::Primary)
+    }
+
+    /// Returns the replica to which the primary offers to hand over.
+    pub(super) fn find_named_successor(&self) -> Option<ReplicaId> {
+        self.find_offering_heartbeat()?.successor.iter().next()
+    }
+
+    /// Enters the next view if the primary has offered it to this replica.
+    pub(super) fn accept_offer(&mut self) {
+        if self.find_named_successor() == Some(self.id) && self.can_lead() {
+            let is_requested =
+                self.find_offering_heartbeat().is_some_and(|it| it.is_handover_requested);
+            self.trace_event(TraceEvent::AcceptedHandover);
+            self.propose_view();
+            self.handover.pinned_view = is_requested.then_some(self.view);
+        }
+    }
+
+    pub(super) fn handle_operator_request(
+        &mut self,
+        client: ClientAddress,
+        query: StatusQuery,
+        command: &Body,
+    ) {
+        let result = match decode_command(command) {
+            _ if !client.identity.is_operator() => Err(OperatorError::NotPermitted),
+            Ok(OperatorCommand::Handover { view, successor }) => {
+                self.request_handover(view, successor)
+            }
+            Err(error) => Err(error),
+        };
+        let response = Payload::OperatorResponse(query, encode_result(&result));
+        self.send_to_client(client.connection, response);
+    }
+
+    fn request_handover(&mut self, view: View, successor: Option<ReplicaId>) -> OperatorResult {
+        if view != self.view || !matches!(self.phase, Phase::Primary(_)) {
+            return Err(OperatorError::NotPrimary { replica: self.id, view });
+        }
+        let is_current = |heartbeat: &Heartbeat| !heartbeat.is_lagging;
+        let successor = match successor {
+            Some(replica) if replica == self.id => {
+                self.handover.pinned_view = Some(view);
+                return Ok(OperatorReply::Handover { successor: replica });
+            }
+            Some(replica) => (self.iter_successors())
+                .any(|(id, heartbeat)| id == replica && is_current(heartbeat))
+                .then_some(replica)
+                .ok_or(OperatorError::UnsuitableSuccessor { replica })?,
+            None => self.find_best_successor(is_current).ok_or(OperatorError::NoSuccessor)?,
+        };
+        self.offer_view(successor, true);
+        Ok(OperatorReply::Handover { successor })
+    }
+}

@@ -1,0 +1,227 @@
+//! Which replica would be the best primary.
+//!
+//! Each replica rates itself in its heartbeats: how far it lags, whether its links or its process
+//! were recently interrupted, and how distant it is. Candidates for a new view rank themselves by
+//! these ratings, and a working primary yields only to a clearly better one. Nothing here affects
+//! safety.
+
+use std::time::Duration;
+
+use super::{Phase, Replica};
+use crate::message::{Heartbeat, Role, Standing};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::types::{Instant, OpNumber, ReplicaId};
+
+/// After this many views without a commit, only lag and space count against a candidate. After the
+/// second number, replicas take turns, because the ratings evidently miss the cause.
+const MAX_FULLY_RATED_ATTEMPTS: u32 = 2;
+const MAX_RATED_ATTEMPTS: u32 = 5;
+/// Distances that differ by less than this, or than an eighth, count as equal.
+const MIN_DISTANCE_MARGIN_US: u32 = 700;
+
+/// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
+/// interruption is one that ends before the suspicion timeout.
+const SHORT_INTERRUPTION_SCORE: u32 = 2;
+const LONG_INTERRUPTION_SCORE: u32 = 12;
+/// Above this score a replica is avoided as the next primary.
+const UNSTABLE_SCORE: u32 = 4;
+/// Above this score a primary yields.
+const FLAPPING_SCORE: u32 = 20;
+const MAX_SCORE: u32 = 32;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Placement {
+    /// An op that peers had processed at the given time, and that this replica has not.
+    lag_mark: Option<(OpNumber, Instant)>,
+    /// How long this replica takes to process what its peers have processed.
+    lag: Duration,
+    view_unsynced_since: Option<Instant>,
+    quorum_silence: Duration,
+    /// When the score of interruptions reaches zero.
+    stable_at: Instant,
+}
+
+/// The reasons against a primary, in descending order of weight. Lower is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Penalty {
+    is_lagging: bool,
+    lacks_space: bool,
+    is_behind: bool,
+    is_unstable: bool,
+    /// Zero if no candidate is clearly nearer.
+    distance_us: u32,
+}
+
+impl Penalty {
+    fn new(heartbeat: &Heartbeat, min_distance_us: u32) -> Self {
+        let is_distant = is_clearly_nearer(min_distance_us, heartbeat.distance_us);
+        Self {
+            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
+            lacks_space: !heartbeat.has_space,
+            is_behind: heartbeat.is_behind,
+            is_unstable: heartbeat.is_unstable,
+            distance_us: if is_distant { heartbeat.distance_us } else { 0 },
+        }
+    }
+
+    /// Returns the reasons that delay commits.
+    fn get_impairments(self) -> Self {
+        Self { is_lagging: self.is_lagging, lacks_space: self.lacks_space, ..Self::default() }
+    }
+}
+
+fn is_clearly_nearer(distance_us: u32, other_distance_us: u32) -> bool {
+    distance_us.saturating_add(MIN_DISTANCE_MARGIN_US.max(distance_us / 8)) < other_distance_us
+}
+
+fn find_min_distance<'a>(heartbeats: impl Iterator<Item = &'a Heartbeat>) -> u32 {
+    heartbeats.map(|heartbeat| heartbeat.distance_us).min().unwrap_or(u32::MAX)
+}
+
+impl Replica {
+    pub(super) fn update_placement(&mut self) {
+        self.update_lag();
+        let peer_count = self.membership.get_replication_quorum() - 1;
+        let silence = self.peers.compute_silence(self.get_now(), peer_count);
+        let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
+        if silence < previous_silence {
+            self.record_interruption(previous_silence);
+        }
+    }
+
+    /// Records that this replica was paused, down or without a replication quorum for `duration`.
+    pub(super) fn record_interruption(&mut self, duration: Duration) {
+        let is_long = duration >= self.peers.get_timeout();
+        if self.peers.record_silence(duration) {
+            let score = if is_long { LONG_INTERRUPTION_SCORE } else { SHORT_INTERRUPTION_SCORE };
+            let (now, interval) = (self.get_now(), self.get_handover_interval());
+            let stable_at = self.placement.stable_at.max(now) + interval * score;
+            self.placement.stable_at = stable_at.min(now + interval * MAX_SCORE);
+        }
+    }
+
+    pub(super) fn get_handover_interval(&self) -> Duration {
+        Duration::from_millis(self.config.handover_interval_ms)
+    }
+
+    fn exceeds_score(&self, score: u32) -> bool {
+        self.placement.stable_at - self.get_now() > self.get_handover_interval() * score
+    }
+
+    pub(super) fn is_unstable(&self) -> bool {
+        self.exceeds_score(UNSTABLE_SCORE)
+    }
+
+    /// Returns whether this replica would prolong a view change noticeably.
+    pub(super) fn is_behind(&self) -> bool {
+        let max_lag = self.peers.get_timeout() / 2;
+        let unsynced_since = self.placement.view_unsynced_since;
+        self.placement.lag > max_lag
+            || unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
+    }
+
+    pub(super) fn is_lagging(&self) -> bool {
+        self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms)
+            || !self.log.is_complete()
+            || self.checkpoints.is_executor_blocked()
+            || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
+    }
+
+    /// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
+    /// that the best one never lags. A primary has more work than any backup, so for it most peers
+    /// must be ahead.
+    fn find_reference_op(&self) -> OpNumber {
+        let (mut ops, mut peer_count) = ([OpNumber(0); MAX_REPLICA_COUNT], 0);
+        for (_, heartbeat) in self.peers.iter_heard().filter(|(_, heartbeat)| heartbeat.can_lead) {
+            ops[peer_count] = heartbeat.processed_op;
+            peer_count += 1;
+        }
+        ops.sort_unstable_by(|first, second| second.cmp(first));
+        ops[if matches!(self.phase, Phase::Primary(_)) { peer_count / 2 } else { 0 }]
+    }
+
+    fn update_lag(&mut self) {
+        let (now, own_op, reference_op) =
+            (self.get_now(), self.get_processed_op(), self.find_reference_op());
+        let is_view_synced = self.log.get_synced_view() == self.view;
+        let placement = &mut self.placement;
+        placement.view_unsynced_since =
+            (!is_view_synced).then(|| placement.view_unsynced_since.unwrap_or(now));
+        match placement.lag_mark {
+            _ if own_op >= reference_op => (placement.lag_mark, placement.lag) = Default::default(),
+            Some((op, time)) if own_op < op => placement.lag = placement.lag.max(now - time),
+            reached_mark => {
+                placement.lag = reached_mark.map_or(Duration::ZERO, |(_, time)| now - time);
+                placement.lag_mark = Some((reference_op, now));
+            }
+        }
+    }
+
+    /// Returns the number of candidates that get time to start the next view before this replica.
+    pub(super) fn count_better_candidates(&self, attempt_count: u32) -> u32 {
+        let (own_heartbeat, successor) = (self.describe_self(), self.find_named_successor());
+        let iter_rivals = || self.iter_current_peers().filter(|(_, heartbeat)| heartbeat.can_lead);
+        let min_distance_us =
+            find_min_distance(iter_rivals().map(|(_, it)| it).chain([&own_heartbeat]));
+        let compute_rank = |(replica, heartbeat): (ReplicaId, &Heartbeat)| {
+            let penalty = Penalty::new(heartbeat, min_distance_us);
+            let penalty = if attempt_count <= MAX_FULLY_RATED_ATTEMPTS {
+                penalty
+            } else if attempt_count <= MAX_RATED_ATTEMPTS {
+                Penalty { is_unstable: false, distance_us: 0, ..penalty }
+            } else {
+                Penalty::default()
+            };
+            let next_view = self.membership.find_next_view(self.view, replica);
+            (replica == self.get_primary(), Some(replica) != successor, penalty, next_view)
+        };
+        let own_rank = compute_rank((self.id, &own_heartbeat));
+        iter_rivals().filter(|&rival| compute_rank(rival) < own_rank).count() as u32
+    }
+
+    /// Iterates over the heard replicas whose next heartbeat is not overdue.
+    fn iter_current_peers(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        let overdue = self.peers.find_overdue(self.get_now());
+        self.peers.iter_heard().filter(move |&(replica, _)| !overdue.contains(replica))
+    }
+
+    /// Iterates over the backups to which this primary can hand over.
+    pub(super) fn iter_successors(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        self.iter_current_peers().filter(|&(replica, heartbeat)| {
+            self.peers.get_linked().contains(replica)
+                && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
+                && (heartbeat.role, heartbeat.standing) == (Role::Backup, Standing::Verified)
+                && heartbeat.can_lead
+        })
+    }
+
+    /// Returns the best of those successors that satisfy `is_acceptable`.
+    pub(super) fn find_best_successor(
+        &self,
+        is_acceptable: impl Fn(&Heartbeat) -> bool,
+    ) -> Option<ReplicaId> {
+        let iter_acceptable = || self.iter_successors().filter(|(_, it)| is_acceptable(it));
+        let min_distance_us = find_min_distance(iter_acceptable().map(|(_, it)| it));
+        let best = iter_acceptable().min_by_key(|&(replica, heartbeat)| {
+            let next_view = self.membership.find_next_view(self.view, replica);
+            (Penalty::new(heartbeat, min_distance_us), next_view)
+        });
+        best.map(|(replica, _)| replica)
+    }
+
+    /// Returns a backup that would do clearly better than this primary.
+    pub(super) fn find_better_primary(&self) -> Option<ReplicaId> {
+        let own_heartbeat = self.describe_self();
+        let own_impairments = Penalty::new(&own_heartbeat, u32::MAX).get_impairments();
+        let (is_flapping, is_pinned) = (self.exceeds_score(FLAPPING_SCORE), self.is_view_pinned());
+        let link_count = own_heartbeat.linked.count_replicas();
+        self.find_best_successor(|heartbeat| {
+            let penalty = Penalty::new(heartbeat, u32::MAX);
+            // A replica with fewer links omits a peer from its distance.
+            let is_nearer = is_clearly_nearer(heartbeat.distance_us, own_heartbeat.distance_us)
+                && heartbeat.linked.count_replicas() >= link_count;
+            penalty.get_impairments() < own_impairments
+                || penalty == Penalty::default() && (is_flapping || is_nearer && !is_pinned)
+        })
+    }
+}
