@@ -1,8 +1,8 @@
 //! The commands that need an operator's certificate. A client may repeat one, so each is idempotent.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Body;
 use crate::types::{ReplicaId, View};
 
 /// A command for one replica.
@@ -51,23 +51,24 @@ pub enum OperatorError {
 /// The answer to an [`OperatorCommand`].
 pub type OperatorResult = Result<OperatorReply, OperatorError>;
 
-fn encode_value(value: &impl Serialize) -> Body {
-    Body::new(postcard::to_stdvec(value).expect("a vector has no size limit"))
+fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("a vector has no size limit").into()
 }
 
-pub(crate) fn encode_command(command: &OperatorCommand) -> Body {
+/// Returns the body of the call that carries `command`.
+pub fn encode_command(command: &OperatorCommand) -> Bytes {
     encode_value(command)
 }
 
-pub(crate) fn decode_command(body: &Body) -> Result<OperatorCommand, OperatorError> {
-    postcard::from_bytes(body.get_bytes()).map_err(|_| OperatorError::InvalidEncoding)
+pub(crate) fn decode_command(body: &[u8]) -> Result<OperatorCommand, OperatorError> {
+    postcard::from_bytes(body).map_err(|_| OperatorError::InvalidEncoding)
 }
 
-pub(crate) fn encode_result(result: &OperatorResult) -> Body {
+pub(crate) fn encode_result(result: &OperatorResult) -> Bytes {
     encode_value(result)
 }
 
-/// Decodes the body of the reply to [`send_operator_command`](crate::client::Client::send_operator_command).
+/// Decodes the body of the reply to a command.
 pub fn decode_result(body: &[u8]) -> OperatorResult {
     postcard::from_bytes(body).map_err(|_| OperatorError::InvalidEncoding)?
 }

@@ -91,6 +91,8 @@ pub struct NetworkOptions {
     pub min_delay: Duration,
     /// The longest one-way delay of a packet that is not reordered.
     pub max_delay: Duration,
+    /// Added to the delay between replicas, by the indexes of the source and the destination.
+    pub link_delays: [[Duration; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT],
     /// The probability that a packet is lost.
     pub loss_probability: f64,
     /// The probability that a second, reordered copy of a packet arrives.
@@ -112,6 +114,7 @@ impl Default for NetworkOptions {
         Self {
             min_delay: Duration::from_micros(100),
             max_delay: Duration::from_micros(200),
+            link_delays: Default::default(),
             loss_probability: 0.0,
             duplicate_probability: 0.0,
             reorder_probability: 0.0,
@@ -119,6 +122,23 @@ impl Default for NetworkOptions {
             max_reorder_delay: Duration::from_millis(10),
             damage_probability: 0.0,
             encode_probability: 1.0,
+        }
+    }
+}
+
+impl NetworkOptions {
+    /// Delays the links between the replicas in `zones` by half of the round trip that
+    /// `get_round_trip` returns for their two different zones, the lower one first.
+    pub fn set_zone_round_trips(
+        &mut self,
+        zones: &[u8],
+        get_round_trip: impl Fn(u8, u8) -> Duration,
+    ) {
+        for (row, &source) in self.link_delays.iter_mut().zip(zones) {
+            for (delay, &destination) in row.iter_mut().zip(zones).filter(|&(_, &it)| it != source)
+            {
+                *delay = get_round_trip(source.min(destination), source.max(destination)) / 2;
+            }
         }
     }
 }
@@ -214,7 +234,8 @@ impl Network {
         let (source, destination) = (packet.source.to_index(), packet.destination.to_index());
         let last_arrival = &mut self.last_arrivals[source][destination][lane as usize];
         let delay = rng.draw_duration(options.min_delay, options.max_delay);
-        *last_arrival = (now + delay).max(*last_arrival);
+        let link_delay = options.link_delays.get(source).and_then(|row| row.get(destination));
+        *last_arrival = (now + delay + link_delay.copied().unwrap_or_default()).max(*last_arrival);
         schedule(*last_arrival, packet);
     }
 

@@ -24,6 +24,7 @@ pub use vsrlog_core::checkpoint::{
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
+pub use vsrlog_core::operator::OperatorError;
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 pub use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,

@@ -27,7 +27,6 @@ use self::queries::{QueryKind, QueryQueue};
 use self::requests::RequestPipeline;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{Message, Payload, RejectionReason};
-use crate::operator::{OperatorCommand, encode_command};
 use crate::quorum::Membership;
 use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
 
@@ -172,17 +171,26 @@ impl Client {
         self.start_query(now, target, QueryKind::Status, Body::new(Bytes::new()), deadline)
     }
 
-    /// Sends `command` to `replica`, perhaps more than once. Pass the body of the reply to
-    /// [`decode_result`](crate::operator::decode_result).
+    /// Like [`Self::query_status`] for the primary, or for another replica if it does not answer.
+    pub fn query_primary_status(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let body = Body::new(Bytes::new());
+        self.start_query(now, ReadTarget::Primary, QueryKind::Status, body, deadline)
+    }
+
+    /// Sends an encoded [operator's command](crate::operator) to `replica`, perhaps more than once.
     pub fn send_operator_command(
         &mut self,
         now: Instant,
         replica: ReplicaId,
-        command: &OperatorCommand,
+        command: Body,
         deadline: Instant,
     ) -> Result<CallId, CallError> {
         let target = ReadTarget::Replica(replica);
-        self.start_query(now, target, QueryKind::Operator, encode_command(command), deadline)
+        self.start_query(now, target, QueryKind::Operator, command, deadline)
     }
 
     /// Completes the call with [`CallError::Cancelled`], unless it is already complete.

@@ -132,14 +132,14 @@ impl Replica {
         query: StatusQuery,
         command: &Body,
     ) {
-        let result = match decode_command(command) {
+        let result = match decode_command(command.get_bytes()) {
             _ if !client.identity.is_operator() => Err(OperatorError::NotPermitted),
             Ok(OperatorCommand::Handover { view, successor }) => {
                 self.request_handover(view, successor)
             }
             Err(error) => Err(error),
         };
-        let response = Payload::OperatorResponse(query, encode_result(&result));
+        let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));
         self.send_to_client(client.connection, response);
     }
 

@@ -160,6 +160,7 @@ impl Replica {
         let ReplicaOptions { id, membership, config, boot_id, trust_disk } = options;
         assert!(membership.contains(id) && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
+        let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
             id,
             boot_id,
@@ -198,6 +199,9 @@ impl Replica {
             config,
         };
         replica.restore_stored_checkpoint();
+        if is_restart {
+            replica.record_interruption(Duration::MAX);
+        }
         replica
     }
 

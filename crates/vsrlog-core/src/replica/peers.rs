@@ -110,7 +110,7 @@ impl Peers {
         if silence < timeout * OUTAGE_TIMEOUTS {
             let max_growth =
                 (self.timeout_growth + timeout).min(self.base_timeout * (MAX_TIMEOUT_GROWTH - 1));
-            self.timeout_growth = self.timeout_growth.max((excess * 3).min(max_growth));
+            self.timeout_growth = self.timeout_growth.max((excess * 2).min(max_growth));
         }
         !excess.is_zero()
     }
@@ -253,8 +253,15 @@ impl Peers {
             round_trips.add_sample(sample);
             path_round_trips.add_sample(sample);
         }
-        let peer =
-            Peer { heartbeat: *heartbeat, view, heard_at, arrived_at, max_delay, round_trips, path_round_trips };
+        let peer = Peer {
+            heartbeat: *heartbeat,
+            view,
+            heard_at,
+            arrived_at,
+            max_delay,
+            round_trips,
+            path_round_trips,
+        };
         match &mut self.peers[sender.to_index()] {
             Some(slot) => **slot = peer,
             slot => *slot = Some(Box::new(peer)),

@@ -9,8 +9,6 @@
 //! - *View change.* This boot is in the confirmed quorum of a view, or is its primary, and it syncs
 //!   the view's log up to `ViewStart`.
 
-use std::time::Duration;
-
 use super::action::TraceEvent;
 use super::{Phase, Replica, ResendTimer};
 use crate::message::{Payload, Recovery, RecoveryResponse, Standing};
@@ -88,10 +86,6 @@ impl Replica {
                     && self.get_matched_op() >= op =>
             {
                 self.trace_event(event);
-                // The cluster ran without this replica, which may crash again.
-                if event == TraceEvent::VerifiedByRecovery {
-                    self.record_interruption(Duration::MAX);
-                }
                 self.become_verified();
             }
             Some(_) => {}

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use vsrlog_core::client::{self, CallError, Client, ClientAction, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::Message;
+use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
+use vsrlog_core::operator::{OperatorCommand, encode_command};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId};
+use vsrlog_core::types::{
+    ClientAddress, ClientIdentity, ConnectionId, Instant, OpNumber, ReplicaId,
+};
 
 use super::host::Input;
 use super::{Cluster, Event};
@@ -111,6 +114,21 @@ impl Cluster {
         options: CallOptions,
     ) -> CallId {
         self.start_call(client, Some(target), options)
+    }
+
+    /// Sends `command` from `client` to `replica`, once. Only the first client is an operator.
+    pub fn send_operator_command(
+        &mut self,
+        client: ClientId,
+        replica: ReplicaId,
+        command: &OperatorCommand,
+    ) {
+        let body = Body::new(encode_command(command));
+        // No call has this id, so the client ignores the response.
+        let payload = Payload::OperatorRequest(StatusQuery { query_id: u64::MAX }, body);
+        let (epoch, view) = (self.membership.get_epoch(), Default::default());
+        let message = Message { epoch, view, sender: CLIENT, receiver: replica, payload };
+        self.send_message(client, replica, message);
     }
 
     /// Cancels `call` unless it is complete.
@@ -231,7 +249,7 @@ impl Cluster {
         replica: ReplicaId,
     ) -> Option<ClientAddress> {
         let connection = self.clients[client.0].connections[replica.to_index()]?;
-        Some(ClientAddress { connection, identity: (client.0 as u128 + 1).into() })
+        Some(ClientAddress { connection, identity: get_identity(client) })
     }
 
     /// Returns the client at the other end of `connection`, if that is still open.
@@ -276,6 +294,11 @@ impl Cluster {
             self.schedule_event(deadline, Event::ClientTimer(client));
         }
     }
+}
+
+/// The first client has an operator's certificate.
+fn get_identity(client: ClientId) -> ClientIdentity {
+    ClientIdentity::new((client.0 as u128 + 1) << 1, client.0 == 0)
 }
 
 fn describe_result(result: &Result<Reply, CallError>) -> &'static str {

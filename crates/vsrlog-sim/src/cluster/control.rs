@@ -11,7 +11,7 @@ use vsrlog_storage::{Storage, StorageOptions};
 
 use super::Cluster;
 use super::checkpoints::Workers;
-use super::host::{Process, Task, check_storage_error};
+use super::host::{Input, Process, Task, check_storage_error};
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::network::Node;
 use crate::random::RngExt;
@@ -94,6 +94,12 @@ impl Cluster {
             self.trace(Node::from(replica), format_args!("is down"));
             self.iter_clients().for_each(|client| self.reset_connection(client, replica));
         }
+    }
+
+    /// Asks `replica` to stop. If it is the primary, it keeps running until it has handed over.
+    pub fn shut_down_replica(&mut self, replica: ReplicaId) {
+        self.trace(Node::from(replica), format_args!("begins to shut down"));
+        self.push_input(replica, Input::Shutdown);
     }
 
     /// Boots `replica`, after a crash if it is running. Panics on a [`BootFailure`].

@@ -38,6 +38,7 @@ pub(super) enum Input {
     ReplicaMessage(Message),
     ClientMessage(ClientAddress, Message),
     ClientConnected(ConnectionId),
+    Shutdown,
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
     LogSpace(bool),
@@ -306,6 +307,7 @@ impl Cluster {
                     replica.handle_client_message(client, message);
                 }
                 Input::ClientConnected(connection) => replica.handle_client_connected(connection),
+                Input::Shutdown => replica.begin_shutdown(),
                 Input::WriteCompleted(id) => replica.handle_write_completed(id),
                 Input::ReadCompleted(id, outcome) => replica.handle_read_completed(id, outcome),
                 Input::LogSpace(has_space) => replica.handle_log_space(has_space),
@@ -317,6 +319,7 @@ impl Cluster {
         }
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
         let (status, deadline) = (replica.get_status(), replica.get_next_deadline());
+        let is_ready_to_stop = replica.is_ready_to_stop();
         if self.options.is_tracing && describe_status(&status) != describe_status(&process.status) {
             self.trace(Node::from(id), format_args!("is {}", describe_status(&status)));
         }
@@ -327,6 +330,9 @@ impl Cluster {
             if !self.is_running(id) {
                 return;
             }
+        }
+        if is_ready_to_stop {
+            return self.kill_replica(id);
         }
 
         let tick_time = self.hosts[id.to_index()].clock.find_true_time(deadline).max(self.now);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 
 use super::{Driver, Step};
 use crate::cluster::{BootFailure, Stage};
 use crate::disk::DiskFaults;
-use crate::network::{LinkState, Node, RuleId};
+use crate::network::{ClientId, LinkState, Node, RuleId};
 use crate::random::RngExt;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
@@ -32,6 +33,10 @@ define_faults! {
     Crash = 4,
     /// A zone, a random group or all replicas crash at the same instant.
     PowerLoss = 1,
+    /// A replica stops in an orderly way, after a handover if it is the primary.
+    Shutdown = 1,
+    /// An operator asks a replica to hand over.
+    Handover = 1,
     Pause = 2,
     Stall = 2,
     Slowdown = 1,
@@ -152,6 +157,8 @@ impl Driver {
         match fault {
             Fault::Crash => self.crash_replica(replica),
             Fault::PowerLoss => self.cut_power(replica),
+            Fault::Shutdown => self.cluster.shut_down_replica(replica),
+            Fault::Handover => self.request_handover(replica),
             Fault::Pause if self.cluster.is_running(replica) => {
                 self.cluster.pause_replica(replica);
                 self.schedule_end(FaultEnd::Resume(replica));
@@ -278,6 +285,15 @@ impl Driver {
             _ => self.cluster.crash_during_write(replica),
         }
         self.schedule_boot(replica);
+    }
+
+    fn request_handover(&mut self, replica: ReplicaId) {
+        let Some(view) = self.cluster.find_status(replica).map(|status| status.view) else {
+            return;
+        };
+        let successor = self.rng.bool().then(|| self.draw_replica());
+        let command = OperatorCommand::Handover { view, successor };
+        self.cluster.send_operator_command(ClientId(0), replica, &command);
     }
 
     fn cut_power(&mut self, replica: ReplicaId) {

@@ -84,10 +84,11 @@ impl Driver {
         // A little loss remains in some seeds, to expose any message that is never repeated.
         let loss_probability = self.rng.draw_element(&[0.0, 0.0, 0.02]);
         let options = self.cluster.get_network_options_mut();
-        let NetworkOptions { min_delay, max_delay, encode_probability, .. } = *options;
+        let NetworkOptions { min_delay, max_delay, link_delays, encode_probability, .. } = *options;
         *options = NetworkOptions {
             min_delay,
             max_delay,
+            link_delays,
             loss_probability,
             encode_probability,
             ..NetworkOptions::default()

@@ -27,6 +27,7 @@ const TRIGGER_MILESTONES: &[(Milestone, f64)] = &[
     (Milestone::ConfirmedVote, 0.3),
     (Milestone::AnsweredProbe, 0.3),
     (Milestone::Traced(TraceEvent::ProposedView), 0.7),
+    (Milestone::Traced(TraceEvent::OfferedResignation), 0.5),
     (Milestone::Traced(TraceEvent::SelectedOtherLog), 0.9),
     (Milestone::Traced(TraceEvent::StartedView), 0.9),
     (Milestone::Traced(TraceEvent::TruncatedLog), 0.9),
@@ -153,9 +154,18 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
         idle: heartbeat * rng.u32(1..=8),
     };
     let no_delay = Duration::ZERO..=Duration::ZERO;
+    let (zones, mut network) = (draw_zones(rng), draw_network_options(rng, heartbeat, timeout));
+    if rng.draw_chance(0.25) {
+        // Unequal zones make the primary yield to a nearer replica.
+        let offsets: Vec<_> =
+            zones.iter().map(|_| rng.draw_duration(heartbeat / 64, heartbeat / 2)).collect();
+        let get_offset = |zone| offsets[usize::from(zone)];
+        network
+            .set_zone_round_trips(&zones, |first, second| get_offset(first) + get_offset(second));
+    }
     ClusterOptions {
         seed: rng.u64(..),
-        zones: draw_zones(rng),
+        zones,
         storage: StorageOptions {
             segment_size: BLOCK_SIZE as u64 * rng.draw_scaled(2, 32),
             spare_segment_count: rng.usize(1..=2),
@@ -178,7 +188,7 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
             max_backoff: timeout * rng.u32(2..=4),
             ..ClientConfig::default()
         },
-        network: draw_network_options(rng, heartbeat, timeout),
+        network,
         delays: if rng.bool() { delays } else { HostDelays { batch: no_delay, ..delays } },
         protocol,
         ..ClusterOptions::default()
@@ -245,6 +255,7 @@ fn draw_network_options(rng: &mut Rng, heartbeat: Duration, timeout: Duration) -
     NetworkOptions {
         min_delay: max_delay / rng.u32(1..=16),
         max_delay,
+        link_delays: Default::default(),
         loss_probability: rng.draw_intensity(0.3),
         duplicate_probability: rng.draw_intensity(0.3),
         reorder_probability,

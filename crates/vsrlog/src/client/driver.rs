@@ -32,6 +32,8 @@ type CallResult = Result<Reply, CallError>;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum CallKind {
+    PrimaryStatus,
+    Operator(ReplicaId),
     Request,
     Read(ReadTarget),
     Status(ReplicaId),
@@ -120,6 +122,8 @@ impl Driver {
             }
             let deadline = now + timeout;
             let id = match kind {
+                CallKind::PrimaryStatus => state.core.query_primary_status(now, deadline),
+                CallKind::Operator(id) => state.core.send_operator_command(now, id, body, deadline),
                 CallKind::Request => state.core.submit(now, body, deadline),
                 CallKind::Read(target) => state.core.read(now, target, body, deadline),
                 CallKind::Status(replica) => state.core.query_status(now, replica, deadline),

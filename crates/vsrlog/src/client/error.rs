@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::operator::OperatorError;
+use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
@@ -19,6 +20,12 @@ pub enum ClientError {
     Call(#[from] CallError),
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Operator(#[from] OperatorError),
+    #[error("no view after view {view} started within {timeout:?}")]
+    NoNewView { view: View, timeout: Duration },
+    #[error("replica {actual} became the primary instead of replica {expected}")]
+    OtherPrimary { expected: ReplicaId, actual: ReplicaId },
     #[error(transparent)]
     Certificate(Arc<CertificateError>),
     #[error(transparent)]

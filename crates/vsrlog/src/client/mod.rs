@@ -3,6 +3,7 @@
 mod connector;
 mod driver;
 mod error;
+mod operator;
 
 use std::fmt;
 use std::pin::Pin;
