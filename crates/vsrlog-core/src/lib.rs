@@ -21,6 +21,7 @@ pub mod replica;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
+pub mod typed;
 pub mod types;
 
 pub use config::ProtocolConfig;
