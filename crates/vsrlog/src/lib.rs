@@ -12,6 +12,7 @@ mod client;
 mod clock;
 mod config;
 mod create;
+mod files;
 mod log_reader;
 mod plain_log;
 mod replica;
@@ -34,7 +35,8 @@ pub use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
-    Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
+    CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,
+    WaitReason,
 };
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
@@ -47,6 +49,13 @@ pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_c
 pub use crate::log_reader::{LogReader, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+
+/// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
+pub mod certificates {
+    pub use vsrlog_transport::{
+        Certificate, CertificateAuthority, Credentials, Identity, IssuedCertificate,
+    };
+}
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
