@@ -104,7 +104,13 @@ impl ProtocolRunner {
             && let Ok(mut guard) = self.state.lock()
         {
             let state = guard.as_mut().expect("only this thread removes the state");
+            if self.lifecycle.is_shutting_down() {
+                state.host.replica.begin_shutdown();
+            }
             let pending = self.run_step(state);
+            if state.host.replica.is_ready_to_stop() {
+                self.lifecycle.request_stop();
+            }
             let now = Instant::now();
             state.wake_time = state.host.get_deadline().min(now + MAX_SLEEP);
             let (wake_time, pause) = (state.wake_time, state.moderator.compute_pause(now));
