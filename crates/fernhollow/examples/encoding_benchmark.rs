@@ -5,7 +5,6 @@
 #[path = "../src/allocator.rs"]
 mod allocator;
 
-use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -56,9 +55,9 @@ fn measure_batch(transfers: &[Transfer]) -> anyhow::Result<(usize, Duration, Dur
     let body = encode_transfers(transfers);
     let encoded_at = Instant::now();
     let Write::CreateTransfers(packed) = Write::decode(&body)? else { bail!("not transfers") };
-    packed.iter_transfers().for_each(|transfer| _ = black_box(transfer));
+    let unpacked = packed.unpack_transfers();
     let decode_time = encoded_at.elapsed();
-    ensure!(packed.iter_transfers().eq(transfers.iter().copied()), "the decoded batch differs");
+    ensure!(unpacked == transfers, "the decoded batch differs");
     Ok((body.len(), encoded_at - start, decode_time))
 }
 

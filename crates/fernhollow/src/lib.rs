@@ -10,7 +10,10 @@ mod results;
 mod table;
 pub mod wire;
 
-pub use client::{BatchReply, LedgerClient, LedgerError, SummaryReply, WriteBatch};
+pub use client::{
+    BatchReply, ExportedTransfer, LedgerClient, LedgerError, SummaryReply, TransferExport,
+    WriteBatch,
+};
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{
     Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id,

@@ -58,8 +58,14 @@ pub struct Transfer {
     pub ledger: u32,
     /// Free for the user.
     pub code: u16,
-    /// Zero.
+    /// Zero or [`Transfer::LINKED`].
     pub flags: u16,
+}
+
+impl Transfer {
+    /// The flag that links a transfer to the next one of its batch. Such a chain succeeds or fails as
+    /// one, and ends with the first transfer without the flag.
+    pub const LINKED: u16 = 1;
 }
 
 /// An account and its totals.

@@ -2,12 +2,14 @@
 
 use std::fmt;
 
+use zerocopy::{Immutable, IntoBytes};
+
 macro_rules! define_codes {
     ($(#[doc = $documentation:literal])* $name:ident {
         $($variant:ident = $code:literal, $text:literal, $description:literal;)*
     }) => {
         $(#[doc = $documentation])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, IntoBytes, Immutable)]
         #[repr(u8)]
         pub enum $name {
             $(#[doc = concat!("`", $text, "`: ", $description, ".")] $variant = $code,)*
@@ -15,7 +17,7 @@ macro_rules! define_codes {
 
         impl $name {
             /// Returns the variant with the wire code `code`. The reverse is `variant as u8`.
-            pub fn from_code(code: u8) -> Option<Self> {
+            pub const fn from_code(code: u8) -> Option<Self> {
                 match code {
                     $($code => Some(Self::$variant),)*
                     _ => None,
@@ -74,7 +76,7 @@ define_codes! {
 }
 
 define_codes! {
-    /// The result of one transfer. The ledger checks the failures in the order of their codes.
+    /// The result of one transfer. `docs/ledger.md` gives the order of the checks.
     TransferResult {
         Ok = 0, "ok", "the amount was moved";
         IdOutOfWindow = 1, "id_out_of_window", "the time in the id is outside the id window";
@@ -82,7 +84,7 @@ define_codes! {
         Exists = 3, "exists", "an earlier transfer with this id and the same fields succeeded";
         ExistsWithDifferentFields = 4, "exists_with_different_fields",
             "an earlier transfer with this id and other fields succeeded";
-        ReservedFlag = 5, "reserved_flag", "the flags are not zero";
+        ReservedFlag = 5, "reserved_flag", "a reserved flag is set";
         AccountsMustBeDifferent = 6, "accounts_must_be_different",
             "the debit account is also the credit account";
         AmountMustNotBeZero = 7, "amount_must_not_be_zero", "the amount is zero";
@@ -93,6 +95,24 @@ define_codes! {
         Overflow = 11, "overflow", "the sum of all debits would exceed 128 bits";
         ExceedsCredits = 12, "exceeds_credits",
             "the debits of the debit account would exceed its credits";
+        LinkedTransferFailed = 13, "linked_transfer_failed",
+            "another transfer of its chain failed, or has an id that is not new";
+        LinkedChainOpen = 14, "linked_chain_open",
+            "the last transfer of its chain is linked, and ends the batch";
+    }
+}
+
+impl TransferResult {
+    /// Returns whether this result decides a new id, which the ledger then remembers.
+    #[inline]
+    pub fn is_remembered(self) -> bool {
+        !matches!(
+            self,
+            Self::IdOutOfWindow
+                | Self::IdAlreadyFailed
+                | Self::Exists
+                | Self::ExistsWithDifferentFields
+        )
     }
 }
 

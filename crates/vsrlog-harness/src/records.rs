@@ -40,8 +40,13 @@ pub struct Transfer {
     pub ledger: u32,
     /// Free for the user.
     pub code: u16,
-    /// Zero in a valid transfer.
+    /// Zero or [`Transfer::LINKED`] in a valid transfer.
     pub flags: u16,
+}
+
+impl Transfer {
+    /// The flag that joins a transfer to the next one.
+    pub const LINKED: u16 = 1;
 }
 
 /// The content of one write request.
@@ -120,6 +125,8 @@ define_result! {
         LedgerMismatch = 10,
         Overflow = 11,
         ExceedsCredits = 12,
+        LinkedTransferFailed = 13,
+        LinkedChainOpen = 14,
     }
 }
 

@@ -22,6 +22,15 @@ pub(crate) struct CheckpointCost {
     pub(crate) written_bytes: u64,
 }
 
+/// The time that one request occupies the apply thread.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestCost {
+    /// From the commit to the reply, including any capture before it.
+    pub(crate) reply_time: Duration,
+    /// Also the preview before the commit, and the work after the reply.
+    pub(crate) total_time: Duration,
+}
+
 struct Job {
     snapshot: Box<dyn Snapshot>,
     previous: Arc<Checkpoint>,
@@ -36,6 +45,8 @@ pub(crate) struct LedgerDriver {
     pub(crate) checkpoint: Arc<Checkpoint>,
     /// One for each finished checkpoint.
     pub(crate) costs: Vec<CheckpointCost>,
+    /// The size from which a request is previewed.
+    preview_bytes: usize,
     store: Arc<BenchmarkStore>,
     manifest_root: ChunkId,
     interval_bytes: usize,
@@ -46,7 +57,11 @@ pub(crate) struct LedgerDriver {
 }
 
 impl LedgerDriver {
-    pub(crate) fn new(directory: &Path, interval_bytes: usize) -> anyhow::Result<Self> {
+    pub(crate) fn new(
+        directory: &Path,
+        interval_bytes: usize,
+        preview_bytes: usize,
+    ) -> anyhow::Result<Self> {
         let store = Arc::new(BenchmarkStore::open(directory)?);
         let ((jobs, job_receiver), (result_sender, results)) = (mpsc::channel(), mpsc::channel());
         let thread_store = Arc::clone(&store);
@@ -60,6 +75,7 @@ impl LedgerDriver {
             context: ApplyContext::new(OpNumber(0), Timestamp(1_800_000_000_000_000_000)),
             checkpoint: Arc::new(Checkpoint::new(store.clone())),
             costs: Vec::new(),
+            preview_bytes,
             store,
             manifest_root: ChunkId::default(),
             interval_bytes,
@@ -72,7 +88,10 @@ impl LedgerDriver {
 
     /// Returns the reply, and the time of all calls to the ledger that the request caused. That excludes
     /// any wait for the previous checkpoint, which only shows that the load is not paced.
-    pub(crate) fn apply_request(&mut self, request: &[u8]) -> anyhow::Result<(Vec<u8>, Duration)> {
+    pub(crate) fn apply_request(
+        &mut self,
+        request: &[u8],
+    ) -> anyhow::Result<(Vec<u8>, RequestCost)> {
         let mut duration = Duration::ZERO;
         if let Ok(result) = self.results.try_recv() {
             duration += self.finish_checkpoint(result)?;
@@ -83,9 +102,15 @@ impl LedgerDriver {
         self.uncaptured_bytes += request.len();
         self.context.op.0 += 1;
         let start = Instant::now();
+        if request.len() >= self.preview_bytes {
+            self.ledger.preview_request(request);
+        }
+        let committed_at = Instant::now();
         self.ledger.prefetch_request(&self.context, request, &self.checkpoint)?;
         let reply = self.ledger.apply(&self.context, request);
-        Ok((reply, duration + start.elapsed()))
+        let reply_time = duration + committed_at.elapsed();
+        self.ledger.finish_request();
+        Ok((reply, RequestCost { reply_time, total_time: duration + start.elapsed() }))
     }
 
     /// Checkpoints the current state, and waits until it is written.

@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use vsrlog::StateMachine;
 
-use crate::driver::{CheckpointCost, LedgerDriver};
+use crate::driver::{CheckpointCost, LedgerDriver, RequestCost};
 
 const HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
 const BATCH_SIZE: u64 = MAX_BATCH_SIZE as u64;
@@ -44,6 +44,9 @@ struct Arguments {
     /// The request bytes between two checkpoints.
     #[arg(long, default_value_t = 256)]
     checkpoint_interval_mib: u32,
+    /// The size from which a request is previewed, as if it had waited for its commit.
+    #[arg(long, default_value_t = 32)]
+    preview_kib: u32,
     /// Where the chunks are stored, in a temporary subdirectory.
     #[arg(long, default_value = ".")]
     directory: PathBuf,
@@ -99,7 +102,7 @@ fn generate_transfer(
         id: compose_transfer_id(time_ms, random.random()),
         debit_account_id: get_account_id(debit),
         credit_account_id: get_account_id(credit),
-        amount: random.random_range(1..1_000),
+        amount: random.random_range(1..100_000),
         ..Transfer::default()
     }
 }
@@ -107,7 +110,7 @@ fn generate_transfer(
 impl Benchmark {
     fn create_accounts(&mut self) -> anyhow::Result<()> {
         let account_count = self.arguments.accounts;
-        let mut durations = Vec::new();
+        let mut request_costs = Vec::new();
         for first in (0..account_count).step_by(MAX_BATCH_SIZE) {
             let accounts: Vec<_> = (first..account_count.min(first + BATCH_SIZE))
                 .map(|number| Account {
@@ -117,11 +120,11 @@ impl Benchmark {
                 })
                 .collect();
             let request = encode_request(Operation::CreateAccounts, &accounts);
-            durations.push(self.driver.apply_request(&request)?.1);
+            request_costs.push(self.driver.apply_request(&request)?.1);
         }
         let summary = self.driver.ledger.get_summary();
         ensure!(summary.account_count == account_count, "accounts are missing");
-        self.print_results("create accounts", BATCH_SIZE, durations)
+        self.print_results("create accounts", BATCH_SIZE, request_costs)
     }
 
     /// Returns the same transfer for the same `index`.
@@ -132,23 +135,23 @@ impl Benchmark {
     }
 
     fn load_history(&mut self) -> anyhow::Result<()> {
-        let mut durations = Vec::new();
+        let mut request_costs = Vec::new();
         for first in (0..self.arguments.ids).step_by(MAX_BATCH_SIZE) {
             let transfers: Vec<_> = (first..self.arguments.ids.min(first + BATCH_SIZE))
                 .map(|index| self.generate_history_transfer(index))
                 .collect();
-            durations.push(self.apply_transfers(&transfers, false)?);
+            request_costs.push(self.apply_transfers(&transfers, false)?);
         }
-        self.print_results("load history", BATCH_SIZE, durations)
+        self.print_results("load history", BATCH_SIZE, request_costs)
     }
 
     fn apply_transfers(
         &mut self,
         transfers: &[Transfer],
         is_retry: bool,
-    ) -> anyhow::Result<Duration> {
+    ) -> anyhow::Result<RequestCost> {
         let request = encode_transfers(transfers);
-        let (reply, duration) = self.driver.apply_request(&request)?;
+        let (reply, cost) = self.driver.apply_request(&request)?;
         let (_, results) = decode_results(&reply, transfers.len(), TransferResult::from_code)?;
         let expected = match is_retry {
             true => [TransferResult::Exists, TransferResult::IdAlreadyFailed],
@@ -156,7 +159,7 @@ impl Benchmark {
         };
         match results.iter().find(|result| !expected.contains(result)) {
             Some(result) => anyhow::bail!("op {} has the result {result}", self.driver.context.op),
-            None => Ok(duration),
+            None => Ok(cost),
         }
     }
 
@@ -202,7 +205,7 @@ impl Benchmark {
             workload,
             Workload::RecentRetries | Workload::OldRetries | Workload::ScatteredRetries
         );
-        let (start, mut durations) = (Instant::now(), Vec::new());
+        let (start, mut request_costs) = (Instant::now(), Vec::new());
         for batch_index in 0..batch_count {
             if let Some(speedup) = self.arguments.max_speedup {
                 let due_time = Duration::from_nanos(batch_index * interval_ns) / speedup;
@@ -213,9 +216,9 @@ impl Benchmark {
                 Some(transfers) => transfers.clone(),
                 None => self.generate_batch(workload, batch_size, first_ms),
             };
-            durations.push(self.apply_transfers(&transfers, is_retry)?);
+            request_costs.push(self.apply_transfers(&transfers, is_retry)?);
         }
-        self.print_results(name, batch_size, durations)
+        self.print_results(name, batch_size, request_costs)
     }
 
     /// Prints the latencies of a workload, and the cost of the checkpoints that began during it.
@@ -223,16 +226,23 @@ impl Benchmark {
         &mut self,
         name: &str,
         batch_size: u64,
-        mut durations: Vec<Duration>,
+        mut request_costs: Vec<RequestCost>,
     ) -> anyhow::Result<()> {
         self.driver.wait_for_checkpoint()?;
-        durations.sort();
-        let total_s = durations.iter().sum::<Duration>().as_secs_f64();
+        let compute_quantile = |costs: &[RequestCost], quantile: f64| {
+            costs[((costs.len() - 1) as f64 * quantile) as usize]
+        };
+        request_costs.sort_by_key(|cost| cost.total_time);
+        let [total_p50, total_p99] = [0.5, 0.99].map(|quantile| {
+            compute_quantile(&request_costs, quantile).total_time.as_secs_f64() * 1e6
+        });
+        request_costs.sort_by_key(|cost| cost.reply_time);
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| {
-            durations[((durations.len() - 1) as f64 * quantile) as usize].as_secs_f64() * 1e6
+            compute_quantile(&request_costs, quantile).reply_time.as_secs_f64() * 1e6
         });
         println!(
-            "{name:<18} {batch_size:>5} {total_s:>7.2} {p50:>9.1} {p99:>9.1} {p999:>9.1} {max:>9.1}"
+            "{name:<18} {batch_size:>5} {p50:>9.1} {p99:>9.1} {p999:>9.1} {max:>9.1} \
+             {total_p50:>9.1} {total_p99:>9.1}"
         );
         let costs = std::mem::take(&mut self.driver.costs);
         let format_cost = |get_value: fn(&CheckpointCost) -> f64| {
@@ -290,17 +300,25 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let interval_bytes = (arguments.checkpoint_interval_mib as usize) << 20;
-    let driver = LedgerDriver::new(directory.path(), interval_bytes)?;
+    let driver = LedgerDriver::new(
+        directory.path(),
+        interval_bytes,
+        (arguments.preview_kib as usize) << 10,
+    )?;
     let (batch_count, start_ms) = (arguments.batches, driver.context.timestamp.0 / 1_000_000);
     let random = SmallRng::seed_from_u64(rand::random());
     let mut benchmark =
         Benchmark { arguments, driver, random, start_ms, history_seed: rand::random() };
-    println!("workload           batch total s    p50 us    p99 us  p99.9 us    max us");
+    println!("times in us              from commit to reply                    in total");
+    println!(
+        "workload           batch       p50       p99     p99.9       max       p50       p99"
+    );
     benchmark.create_accounts()?;
     benchmark.load_history()?;
     for (name, workload, batch_size, batch_count) in [
         ("uniform", Workload::Uniform, BATCH_SIZE, batch_count),
         ("zipf", Workload::Zipf, BATCH_SIZE, batch_count),
+        ("small zipf", Workload::Zipf, 250, 10 * batch_count),
         ("single", Workload::Zipf, 1, 200 * batch_count),
         ("recent retries", Workload::RecentRetries, BATCH_SIZE, batch_count),
         ("old retry", Workload::OldRetries, 1, batch_count),

@@ -10,10 +10,12 @@ use zerocopy::FromZeros;
 use crate::records::{Account, AccountState};
 use crate::table::{
     AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
+    prefetch,
 };
 
-/// The number of postings whose totals are prefetched together.
-const POSTING_GROUP_SIZE: usize = 256;
+/// A lookup is a chain of dependent misses: an index bucket, sometimes the next bucket, then a row. This
+/// many lookups take each step together, and their cache lines stay in the L1 cache.
+pub(super) const GROUP_SIZE: usize = 128;
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
@@ -34,42 +36,12 @@ pub(super) struct Totals {
     pub(super) credits: u128,
 }
 
+/// What a transfer needs of an account.
 #[derive(Clone, Copy)]
 pub(super) struct FoundAccount {
-    pub(super) fields: AccountFields,
     pub(super) row: AccountRow,
-}
-
-impl FoundAccount {
-    #[inline(always)]
-    pub(super) fn is_limited(&self) -> bool {
-        self.fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
-    }
-}
-
-/// An amount to add to one of the totals of an account.
-#[derive(Clone, Copy)]
-pub(super) struct Posting {
-    pub(super) row: AccountRow,
-    pub(super) is_debit: bool,
-    pub(super) amount: u64,
-}
-
-/// A lookup on its way through the stages of the pipeline.
-#[derive(Clone, Copy, Default)]
-pub(super) struct AccountLookup {
-    pub(super) hash: IdHash,
-    /// A row whose id has `hash`.
-    candidate: Option<AccountRow>,
-    skips_totals: bool,
-}
-
-impl AccountLookup {
-    /// Returns a lookup that loads only the account's fields.
-    #[inline(always)]
-    pub(super) fn without_totals(self) -> Self {
-        Self { skips_totals: true, ..self }
-    }
+    pub(super) ledger: u32,
+    pub(super) is_limited: bool,
 }
 
 pub(super) struct AccountTable {
@@ -77,8 +49,6 @@ pub(super) struct AccountTable {
     totals: Column<Totals>,
     index: HashIndex,
     index_pool: IndexPool,
-    /// Postings of the current request that are not yet in `totals`.
-    deferred_postings: Vec<Posting>,
 }
 
 impl AccountTable {
@@ -89,7 +59,6 @@ impl AccountTable {
             totals: Column::new(capacity)?,
             index: HashIndex::new(&mut index_pool, capacity),
             index_pool,
-            deferred_postings: Vec::new(),
         })
     }
 
@@ -125,61 +94,71 @@ impl AccountTable {
         })
     }
 
-    /// The first stage of a lookup: starts loading the index bucket.
-    #[inline(always)]
-    pub(super) fn begin_lookup(&self, hash: IdHash, queue: &mut PrefetchQueue) -> AccountLookup {
-        self.index.prefetch_bucket(&self.index_pool, hash, queue);
-        AccountLookup { hash, ..AccountLookup::default() }
-    }
-
-    /// The second stage: reads the bucket, and starts loading the row or the next bucket.
-    #[inline(always)]
-    pub(super) fn probe_first_bucket(&self, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
-        lookup.candidate =
-            self.index.probe_first_bucket(&self.index_pool, lookup.hash, queue, |row, queue| {
-                self.prefetch_row(row, lookup.skips_totals, queue)
-            });
-    }
-
-    /// The third stage, for the few accounts that are not in their first bucket.
-    #[inline(always)]
-    pub(super) fn probe_later_buckets(
+    /// Stores the account of each of `ids` in `accounts`, and overlaps their cache misses.
+    pub(super) fn find_accounts(
         &self,
-        lookup: &mut AccountLookup,
-        queue: &mut PrefetchQueue,
+        hasher: &IdHasher,
+        ids: &[u128],
+        accounts: &mut [Option<FoundAccount>],
+        prefetches_totals: bool,
     ) {
-        if lookup.candidate.is_none() {
-            lookup.candidate = self.index.find_row(&self.index_pool, lookup.hash, |row| {
-                self.prefetch_row(row, lookup.skips_totals, queue);
-                true
-            });
+        let (index, pool) = (&self.index, &self.index_pool);
+        let prefetch_row = |row: AccountRow, queue: &mut PrefetchQueue| {
+            let fields = self.fields.as_ptr().wrapping_add(row as usize);
+            queue.push_address(fields);
+            // A quarter of the rows end in the next cache line.
+            queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
+            if prefetches_totals {
+                queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
+            }
+        };
+        // The hash of each id, and a row whose id has that hash.
+        let mut lookups = [(IdHash::default(), None); GROUP_SIZE];
+        let queue = &mut PrefetchQueue::new();
+        for (ids, accounts) in ids.chunks(GROUP_SIZE).zip(accounts.chunks_mut(GROUP_SIZE)) {
+            let lookups = &mut lookups[..ids.len()];
+            for ((hash, _), &id) in lookups.iter_mut().zip(ids) {
+                *hash = hasher.hash_id(id);
+                queue.push_address(index.locate_bucket(pool, *hash));
+            }
+            queue.issue_prefetches();
+            for (hash, candidate) in lookups.iter_mut() {
+                *candidate = index.probe_first_bucket(pool, *hash, queue, prefetch_row);
+            }
+            queue.issue_prefetches();
+            for (hash, candidate) in lookups.iter_mut().filter(|lookup| lookup.1.is_none()) {
+                *candidate = index.find_row(pool, *hash, |_| true);
+                candidate.inspect(|&row| prefetch_row(row, queue));
+            }
+            queue.issue_prefetches();
+            for ((account, &id), &(hash, candidate)) in accounts.iter_mut().zip(ids).zip(&*lookups)
+            {
+                *account = candidate.and_then(|row| self.confirm_account(id, hash, row));
+            }
         }
     }
 
-    /// The last stage: returns the account `id`. No account may have been created since the second.
+    /// Returns the account `id`, given a row whose id has the same `hash`.
     #[inline(always)]
-    pub(super) fn finish_lookup(&self, id: u128, lookup: &AccountLookup) -> Option<FoundAccount> {
-        let mut row = lookup.candidate?;
+    fn confirm_account(&self, id: u128, hash: IdHash, mut row: AccountRow) -> Option<FoundAccount> {
         if { self.get_fields(row).id } != id {
-            row = self.find_row(id, lookup.hash)?;
+            row = self.find_row(id, hash)?;
         }
-        Some(FoundAccount { fields: *self.get_fields(row), row })
+        let &AccountFields { ledger, flags, .. } = self.get_fields(row);
+        let is_limited = flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
+        Some(FoundAccount { row, ledger, is_limited })
     }
 
+    /// Starts loading the index bucket of `hash`.
     #[inline(always)]
-    pub(super) fn prefetch_totals(&self, row: AccountRow, queue: &mut PrefetchQueue) {
-        queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
+    pub(super) fn prefetch_bucket(&self, hash: IdHash) {
+        prefetch(self.index.locate_bucket(&self.index_pool, hash));
     }
 
+    /// Starts loading the totals of `row`, which need not exist.
     #[inline(always)]
-    fn prefetch_row(&self, row: AccountRow, skips_totals: bool, queue: &mut PrefetchQueue) {
-        let fields = self.fields.as_ptr().wrapping_add(row as usize);
-        queue.push_address(fields);
-        // A quarter of the rows end in the next cache line.
-        queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
-        if !skips_totals {
-            self.prefetch_totals(row, queue);
-        }
+    pub(super) fn prefetch_totals(&self, row: AccountRow) {
+        prefetch(self.totals.as_ptr().wrapping_add(row as usize));
     }
 
     pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {
@@ -205,33 +184,9 @@ impl AccountTable {
         &self.totals[row as usize]
     }
 
-    /// No total can overflow, because the caller has checked the sum of all amounts.
     #[inline]
-    pub(super) fn apply_posting(&mut self, Posting { row, is_debit, amount }: Posting) {
-        let totals = &mut self.totals[row as usize];
-        let total = if is_debit { &mut totals.debits } else { &mut totals.credits };
-        *total =
-            total.checked_add(amount.into()).expect("a total is at most the sum of all amounts");
-    }
-
-    #[inline]
-    pub(super) fn defer_posting(&mut self, posting: Posting) {
-        self.deferred_postings.push(posting);
-    }
-
-    pub(super) fn apply_deferred_postings(&mut self) {
-        if self.deferred_postings.is_empty() {
-            return;
-        }
-        let (mut postings, mut queue) =
-            (std::mem::take(&mut self.deferred_postings), PrefetchQueue::new());
-        for group in postings.chunks(POSTING_GROUP_SIZE) {
-            group.iter().for_each(|posting| self.prefetch_totals(posting.row, &mut queue));
-            queue.issue_prefetches();
-            group.iter().for_each(|&posting| self.apply_posting(posting));
-        }
-        postings.clear();
-        self.deferred_postings = postings;
+    pub(super) fn get_totals_mut(&mut self, row: AccountRow) -> &mut Totals {
+        &mut self.totals[row as usize]
     }
 
     pub(super) fn get_account(&self, row: AccountRow) -> Account {

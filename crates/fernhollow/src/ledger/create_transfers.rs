@@ -1,226 +1,244 @@
-//! The rules of `create_transfers`, in the order of `docs/ledger.md`.
+//! The rules of `create_transfers` that depend on the history and on balances.
+//!
+//! A prepared batch is *decided* before its reply: that reads the history, and updates only the totals
+//! of limited accounts. No result depends on the rest, so the batch is *recorded* after its reply.
+
+use std::ops::Range;
 
 use vsrlog::OpNumber;
 
-use super::accounts::{AccountLookup, AccountRow, Posting};
-use super::history::TransferRecord;
-use super::pipeline::{Stages, run_stages};
-use super::preview::AccountPair;
+use super::accounts::AccountTable;
+use super::batch::{TransferAccounts, TransferBatch, compare_transfers};
+use super::history::{TransferRecord, get_id_slice};
 use super::{Ledger, digest};
 use crate::records::Transfer;
 use crate::results::TransferResult;
-use crate::table::IdHash;
-use crate::table::PrefetchQueue;
-use crate::wire::encode_results;
+use crate::wire::{PackedTransfers, TransferItem, encode_results};
 
-#[derive(Clone, Copy, Default)]
-struct TransferLookup {
-    id_hash: IdHash,
-    /// Of the debit and the credit account, unless both were previewed.
-    accounts: Option<[AccountLookup; 2]>,
+/// The number of transfers whose cache lines are prefetched together.
+const GROUP_SIZE: usize = 128;
+
+/// Yields the slices of `items`, each with at most [`GROUP_SIZE`] consecutive indexes.
+fn group_by_slice(items: &[TransferItem]) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let slice = get_id_slice(items.get(start)?.id);
+        let group = items[start..].iter().take(GROUP_SIZE);
+        let end = start + group.take_while(|item| get_id_slice(item.id) == slice).count();
+        Some((slice, std::mem::replace(&mut start, end)..end))
+    })
 }
 
 impl Ledger {
-    pub(super) fn create_transfers(&mut self, op: OpNumber, transfers: &[Transfer]) -> Vec<u8> {
-        self.history.advance_window(self.counters.timestamp_ns / 1_000_000, transfers.len());
-        self.counters.batch_count = self.counters.batch_count.saturating_add(1);
-        self.counters.transfer_count =
-            self.counters.transfer_count.saturating_add(transfers.len() as u64);
-        let mut reply = Vec::with_capacity(transfers.len());
-        run_stages(
-            TransferBatch { ledger: self, op, transfers, reply: &mut reply },
-            transfers.len(),
-        );
-        encode_results(self.get_time(), &mut reply)
+    pub(super) fn preview_transfers(&mut self, request: &[u8], transfers: &PackedTransfers<'_>) {
+        self.previewed_batch.prepare_transfers(transfers, &self.accounts, &self.hasher);
+        request.clone_into(&mut self.previewed_request);
     }
 
-    #[inline]
-    fn create_transfer(
+    pub(super) fn create_transfers(
         &mut self,
         op: OpNumber,
-        item_index: usize,
-        transfer: &Transfer,
-        lookup: &TransferLookup,
-    ) -> TransferResult {
-        if !self.history.get_window().contains_id(transfer.id) {
-            return TransferResult::IdOutOfWindow;
+        request: &[u8],
+        transfers: &PackedTransfers<'_>,
+    ) -> Vec<u8> {
+        if self.previewed_request == request && !self.previewed_batch.is_outdated(&self.accounts) {
+            std::mem::swap(&mut self.batch, &mut self.previewed_batch);
+            self.previewed_request.clear();
+        } else {
+            self.batch.prepare_transfers(transfers, &self.accounts, &self.hasher);
         }
-        if let Some(record) = self.history.find_record(transfer.id, lookup.id_hash) {
-            return self.compare_with_record(transfer, record);
-        }
-        let (result, (debit_row, credit_row)) = match self.move_amount(
-            transfer,
-            self.find_accounts(item_index, transfer, lookup),
-            lookup.accounts.is_none(),
-        ) {
-            Ok(rows) => (TransferResult::Ok, rows),
-            Err(failure) => (failure, (0, 0)),
-        };
-        let record = TransferRecord {
-            id: transfer.id,
-            op: op.0,
-            amount: transfer.amount,
-            debit_row,
-            credit_row,
-            item_index: item_index as u32,
-            code: transfer.code,
-            result: result as u8,
-        };
-        self.history.insert_record(record, lookup.id_hash);
-        result
+        let item_count = self.batch.items.len();
+        self.history.advance_window(self.counters.timestamp_ns / 1_000_000, item_count);
+        self.counters.batch_count = self.counters.batch_count.saturating_add(1);
+        self.counters.transfer_count =
+            self.counters.transfer_count.saturating_add(item_count as u64);
+
+        self.batch.limited_rows.iter().for_each(|&row| self.accounts.prefetch_totals(row));
+        self.check_ids();
+        let Self { batch, accounts, counters, .. } = self;
+        Balances { accounts, total_amount: &mut counters.total_amount }.decide_transfers(batch);
+        self.unrecorded_op = Some(op);
+        encode_results(self.get_time(), &self.batch.results)
     }
 
-    #[inline]
-    fn compare_with_record(&self, transfer: &Transfer, record: &TransferRecord) -> TransferResult {
-        if record.result != TransferResult::Ok as u8 {
-            return TransferResult::IdAlreadyFailed;
+    /// Sets the results of the ids that are outside the window or in the history.
+    fn check_ids(&mut self) {
+        let TransferBatch { items, id_hashes, account_ids, results, .. } = &mut self.batch;
+        let window = self.history.get_window();
+        for (slice, indexes) in group_by_slice(items) {
+            let records = self.history.get_slice_records(slice);
+            records.prefetch_buckets(id_hashes[indexes.clone()].iter().copied());
+            for index in indexes {
+                let item = &items[index];
+                if !window.contains_id(item.id) {
+                    results[index] = TransferResult::IdOutOfWindow;
+                } else if let Some(record) = records.find_record(item.id, id_hashes[index]) {
+                    let transfer = item.to_transfer(account_ids);
+                    results[index] = compare_with_record(&self.accounts, &transfer, &record);
+                }
+            }
         }
-        let debit_account = self.accounts.get_fields(record.debit_row);
-        let original = Transfer {
-            id: record.id,
-            debit_account_id: debit_account.id,
-            credit_account_id: self.accounts.get_fields(record.credit_row).id,
-            amount: record.amount,
-            ledger: debit_account.ledger,
-            code: record.code,
-            flags: 0,
+    }
+
+    /// Remembers the new ids of the batch that `op` decided, and completes its successful transfers.
+    pub(super) fn record_transfers(&mut self, op: OpNumber) {
+        let TransferBatch { items, id_hashes, account_ids, accounts, results, .. } = &self.batch;
+        let build_record = |index: usize| TransferRecord {
+            id: items[index].id,
+            op: op.0,
+            amount: items[index].amount,
+            rows: accounts[index].rows,
+            item_index: index as u16,
+            code: items[index].code,
+            result: results[index] as u8,
+            is_linked: items[index].is_linked(),
         };
-        if original == *transfer {
-            TransferResult::Exists
+        for (slice, indexes) in group_by_slice(items) {
+            for row in accounts[indexes.clone()].iter().flat_map(|accounts| accounts.rows) {
+                self.accounts.prefetch_totals(row);
+            }
+            let new_indexes = indexes.clone().filter(|&index| results[index].is_remembered());
+            let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
+            self.history.insert_records(slice, records);
+
+            let counters = &mut self.counters;
+            for index in indexes.filter(|&index| results[index] == TransferResult::Ok) {
+                let (amount, TransferAccounts { rows, are_limited }) =
+                    (items[index].amount, accounts[index]);
+                // Adding zero is cheaper than an unpredictable branch.
+                let amounts = are_limited.map(|is_limited| u64::from(!is_limited) * amount);
+                self.accounts.get_totals_mut(rows[0]).debits += u128::from(amounts[0]);
+                self.accounts.get_totals_mut(rows[1]).credits += u128::from(amounts[1]);
+                let [debit_id, credit_id] = items[index].get_account_ids(account_ids);
+                let term = digest::compute_transfer_term(debit_id, credit_id, amount);
+                counters.balance_digest = counters.balance_digest.wrapping_add(term);
+                counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
+            }
+        }
+    }
+}
+
+#[inline(never)]
+fn compare_with_record(
+    accounts: &AccountTable,
+    transfer: &Transfer,
+    record: &TransferRecord,
+) -> TransferResult {
+    if record.result != TransferResult::Ok as u8 {
+        return TransferResult::IdAlreadyFailed;
+    }
+    let [debit_account, credit_account] = record.rows.map(|row| accounts.get_fields(row));
+    let original = Transfer {
+        id: record.id,
+        debit_account_id: debit_account.id,
+        credit_account_id: credit_account.id,
+        amount: record.amount,
+        ledger: debit_account.ledger,
+        code: record.code,
+        flags: if record.is_linked { Transfer::LINKED } else { 0 },
+    };
+    compare_transfers(transfer, &original)
+}
+
+/// The amounts on which results depend. No total can overflow, because none exceeds `total_amount`.
+struct Balances<'a> {
+    accounts: &'a mut AccountTable,
+    total_amount: &'a mut u128,
+}
+
+impl Balances<'_> {
+    /// Makes every result of `batch` final, given that those of ids in the history are.
+    fn decide_transfers(&mut self, batch: &mut TransferBatch) {
+        let TransferBatch { items, accounts, results, repeats, .. } = batch;
+        let mut start = 0;
+        while start < items.len() {
+            if !items[start].is_linked() {
+                self.execute_transfer(&items[start], &accounts[start], &mut results[start]);
+                start += 1;
+                continue;
+            }
+            let last = (start..items.len()).find(|&index| !items[index].is_linked());
+            let chain = start..last.map_or(items.len(), |last| last + 1);
+            start = chain.end;
+            let results = &mut results[chain.clone()];
+            if last.is_none() {
+                fail_new_transfers(results, TransferResult::LinkedChainOpen);
+            } else {
+                self.execute_chain(&items[chain.clone()], &accounts[chain], results);
+            }
+        }
+        for &[item_index, first_index] in repeats.iter() {
+            if results[first_index].is_remembered() && results[first_index] != TransferResult::Ok {
+                results[item_index] = TransferResult::IdAlreadyFailed;
+            }
+        }
+    }
+
+    fn execute_chain(
+        &mut self,
+        items: &[TransferItem],
+        accounts: &[TransferAccounts],
+        results: &mut [TransferResult],
+    ) {
+        if !results.iter().all(|result| result.is_remembered()) {
+            return fail_new_transfers(results, TransferResult::LinkedTransferFailed);
+        }
+        for index in 0..items.len() {
+            self.execute_transfer(&items[index], &accounts[index], &mut results[index]);
+            let result = results[index];
+            if result != TransferResult::Ok {
+                for (item, accounts) in items[..index].iter().zip(accounts) {
+                    self.add_amount(accounts, u128::from(item.amount).wrapping_neg());
+                }
+                results.fill(TransferResult::LinkedTransferFailed);
+                results[index] = result;
+                return;
+            }
+        }
+    }
+
+    /// Executes a transfer whose `result` is `ok` so far, or sets the reason for which it fails.
+    #[inline(always)]
+    fn execute_transfer(
+        &mut self,
+        item: &TransferItem,
+        accounts: &TransferAccounts,
+        result: &mut TransferResult,
+    ) {
+        if *result != TransferResult::Ok {
+            return;
+        }
+        let amount = u128::from(item.amount);
+        if self.total_amount.checked_add(amount).is_none() {
+            *result = TransferResult::Overflow;
+        } else if accounts.are_limited[0] && self.exceeds_credits(accounts, amount) {
+            *result = TransferResult::ExceedsCredits;
         } else {
-            TransferResult::ExistsWithDifferentFields
+            self.add_amount(accounts, amount);
         }
     }
 
     #[inline(always)]
-    fn find_accounts(
-        &self,
-        item_index: usize,
-        transfer: &Transfer,
-        lookup: &TransferLookup,
-    ) -> AccountPair {
-        match &lookup.accounts {
-            None => self.previewed_accounts[item_index],
-            Some([debit, credit]) => [
-                self.accounts.finish_lookup(transfer.debit_account_id, debit),
-                self.accounts.finish_lookup(transfer.credit_account_id, credit),
-            ],
-        }
+    fn exceeds_credits(&self, accounts: &TransferAccounts, amount: u128) -> bool {
+        let totals = self.accounts.get_totals(accounts.rows[0]);
+        totals.debits + amount > totals.credits
     }
 
-    /// Updates the totals and returns the rows of the debit and the credit account, or changes nothing.
-    #[inline]
-    fn move_amount(
-        &mut self,
-        transfer: &Transfer,
-        [debit, credit]: AccountPair,
-        is_previewed: bool,
-    ) -> Result<(AccountRow, AccountRow), TransferResult> {
-        let &Transfer { debit_account_id, credit_account_id, .. } = transfer;
-        if transfer.flags != 0 {
-            return Err(TransferResult::ReservedFlag);
+    /// Adds `amount` modulo 2^128, so that its negation undoes it.
+    #[inline(always)]
+    fn add_amount(&mut self, accounts: &TransferAccounts, amount: u128) {
+        *self.total_amount = self.total_amount.wrapping_add(amount);
+        if accounts.are_limited[0] {
+            let totals = self.accounts.get_totals_mut(accounts.rows[0]);
+            totals.debits = totals.debits.wrapping_add(amount);
         }
-        if debit_account_id == credit_account_id {
-            return Err(TransferResult::AccountsMustBeDifferent);
+        if accounts.are_limited[1] {
+            let totals = self.accounts.get_totals_mut(accounts.rows[1]);
+            totals.credits = totals.credits.wrapping_add(amount);
         }
-        if transfer.amount == 0 {
-            return Err(TransferResult::AmountMustNotBeZero);
-        }
-        let accounts = &mut self.accounts;
-        let debit = debit.ok_or(TransferResult::DebitAccountNotFound)?;
-        let credit = credit.ok_or(TransferResult::CreditAccountNotFound)?;
-        if debit.fields.ledger != transfer.ledger || credit.fields.ledger != transfer.ledger {
-            return Err(TransferResult::LedgerMismatch);
-        }
-        let amount = transfer.amount;
-        let total_amount = (self.counters.total_amount.checked_add(amount.into()))
-            .ok_or(TransferResult::Overflow)?;
-        if debit.is_limited() {
-            let totals = accounts.get_totals(debit.row);
-            if u128::from(amount) > totals.credits.saturating_sub(totals.debits) {
-                return Err(TransferResult::ExceedsCredits);
-            }
-        }
-
-        for (account, is_debit) in [(debit, true), (credit, false)] {
-            let posting = Posting { row: account.row, is_debit, amount };
-            if is_previewed && !account.is_limited() {
-                accounts.defer_posting(posting);
-            } else {
-                accounts.apply_posting(posting);
-            }
-        }
-        self.counters.total_amount = total_amount;
-        self.counters.ok_transfer_count = self.counters.ok_transfer_count.saturating_add(1);
-        let term =
-            digest::compute_transfer_term(debit_account_id, credit_account_id, transfer.amount);
-        self.counters.balance_digest = self.counters.balance_digest.wrapping_add(term);
-        Ok((debit.row, credit.row))
     }
 }
 
-struct TransferBatch<'a> {
-    ledger: &'a mut Ledger,
-    op: OpNumber,
-    transfers: &'a [Transfer],
-    reply: &'a mut Vec<u8>,
-}
-
-impl Stages for TransferBatch<'_> {
-    type Lookup = TransferLookup;
-
-    #[inline]
-    fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> TransferLookup {
-        let Ledger { hasher, accounts, history, previewed_accounts, .. } = &*self.ledger;
-        let transfer = self.transfers[item_index];
-        let id_hash = hasher.hash_id(transfer.id);
-        history.prefetch_bucket(transfer.id, id_hash, queue);
-        let Transfer { debit_account_id, credit_account_id, .. } = transfer;
-        if let Some([Some(debit), Some(credit)]) = previewed_accounts.get(item_index)
-            && (debit.fields.id, credit.fields.id) == (debit_account_id, credit_account_id)
-        {
-            for account in [debit, credit] {
-                if account.is_limited() {
-                    accounts.prefetch_totals(account.row, queue);
-                }
-            }
-            return TransferLookup { id_hash, accounts: None };
-        }
-        let debit = accounts.begin_lookup(hasher.hash_id(debit_account_id), queue);
-        let credit = accounts.begin_lookup(hasher.hash_id(credit_account_id), queue);
-        TransferLookup { id_hash, accounts: Some([debit, credit]) }
-    }
-
-    #[inline]
-    fn probe_first_buckets(
-        &self,
-        item_index: usize,
-        lookup: &mut TransferLookup,
-        queue: &mut PrefetchQueue,
-    ) {
-        self.ledger.history.probe_first_bucket(
-            self.transfers[item_index].id,
-            lookup.id_hash,
-            queue,
-        );
-        if let Some([debit, credit]) = &mut lookup.accounts {
-            self.ledger.accounts.probe_first_bucket(debit, queue);
-            self.ledger.accounts.probe_first_bucket(credit, queue);
-        }
-    }
-
-    #[inline]
-    fn probe_later_buckets(&self, lookup: &mut TransferLookup, queue: &mut PrefetchQueue) {
-        if let Some([debit, credit]) = &mut lookup.accounts {
-            self.ledger.accounts.probe_later_buckets(debit, queue);
-            self.ledger.accounts.probe_later_buckets(credit, queue);
-        }
-    }
-
-    #[inline]
-    fn execute_item(&mut self, item_index: usize, lookup: &TransferLookup) {
-        let transfer = self.transfers[item_index];
-        let result = self.ledger.create_transfer(self.op, item_index, &transfer, lookup);
-        self.reply.push(result as u8);
-    }
+fn fail_new_transfers(results: &mut [TransferResult], failure: TransferResult) {
+    results.iter_mut().filter(|result| result.is_remembered()).for_each(|result| *result = failure);
 }

@@ -4,30 +4,34 @@
 //! pages, the progress of the background threads and which ids are in memory affect only speed.
 
 mod accounts;
+mod batch;
 mod checkpoint;
 mod create_accounts;
 mod create_transfers;
 mod digest;
 mod history;
-mod partition;
-mod pipeline;
-mod preview;
 mod queries;
 
 use std::io;
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Snapshot, StateMachine};
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, OpNumber, Snapshot, StateMachine};
 
 use self::accounts::AccountTable;
-use self::checkpoint::CaptureMark;
+use self::batch::TransferBatch;
+use self::checkpoint::{CaptureMark, TotalWriter};
 use self::history::IdHistory;
-use self::preview::AccountPair;
+pub(crate) use self::history::{WINDOW_MS, get_id_slice};
 use crate::table::IdHasher;
-use crate::wire::{LedgerTime, Query, Write, encode_refusal};
+use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// Covers the retries of 40 seconds at 150,000 transfers/s.
 const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
+/// The transfers between two checkpoints, at the default interval and 36 bytes each.
+const CHECKPOINT_RECORD_COUNT: usize = 7_500_000;
+/// A ledger with fewer accounts reserves proportionally less working memory.
+const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 
 /// The bounds of a ledger. They affect results, so every replica of a cluster must start with the same
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
@@ -35,7 +39,7 @@ const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 pub struct LedgerLimits {
     /// The maximum number of accounts. An account takes about 75 bytes of memory.
     pub max_account_count: u32,
-    /// The number of remembered transfer ids at which the id window shortens. An id takes about 26
+    /// The number of remembered transfer ids at which the id window shortens. An id takes about 23
     /// bytes of disk space. The default covers a day at 150,000 transfers/s.
     pub id_budget: u64,
 }
@@ -48,6 +52,7 @@ impl Default for LedgerLimits {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Counters {
+    write_op: u64,
     timestamp_ns: u64,
     /// The sum of the amounts of all successful transfers.
     total_amount: u128,
@@ -59,18 +64,23 @@ struct Counters {
 
 /// The ledger state machine.
 ///
-/// Once it has finished or restored a checkpoint, each `apply` and `read` must follow its prefetch
-/// method, and once it has previewed a request, `finish_request` must follow each `apply`, as in a replica.
+/// As in a replica, `finish_request` must follow each `apply`. Once the ledger has finished or restored
+/// a checkpoint, each `apply` and `read` must also follow its prefetch method.
 pub struct Ledger {
     limits: LedgerLimits,
     id_cache_size: usize,
     hasher: IdHasher,
     accounts: AccountTable,
-    /// The accounts of each transfer of the last previewed batch.
-    previewed_accounts: Vec<AccountPair>,
     history: IdHistory,
     counters: Counters,
     capture_mark: CaptureMark,
+    total_writer: Arc<Mutex<TotalWriter>>,
+    batch: TransferBatch,
+    /// The op of `batch`, from its reply until `finish_request`.
+    unrecorded_op: Option<OpNumber>,
+    previewed_batch: TransferBatch,
+    /// The body of `previewed_batch`, or empty.
+    previewed_request: Vec<u8>,
 }
 
 impl Ledger {
@@ -88,27 +98,51 @@ impl Ledger {
                 format!("cannot create the tables for {limits:?}: {error}"),
             )
         };
+        batch::start_threads();
         Ok(Self {
             limits,
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
             hasher: IdHasher::new(),
-            previewed_accounts: Vec::new(),
             accounts: AccountTable::new(limits.max_account_count as usize).map_err(add_context)?,
             history: IdHistory::new(limits.id_budget).map_err(add_context)?,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
+            total_writer: Arc::new(TotalWriter::new().map_err(add_context)?.into()),
+            batch: TransferBatch::default(),
+            unrecorded_op: None,
+            previewed_batch: TransferBatch::default(),
+            previewed_request: Vec::new(),
         })
     }
 
-    /// Sets how many of the latest transfer ids stay in memory, at about 66 bytes each, although a
+    /// Sets how many of the latest transfer ids stay in memory, at about 60 bytes each, although a
     /// checkpoint holds them. The default is 6 million. It affects no result and no checkpoint.
     pub fn with_id_cache_size(self, id_cache_size: usize) -> Self {
         Self { id_cache_size, ..self }
     }
 
+    /// Commits, in the background, the memory that transfers will need: the id cache, the records of
+    /// the checkpoint being written and of the next, and the buffer for writing. The first touch of a
+    /// huge page stalls its core for milliseconds, so it should not happen under load.
+    fn reserve_working_memory(&self) {
+        let share =
+            (self.accounts.count_accounts() as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
+        let scale_count = |record_count: usize| (share * record_count as f64) as usize;
+        let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
+        self.history.reserve_memory(scale_count(cache_size + 2 * CHECKPOINT_RECORD_COUNT));
+        if let Ok(total_writer) = self.total_writer.try_lock() {
+            total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));
+        }
+    }
+
+    fn assert_finished(&self) {
+        assert!(self.unrecorded_op.is_none(), "finish_request must follow each apply");
+    }
+
     fn get_time(&self) -> LedgerTime {
         let window = self.history.get_window();
         LedgerTime {
+            write_op: self.counters.write_op,
             timestamp_ns: self.counters.timestamp_ns,
             window_start_ms: window.start_ms,
             window_end_ms: window.end_ms,
@@ -118,21 +152,25 @@ impl Ledger {
 
 impl StateMachine for Ledger {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.assert_finished();
         let write = match Write::decode(request) {
             Ok(write) => write,
             Err(refusal) => return encode_refusal(self.get_time(), refusal),
         };
         // Log time never decreases. The id history relies on that, so it is enforced here too.
         self.counters.timestamp_ns = self.counters.timestamp_ns.max(context.timestamp.0);
+        self.counters.write_op = context.op.0;
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
             Write::CreateTransfers(transfers) => {
-                self.create_transfers(context.op, &transfers.iter_transfers().collect::<Vec<_>>())
+                self.create_transfers(context.op, request, &transfers)
             }
+            Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
         }
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
+        self.assert_finished();
         match Query::decode(query) {
             Ok(Query::LookupAccounts(ids)) => self.lookup_accounts(ids),
             Ok(Query::LookupTransfers(ids)) => self.lookup_transfers(ids),
@@ -142,25 +180,29 @@ impl StateMachine for Ledger {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.assert_finished();
         self.capture_snapshot()
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        self.previewed_accounts.clear();
         self.restore_state(checkpoint)
     }
 
     fn finish_checkpoint(&mut self) {
-        self.history.evict_frozen_partitions();
+        self.history.evict_segments(self.id_cache_size);
+        // The total writer was busy if accounts were created meanwhile.
+        self.reserve_working_memory();
     }
 
     fn finish_request(&mut self) {
-        self.accounts.apply_deferred_postings();
+        if let Some(op) = self.unrecorded_op.take() {
+            self.record_transfers(op);
+        }
     }
 
     fn preview_request(&mut self, request: &[u8]) {
         if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
-            self.preview_transfers(&transfers.iter_transfers().collect::<Vec<_>>());
+            self.preview_transfers(request, &transfers);
         }
     }
 
@@ -170,9 +212,16 @@ impl StateMachine for Ledger {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { return Ok(()) };
-        let ids = (0..transfers.count_transfers()).map(|index| transfers.get_id(index));
-        self.history.fetch_records(ids, &self.hasher, checkpoint)
+        let Self { history, hasher, .. } = self;
+        match Write::decode(request) {
+            Ok(Write::CreateTransfers(transfers)) => {
+                history.fetch_records(transfers.iter_ids(), hasher, checkpoint)
+            }
+            Ok(Write::PrefetchTransfers(ids)) => {
+                history.warm_records(ids.iter().map(|id| id.get()), hasher, checkpoint)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn prefetch_query(

@@ -4,11 +4,9 @@ use vsrlog::OpNumber;
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
-use super::accounts::AccountLookup;
-use super::pipeline::{Stages, run_stages};
+use super::history::get_id_slice;
 use crate::records::{AccountState, Summary, TransferState, TransferStateRecord, get_id_time_ms};
 use crate::results::TransferResult;
-use crate::table::PrefetchQueue;
 use crate::wire::begin_reply;
 
 impl Ledger {
@@ -34,7 +32,13 @@ impl Ledger {
 
     pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
         let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
-        run_stages(AccountLookups { ledger: self, ids, reply: &mut reply }, ids.len());
+        let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
+        let mut accounts = vec![None; ids.len()];
+        self.accounts.find_accounts(&self.hasher, &ids, &mut accounts, true);
+        for account in accounts {
+            let state = account.map(|account| self.accounts.get_state(account.row));
+            reply.extend_from_slice(state.unwrap_or_default().as_bytes());
+        }
         reply
     }
 
@@ -50,44 +54,14 @@ impl Ledger {
         if get_id_time_ms(id) < self.get_time().window_start_ms {
             return TransferState::BelowWindow;
         }
-        let Some(record) = self.history.find_record(id, self.hasher.hash_id(id)) else {
+        let records = self.history.get_slice_records(get_id_slice(id));
+        let Some(record) = records.find_record(id, self.hasher.hash_id(id)) else {
             return TransferState::NotFound;
         };
         TransferState::Found {
             op: OpNumber(record.op),
-            item_index: record.item_index,
+            item_index: record.item_index.into(),
             result: TransferResult::from_code(record.result).expect("a record holds a result code"),
         }
-    }
-}
-
-struct AccountLookups<'a> {
-    ledger: &'a Ledger,
-    ids: &'a [Unalign<u128>],
-    reply: &'a mut Vec<u8>,
-}
-
-impl Stages for AccountLookups<'_> {
-    type Lookup = AccountLookup;
-
-    fn prefetch_buckets(&self, item_index: usize, queue: &mut PrefetchQueue) -> AccountLookup {
-        self.ledger
-            .accounts
-            .begin_lookup(self.ledger.hasher.hash_id(self.ids[item_index].get()), queue)
-    }
-
-    fn probe_first_buckets(&self, _: usize, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
-        self.ledger.accounts.probe_first_bucket(lookup, queue);
-    }
-
-    fn probe_later_buckets(&self, lookup: &mut AccountLookup, queue: &mut PrefetchQueue) {
-        self.ledger.accounts.probe_later_buckets(lookup, queue);
-    }
-
-    fn execute_item(&mut self, item_index: usize, lookup: &AccountLookup) {
-        let accounts = &self.ledger.accounts;
-        let account = accounts.finish_lookup(self.ids[item_index].get(), lookup);
-        let state = account.map(|account| accounts.get_state(account.row)).unwrap_or_default();
-        self.reply.extend_from_slice(state.as_bytes());
     }
 }

@@ -86,7 +86,7 @@ impl<T: FromZeros + Copy> Column<T> {
         if self.row_count * size_of::<T>() >= self.next_request_bytes {
             self.request_memory(first_row);
         }
-        // SAFETY: as in `deref`. The reference covers only the new rows, which no `SharedRows` has.
+        // SAFETY: as in `deref`. The reference covers only the new rows, which nothing else has.
         unsafe {
             let start = self.start.cast::<T>().add(first_row);
             std::slice::from_raw_parts_mut(start.as_ptr(), row_count)
@@ -96,6 +96,12 @@ impl<T: FromZeros + Copy> Column<T> {
     /// Removes all rows. Their memory stays committed.
     pub(crate) fn clear_rows(&mut self) {
         self.row_count = 0;
+    }
+
+    /// Commits the memory of the first `row_count` rows in the background.
+    pub(crate) fn reserve_memory(&self, row_count: usize) {
+        // As in `request_memory`, the thread may have ended.
+        let _ = self.commit_requests.send(row_count.min(self.capacity) * size_of::<T>());
     }
 
     #[cold]
@@ -182,6 +188,67 @@ impl<T> Deref for SharedRows<T> {
         // SAFETY: `self` keeps the mapping alive, and its first `row_count` rows were valid when they
         // were shared. An `AppendOnlyColumn` never creates a mutable reference to them again.
         unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.row_count) }
+    }
+}
+
+/// Hands out the rows of a column, each to one owner, and reuses those that are released.
+pub(crate) struct RowPool<T> {
+    /// Its rows are accessed only through their owners.
+    column: Column<T>,
+    free_rows: Vec<OwnedRow<T>>,
+}
+
+impl<T: FromZeros + Copy> RowPool<T> {
+    /// Creates a pool of which at most `capacity` rows are in use at a time.
+    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
+        Ok(Self { column: Column::new(capacity)?, free_rows: Vec::new() })
+    }
+
+    /// Commits the memory of `row_count` rows in the background.
+    pub(crate) fn reserve_memory(&self, row_count: usize) {
+        self.column.reserve_memory(row_count);
+    }
+
+    /// Returns a row with unspecified contents.
+    pub(crate) fn allocate_row(&mut self) -> OwnedRow<T> {
+        self.free_rows.pop().unwrap_or_else(|| OwnedRow {
+            row: NonNull::from(&mut self.column.append_rows(1)[0]),
+            _mapping: Arc::clone(&self.column.mapping),
+        })
+    }
+
+    pub(crate) fn release_rows(&mut self, mut rows: Vec<OwnedRow<T>>) {
+        self.free_rows.append(&mut rows);
+    }
+}
+
+/// A row of a [`RowPool`], which it may outlive.
+pub(crate) struct OwnedRow<T> {
+    row: NonNull<T>,
+    _mapping: Arc<MmapRaw>,
+}
+
+// SAFETY: nothing else accesses the row, so this owns it as a `Box<T>` does.
+unsafe impl<T: Send> Send for OwnedRow<T> {}
+// SAFETY: as above.
+unsafe impl<T: Sync> Sync for OwnedRow<T> {}
+
+impl<T> Deref for OwnedRow<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        // SAFETY: `self` keeps the mapping alive. The pool created a reference to this row only once,
+        // and never clears or dereferences its column.
+        unsafe { self.row.as_ref() }
+    }
+}
+
+impl<T> DerefMut for OwnedRow<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the row.
+        unsafe { self.row.as_mut() }
     }
 }
 

@@ -12,8 +12,9 @@ use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
 use zerocopy::FromZeros;
 
+use super::PrefetchQueue;
 use super::intrinsics::match_values;
-use super::{PageId, PagePool, PrefetchQueue};
+use super::page_pool::{PageId, PagePool};
 
 const BUCKET_SLOTS: usize = 8;
 const PAGE_BUCKETS: usize = 64;
@@ -45,6 +46,11 @@ impl IdHasher {
 }
 
 impl IdHash {
+    #[inline]
+    pub(crate) fn get_bits(self) -> u32 {
+        self.0
+    }
+
     #[inline]
     fn get_bucket_index(self) -> usize {
         self.0 as usize % PAGE_BUCKETS
@@ -87,6 +93,11 @@ impl IndexPool {
     pub(crate) fn new(entry_count: usize, index_count: usize) -> io::Result<Self> {
         PagePool::new(entry_count / MIN_ENTRIES_PER_PAGE + 2 * index_count).map(Self)
     }
+
+    /// Commits the memory of `entry_count` entries in the background.
+    pub(crate) fn reserve_memory(&self, entry_count: usize) {
+        self.0.reserve_memory(entry_count / MIN_ENTRIES_PER_PAGE);
+    }
 }
 
 pub(crate) struct HashIndex {
@@ -125,6 +136,10 @@ impl HashIndex {
         pool.0.release_pages(self.pages);
     }
 
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entry_count
+    }
+
     #[inline]
     fn get_page_id(&self, hash: IdHash) -> PageId {
         let index = hash.get_page_bits() & self.page_mask;
@@ -133,15 +148,10 @@ impl HashIndex {
         if self.is_contiguous { index as PageId } else { self.pages[index] }
     }
 
-    /// Starts loading the bucket at which a search for `hash` begins.
+    /// Returns the address of the bucket at which a search for `hash` begins, for a prefetch.
     #[inline]
-    pub(crate) fn prefetch_bucket(
-        &self,
-        pool: &IndexPool,
-        hash: IdHash,
-        queue: &mut PrefetchQueue,
-    ) {
-        queue.push_address(&pool.0[self.get_page_id(hash)][hash.get_bucket_index()]);
+    pub(crate) fn locate_bucket(&self, pool: &IndexPool, hash: IdHash) -> *const u8 {
+        std::ptr::from_ref(&pool.0[self.get_page_id(hash)][hash.get_bucket_index()]).cast()
     }
 
     /// Reads only the first bucket of `hash`: calls `prefetch_row` for each row under `hash` in it, and
@@ -229,7 +239,7 @@ impl HashIndex {
         for first_row in (0..hashes.len()).step_by(GROUP_SIZE) {
             group.extend(hashes.by_ref().take(GROUP_SIZE));
             for &hash in &group {
-                self.prefetch_bucket(pool, hash, &mut queue);
+                queue.push_address(self.locate_bucket(pool, hash));
             }
             queue.issue_prefetches();
             for (row, hash) in (first_row..).zip(group.drain(..)) {
@@ -266,6 +276,10 @@ impl HashIndex {
         } else {
             self.split_threshold + INSERTIONS_PER_SPLIT
         };
+
+        if self.entry_count == 0 {
+            return pool.0[new_page].zero();
+        }
 
         // The few entries that do not fit their first bucket are stored by probing afterwards.
         let mut displaced = std::mem::take(&mut self.overflow);

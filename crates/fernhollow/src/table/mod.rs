@@ -6,8 +6,7 @@ mod intrinsics;
 mod page_pool;
 mod prefetch_queue;
 
-pub(crate) use column::{AppendOnlyColumn, Column, SharedRows};
+pub(crate) use column::{AppendOnlyColumn, Column, OwnedRow, RowPool, SharedRows};
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
 pub(crate) use intrinsics::prefetch;
-pub(crate) use page_pool::{PageId, PagePool};
 pub(crate) use prefetch_queue::PrefetchQueue;

@@ -8,9 +8,9 @@ use zerocopy::FromZeros;
 use super::Column;
 
 /// The index of a page in its pool.
-pub(crate) type PageId = u32;
+pub(super) type PageId = u32;
 
-pub(crate) struct PagePool<T> {
+pub(super) struct PagePool<T> {
     pages: Column<T>,
     /// A released table's list is kept whole, so releasing takes constant time.
     free_lists: Vec<Vec<PageId>>,
@@ -18,12 +18,17 @@ pub(crate) struct PagePool<T> {
 
 impl<T: FromZeros + Copy> PagePool<T> {
     /// Creates a pool of which at most `page_count` pages are in use at a time.
-    pub(crate) fn new(page_count: usize) -> io::Result<Self> {
+    pub(super) fn new(page_count: usize) -> io::Result<Self> {
         Ok(Self { pages: Column::new(page_count)?, free_lists: Vec::new() })
     }
 
+    /// Commits the memory of `page_count` pages in the background.
+    pub(super) fn reserve_memory(&self, page_count: usize) {
+        self.pages.reserve_memory(page_count);
+    }
+
     /// Returns a page with unspecified contents.
-    pub(crate) fn allocate_page(&mut self) -> PageId {
+    pub(super) fn allocate_page(&mut self) -> PageId {
         while let Some(free_list) = self.free_lists.last_mut() {
             if let Some(page) = free_list.pop() {
                 return page;
@@ -34,7 +39,7 @@ impl<T: FromZeros + Copy> PagePool<T> {
         (self.pages.len() - 1) as PageId
     }
 
-    pub(crate) fn release_pages(&mut self, pages: Vec<PageId>) {
+    pub(super) fn release_pages(&mut self, pages: Vec<PageId>) {
         self.free_lists.push(pages);
     }
 }

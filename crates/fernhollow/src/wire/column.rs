@@ -97,20 +97,12 @@ impl<'a> Bitmap<'a> {
         (unused_bits == 0).then_some(Self(bytes))
     }
 
-    pub(super) fn count_set_bits(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones()).sum::<u32>() as usize
-    }
-
-    /// Yields the indexes of the set bits, in ascending order.
-    pub(super) fn iter_set_bits(&self) -> impl Iterator<Item = usize> + use<'a> {
-        self.0.chunks(8).enumerate().flat_map(|(word_index, bytes)| {
-            let mut word = read_integer(bytes);
-            (0..word.count_ones()).map(move |_| {
-                let index = 64 * word_index + word.trailing_zeros() as usize;
-                word &= word - 1;
-                index
-            })
-        })
+    /// Returns how many of the first `bit_count` bits are set.
+    pub(super) fn count_set_bits(&self, bit_count: usize) -> usize {
+        let (whole_bytes, later_bytes) = self.0.split_at(bit_count / 8);
+        let last_bits = later_bytes.first().map_or(0, |byte| byte & !(u8::MAX << (bit_count % 8)));
+        (whole_bytes.iter().map(|byte| byte.count_ones()).sum::<u32>() + last_bits.count_ones())
+            as usize
     }
 
     #[inline(always)]

@@ -7,10 +7,13 @@
 mod column;
 mod transfers;
 
+use std::ops::Range;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
 pub use self::transfers::PackedTransfers;
+pub(crate) use self::transfers::TransferItem;
 use crate::records::{Account, Transfer};
 use crate::results::Refusal;
 
@@ -18,6 +21,10 @@ use crate::results::Refusal;
 pub const MAX_BATCH_SIZE: usize = 8_000;
 
 const VERSION: u8 = 1;
+/// The fields of a transfer, and its two bits of the bitmap.
+const MAX_TRANSFER_BYTES: usize = size_of::<Transfer>() + 1;
+/// The header, the columns' descriptors, and the excess of the last value that the encoder writes.
+const SPARE_BYTES: usize = 24;
 
 /// The kind of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +40,8 @@ pub enum Operation {
     LookupTransfers = 4,
     /// A read without items.
     GetSummary = 5,
+    /// A write whose items are transfer ids, which replicas load from disk for a later request.
+    PrefetchTransfers = 6,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -68,7 +77,7 @@ struct ReplyHeader {
     time: LedgerTime,
 }
 
-/// The log time and the id window, as every reply reports them.
+/// The latest write and the id window, as every reply reports them.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
 )]
@@ -80,6 +89,8 @@ pub struct LedgerTime {
     pub window_start_ms: u64,
     /// The last id time in the id window, in Unix milliseconds.
     pub window_end_ms: u64,
+    /// The op number of the latest write that was not refused.
+    pub write_op: u64,
 }
 
 /// Encodes a request other than [`Operation::CreateTransfers`]. `items` is not validated.
@@ -90,15 +101,18 @@ pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T
 /// Encodes a [`Operation::CreateTransfers`] request. The ledger refuses it unless there are 1 to
 /// [`MAX_BATCH_SIZE`] `transfers`.
 pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
-    // The columns' descriptors, the bitmap's last byte, and the excess of the last value written.
-    const SPARE_BYTES: usize = 32;
     let header = RequestHeader::new(Operation::CreateTransfers, transfers.len());
-    let mut body = Vec::with_capacity(size_of_val(transfers) + transfers.len() / 4 + SPARE_BYTES);
+    let mut body = Vec::with_capacity(transfers.len() * MAX_TRANSFER_BYTES + SPARE_BYTES);
     body.extend_from_slice(header.as_bytes());
     if header.check_item_count().is_ok() {
         transfers::encode_items(transfers, &mut body);
     }
     body
+}
+
+/// Returns the number of transfers whose request has at most `max_request_bytes` in any case.
+pub(crate) fn compute_max_batch_size(max_request_bytes: usize) -> usize {
+    (max_request_bytes.saturating_sub(SPARE_BYTES) / MAX_TRANSFER_BYTES).min(MAX_BATCH_SIZE)
 }
 
 /// A valid request that changes the ledger.
@@ -108,6 +122,8 @@ pub enum Write<'a> {
     CreateAccounts(&'a [Unalign<Account>]),
     /// Executes transfers.
     CreateTransfers(PackedTransfers<'a>),
+    /// Loads the records of transfer ids into memory.
+    PrefetchTransfers(&'a [Unalign<u128>]),
 }
 
 impl<'a> Write<'a> {
@@ -119,6 +135,8 @@ impl<'a> Write<'a> {
         } else if header.operation == Operation::CreateTransfers as u8 {
             let transfers = PackedTransfers::decode(items, header.check_item_count()?);
             transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
+        } else if header.operation == Operation::PrefetchTransfers as u8 {
+            decode_batch(&header, items).map(Self::PrefetchTransfers)
         } else {
             Err(Refusal::UnsupportedOperation)
         }
@@ -187,15 +205,17 @@ pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
 }
 
 /// Encodes the reply to a write: a bitmap of the results that are not `ok`, and a column of their codes.
-pub(crate) fn encode_results(time: LedgerTime, result_codes: &mut [u8]) -> Vec<u8> {
-    let mut reply = begin_reply::<u8>(time, result_codes.len());
-    encode_bitmap(result_codes, &mut reply);
-    let mut failure_count = 0;
-    for index in 0..result_codes.len() {
-        result_codes[failure_count] = result_codes[index];
-        failure_count += usize::from(result_codes[index] != 0);
+pub(crate) fn encode_results<R: IntoBytes + Immutable>(time: LedgerTime, results: &[R]) -> Vec<u8> {
+    let codes = results.as_bytes();
+    let mut reply = begin_reply::<u8>(time, codes.len());
+    encode_bitmap(codes, &mut reply);
+    // A failure is unpredictable, so every code is written and only some are kept.
+    let (mut failures, mut failure_count) = (vec![0; codes.len()], 0);
+    for &code in codes {
+        failures[failure_count] = code;
+        failure_count += usize::from(code != 0);
     }
-    encode_column(&result_codes[..failure_count], |&code| code.into(), &mut reply);
+    encode_column(&failures[..failure_count], |&code| code.into(), &mut reply);
     reply
 }
 
@@ -233,17 +253,35 @@ pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
 }
 
 /// Decodes the reply to a write of `item_count` items, and converts each result with `convert_code`.
-pub fn decode_results<R: Clone>(
+pub fn decode_results<R>(
     body: &[u8],
     item_count: usize,
     convert_code: impl Fn(u8) -> Option<R>,
 ) -> Result<(LedgerTime, Vec<R>), ReplyError> {
+    decode_result_range(body, item_count, 0..item_count, convert_code)
+}
+
+/// Like [`decode_results`], for only the items at `item_indexes`.
+pub(crate) fn decode_result_range<R>(
+    body: &[u8],
+    item_count: usize,
+    item_indexes: Range<usize>,
+    convert_code: impl Fn(u8) -> Option<R>,
+) -> Result<(LedgerTime, Vec<R>), ReplyError> {
     decode_reply_items(body, item_count, |mut items| {
         let failures = Bitmap::split_from(&mut items, item_count)?;
-        let codes = PackedColumn::split_from::<u8>(&mut items, failures.count_set_bits())?;
-        let mut results = vec![convert_code(0)?; item_count];
-        for (failure_index, item_index) in failures.iter_set_bits().enumerate() {
-            results[item_index] = convert_code(codes.get_value(failure_index) as u8)?;
+        let codes =
+            PackedColumn::split_from::<u8>(&mut items, failures.count_set_bits(item_count))?;
+        let mut failure_count = failures.count_set_bits(item_indexes.start);
+        let mut results = Vec::with_capacity(item_indexes.len());
+        for item_index in item_indexes {
+            let is_failure = failures.is_set(item_index);
+            results.push(convert_code(if is_failure {
+                codes.get_value(failure_count) as u8
+            } else {
+                0
+            })?);
+            failure_count += usize::from(is_failure);
         }
         items.is_empty().then_some(results)
     })

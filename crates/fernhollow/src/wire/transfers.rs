@@ -63,7 +63,7 @@ fn encode_sides(transfers: &[Transfer], body: &mut Vec<u8>) -> Vec<u128> {
     account_ids
 }
 
-/// The valid items of a `create_transfers` request, read in place.
+/// The valid items of a `create_transfers` request, still packed.
 #[derive(Clone, Copy)]
 pub struct PackedTransfers<'a> {
     transfer_count: usize,
@@ -78,19 +78,66 @@ pub struct PackedTransfers<'a> {
     flags: PackedColumn<'a>,
 }
 
+/// A transfer whose accounts are indexes into the list of its request.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(8))]
+pub(crate) struct TransferItem {
+    pub(crate) id: u128,
+    pub(crate) amount: u64,
+    pub(crate) ledger: u32,
+    pub(crate) code: u16,
+    pub(crate) flags: u16,
+    /// Of the debit and the credit account.
+    pub(crate) account_indexes: [u16; 2],
+}
+
+impl TransferItem {
+    #[inline(always)]
+    pub(crate) fn is_linked(&self) -> bool {
+        self.flags & Transfer::LINKED != 0
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_account_ids(&self, list: &[u128]) -> [u128; 2] {
+        self.account_indexes.map(|index| list[usize::from(index)])
+    }
+
+    #[inline]
+    pub(crate) fn to_transfer(self, list: &[u128]) -> Transfer {
+        let Self { id, amount, ledger, code, flags, .. } = self;
+        let [debit_account_id, credit_account_id] = self.get_account_ids(list);
+        Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
+    }
+}
+
 #[inline(always)]
-fn join_halves([low, high]: &[PackedColumn; 2], index: usize) -> u128 {
-    u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
+fn join_halves([low, high]: [PackedColumn; 2], count: usize) -> impl Iterator<Item = u128> {
+    (0..count).map(move |index| {
+        u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
+    })
+}
+
+/// Passes each of `items` and its value in `column` to `set_field`. One column at a time keeps the
+/// decoder's state in registers.
+#[inline(always)]
+fn unpack_column(
+    column: PackedColumn,
+    items: &mut [TransferItem],
+    set_field: impl Fn(&mut TransferItem, u64),
+) {
+    items.iter_mut().enumerate().for_each(|(index, item)| set_field(item, column.get_value(index)));
 }
 
 impl<'a> PackedTransfers<'a> {
     /// Returns `None` unless `items` is exactly `transfer_count` transfers.
     pub(super) fn decode(mut items: &'a [u8], transfer_count: usize) -> Option<Self> {
         let body = &mut items;
-        let repeats = Bitmap::split_from(body, SIDES_PER_TRANSFER * transfer_count)?;
+        let side_count = SIDES_PER_TRANSFER * transfer_count;
+        let repeats = Bitmap::split_from(body, side_count)?;
         let references =
-            <[U16]>::ref_from_bytes(body.split_off(..2 * repeats.count_set_bits())?).ok()?;
-        let account_count = SIDES_PER_TRANSFER * transfer_count - references.len();
+            <[U16]>::ref_from_bytes(body.split_off(..2 * repeats.count_set_bits(side_count))?)
+                .ok()?;
+        let account_count = side_count - references.len();
         let last_reference = references.iter().fold(0, |last, index| index.get().max(last));
         let mut split_wide_column = |count| PackedColumn::split_from::<u64>(body, count);
         let transfers = Self {
@@ -107,60 +154,46 @@ impl<'a> PackedTransfers<'a> {
         (body.is_empty() && usize::from(last_reference) < account_count).then_some(transfers)
     }
 
-    /// Returns the number of transfers.
-    pub fn count_transfers(&self) -> usize {
-        self.transfer_count
+    /// Returns the transfers in order.
+    pub fn unpack_transfers(&self) -> Vec<Transfer> {
+        let (mut list, mut items) = (Vec::new(), Vec::new());
+        self.unpack_account_ids(&mut list);
+        self.unpack_items(&mut items);
+        items.iter().map(|item| item.to_transfer(&list)).collect()
     }
 
-    /// Returns the id of the transfer at `item_index`.
-    #[inline(always)]
-    pub(crate) fn get_id(&self, item_index: usize) -> u128 {
-        join_halves(&self.ids, item_index)
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = u128> + use<'a> {
+        join_halves(self.ids, self.transfer_count)
     }
 
-    /// Returns the id at `account_index` in the list of accounts.
-    #[inline(always)]
-    pub(crate) fn get_account_id(&self, account_index: usize) -> u128 {
-        join_halves(&self.account_ids, account_index)
+    /// Replaces `list` with the list of account ids.
+    pub(crate) fn unpack_account_ids(&self, list: &mut Vec<u128>) {
+        let account_count = SIDES_PER_TRANSFER * self.transfer_count - self.references.len();
+        list.clear();
+        list.extend(join_halves(self.account_ids, account_count));
     }
 
-    /// Yields, for each transfer, the indexes of its debit and its credit account in that list.
-    pub(crate) fn iter_account_indexes(&self) -> impl Iterator<Item = [usize; 2]> + use<'a> {
+    /// Replaces `items` with the transfers.
+    pub(crate) fn unpack_items(&self, items: &mut Vec<TransferItem>) {
+        items.resize(self.transfer_count, TransferItem::default());
+        items.iter_mut().zip(self.iter_ids()).for_each(|(item, id)| item.id = id);
+        unpack_column(self.amounts, items, |item, amount| item.amount = amount);
+        unpack_column(self.ledgers, items, |item, ledger| item.ledger = ledger as u32);
+        unpack_column(self.codes, items, |item, code| item.code = code as u16);
+        unpack_column(self.flags, items, |item, flags| item.flags = flags as u16);
+
         let Self { repeats, references, .. } = *self;
         let mut repeat_count = 0;
-        let mut get_account_index = move |side: usize| {
+        let mut take_account_index = |side: usize| {
             let is_repeat = repeats.is_set(side);
-            let reference = references.get(repeat_count).map_or(0, |index| index.get().into());
-            let index = select_unpredictable(is_repeat, reference, side - repeat_count);
+            let reference = references.get(repeat_count).map_or(0, |index| index.get());
+            let index = select_unpredictable(is_repeat, reference, (side - repeat_count) as u16);
             repeat_count += usize::from(is_repeat);
             index
         };
-        (0..self.transfer_count).map(move |item_index| {
-            let side = SIDES_PER_TRANSFER * item_index;
-            [get_account_index(side), get_account_index(side + 1)]
-        })
-    }
-
-    /// Returns the transfer at `item_index`, given the ids of its accounts.
-    #[inline(always)]
-    pub(crate) fn get_transfer(&self, item_index: usize, account_ids: [u128; 2]) -> Transfer {
-        Transfer {
-            id: self.get_id(item_index),
-            debit_account_id: account_ids[0],
-            credit_account_id: account_ids[1],
-            amount: self.amounts.get_value(item_index),
-            ledger: self.ledgers.get_value(item_index) as u32,
-            code: self.codes.get_value(item_index) as u16,
-            flags: self.flags.get_value(item_index) as u16,
+        for (index, item) in items.iter_mut().enumerate() {
+            let side = SIDES_PER_TRANSFER * index;
+            item.account_indexes = [take_account_index(side), take_account_index(side + 1)];
         }
-    }
-
-    /// Yields the transfers in order.
-    pub fn iter_transfers(&self) -> impl Iterator<Item = Transfer> + use<'a> {
-        let transfers = *self;
-        self.iter_account_indexes().enumerate().map(move |(item_index, [debit, credit])| {
-            let account_ids = [transfers.get_account_id(debit), transfers.get_account_id(credit)];
-            transfers.get_transfer(item_index, account_ids)
-        })
     }
 }

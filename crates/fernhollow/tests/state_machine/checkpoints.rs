@@ -244,8 +244,62 @@ fn fresh_ids_cost_no_read_and_old_ids_cost_two_calls() {
     ledger.create_transfers(&old_transfers);
     assert_eq!(ledger.store.take_counters().read_call_count, 2);
     ledger.create_transfer(batches[0][0]);
-    assert!(ledger.store.take_counters().read_bytes < 8_192);
+    // A directory and a block in each of the two tiers.
+    assert!(ledger.store.take_counters().read_bytes < 16_384);
     assert_eq!(ledger.ledger.get_summary().remembered_id_count, summary.remembered_id_count);
+}
+
+#[test]
+fn prefetched_ids_cost_no_read_and_keep_their_answers() {
+    use TransferResult::{Exists, Ok};
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let [old, new, unused] = [3, 2, 1].map(|suffix| build_transfer(START_MS, suffix));
+    ledger.create_transfer(old);
+    ledger.take_checkpoint();
+    ledger
+        .apply_request(&encode_request(Operation::PrefetchTransfers, &[old.id, new.id, unused.id]));
+    assert!(ledger.store.take_counters().read_call_count > 0);
+    assert_eq!(ledger.create_transfers(&[old, new]), [Exists, Ok]);
+    assert_eq!(ledger.store.take_counters().read_call_count, 0);
+    ledger.take_checkpoint();
+    assert_eq!(ledger.create_transfers(&[old, new, unused]), [Exists, Exists, Ok]);
+}
+
+/// A slice names only its latest three segments, although the cache holds all of them.
+#[test]
+fn ids_of_one_millisecond_are_remembered_across_many_checkpoints() {
+    let mut ledger = TestLedger::new();
+    let transfers: Vec<_> = (0..8).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    for count in 1..=transfers.len() {
+        let batch: Vec<_> = transfers[..count].iter().rev().copied().collect();
+        let mut expected = vec![TransferResult::Exists; count];
+        expected[0] = TransferResult::Ok;
+        assert_eq!(ledger.create_transfers(&batch), expected);
+        ledger.take_checkpoint();
+    }
+}
+
+#[test]
+fn sparse_history_takes_few_chunks() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let mut transfers = Vec::new();
+    for _ in 0..10 {
+        let build_scattered =
+            |_| build_transfer(START_MS - rng.random_range(0..20 * HOUR_MS), rng.random());
+        let batch: Vec<_> = (0..6_250).map(build_scattered).collect();
+        ledger.create_transfers(&batch);
+        ledger.take_checkpoint();
+        let chunk_count = ledger.checkpoint.iter_chunks(0..=u128::MAX).count();
+        assert!(
+            chunk_count <= if transfers.is_empty() { 150 } else { 500 },
+            "{chunk_count} chunks"
+        );
+        transfers.extend(batch);
+    }
+    for batch in transfers.chunks(MAX_BATCH_SIZE) {
+        assert_eq!(ledger.create_transfers(batch), vec![TransferResult::Exists; batch.len()]);
+    }
 }
 
 #[test]
@@ -258,7 +312,7 @@ fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
         ledger.create_transfers(&generate_transfers(rng, START_MS, account_count, MAX_BATCH_SIZE));
     }
     ledger.take_checkpoint();
-    assert!(ledger.store.take_counters().written_bytes > 10 << 20);
+    assert!(ledger.store.take_counters().written_bytes > 8 << 20);
     for _ in 0..20 {
         ledger.now_ms += PERIOD_MS;
         ledger.create_transfers(&generate_transfers(rng, ledger.now_ms, account_count, 1_000));

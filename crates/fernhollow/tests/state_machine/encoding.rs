@@ -36,7 +36,8 @@ fn version_1_has_the_documented_layout() {
     ]
     .concat();
     assert_eq!(encode_transfers(&transfers), request);
-    let times = [START_MS * 1_000_000, START_MS - DAY_MS, START_MS + 60_000].map(u64::to_le_bytes);
+    let times =
+        [START_MS * 1_000_000, START_MS - DAY_MS, START_MS + 60_000, 2].map(u64::to_le_bytes);
     let expected_reply = [&[1, 0, 0, 0, 2, 0, 0, 0][..], times.as_flattened(), &[0b10, 0x10, 9]];
     assert_eq!(ledger.apply_request(&request), expected_reply.concat());
 
@@ -121,11 +122,11 @@ fn malformed_bodies_are_refused_and_change_nothing() {
 fn reply_that_does_not_fit_the_request_is_malformed() {
     let request = encode_transfers(&[build_transfer(START_MS, 0)]);
     let reply = TestLedger::new().apply_request(&request);
-    let unknown_result = [&reply[..32], &[1, 0x10, 200]].concat();
+    let unknown_result = [&reply[..40], &[1, 0x10, 200]].concat();
     let longer_reply = [&reply[..], &[0]].concat();
     for (body, item_count) in [
         (&reply[..], 2),
-        (&reply[..32], 1),
+        (&reply[..40], 1),
         (&reply[..5], 1),
         (&unknown_result, 1),
         (&longer_reply, 1),
@@ -171,7 +172,7 @@ fn generate_transfers() -> impl Strategy<Value = Vec<Transfer>> {
 /// Decodes `body` with the ledger's decoder, into the type that the verifier's decoder returns.
 fn decode_transfers(body: &[u8]) -> Option<Batch> {
     let Ok(Write::CreateTransfers(transfers)) = Write::decode(body) else { return None };
-    Some(Batch::Transfers(transfers.iter_transfers().map(|item| export_transfer(&item)).collect()))
+    Some(Batch::Transfers(transfers.unpack_transfers().iter().map(export_transfer).collect()))
 }
 
 proptest! {

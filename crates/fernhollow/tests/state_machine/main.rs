@@ -6,6 +6,7 @@ mod checkpoints;
 mod conversion;
 mod encoding;
 mod fixture;
+mod linked;
 mod reference;
 mod rules;
 mod steps;

@@ -1,6 +1,8 @@
 //! Each result code, and the order of the checks.
 
+use fernhollow::wire::encode_transfers;
 use fernhollow::{Account, AccountResult, LedgerLimits, Transfer, TransferResult, TransferState};
+use vsrlog::{OpNumber, StateMachine};
 
 use crate::fixture::{START_MS, TestLedger, build_account, build_transfer};
 
@@ -37,7 +39,7 @@ fn transfer_checks_run_in_the_documented_order() {
     // The transfer starts with every defect, and each step removes the one that was reported.
     let mut transfer =
         Transfer { debit_account_id: 9, credit_account_id: 9, ..Transfer::default() };
-    transfer.flags = 1;
+    transfer.flags = 2;
     assert_eq!(ledger.create_transfer(transfer), TransferResult::IdOutOfWindow);
     type Correction = fn(&mut Transfer);
     let steps: [(TransferResult, Correction); 7] = [
@@ -72,7 +74,7 @@ fn repeated_id_compares_every_field_and_moves_nothing() {
         Transfer { amount: 11, ..original },
         Transfer { ledger: 2, ..original },
         Transfer { code: 1, ..original },
-        Transfer { flags: 1, ..original },
+        Transfer { flags: 2, ..original },
         original,
     ]);
     assert_eq!(results[0], TransferResult::Ok);
@@ -169,18 +171,42 @@ fn accounts_with_equal_hashes_stay_distinct() {
 }
 
 #[test]
-fn stale_preview_does_not_affect_results() {
-    use fernhollow::wire::encode_transfers;
-    use vsrlog::StateMachine;
-
+fn preview_does_not_affect_results_whatever_is_applied_after_it() {
+    use TransferResult::{ExceedsCredits, Exists, Ok};
     let mut ledger = TestLedger::new();
-    let to_new_account = Transfer { credit_account_id: 3, ..build_transfer(START_MS, 1) };
-    let reversed =
-        Transfer { debit_account_id: 2, credit_account_id: 1, ..build_transfer(START_MS, 2) };
-    ledger.create_accounts(&[build_account(4)]);
-    let previewed = [to_new_account, build_transfer(START_MS, 2)];
-    ledger.ledger.preview_request(&encode_transfers(&previewed));
-    ledger.create_accounts(&[build_account(3)]);
-    assert_eq!(ledger.create_transfers(&[to_new_account, reversed]), [TransferResult::Ok; 2]);
-    assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(10, 10), (10, 0), (0, 10)]);
+    let preview_transfers = |ledger: &mut TestLedger, transfers: &[Transfer]| {
+        // The fixture's own previews would replace this one.
+        ledger.op.0 = ledger.op.0.next_multiple_of(3);
+        ledger.ledger.preview_request(&encode_transfers(transfers));
+    };
+    let deposit = Transfer { credit_account_id: 3, ..build_transfer(START_MS, 1) };
+    preview_transfers(&mut ledger, &[deposit]);
+    ledger.create_accounts(&[Account { flags: LIMITED, ..build_account(3) }]);
+    assert_eq!(ledger.create_transfer(deposit), Ok);
+
+    let withdrawals =
+        [2, 3].map(|suffix| Transfer { debit_account_id: 3, ..build_transfer(START_MS, suffix) });
+    preview_transfers(&mut ledger, &withdrawals);
+    assert_eq!(ledger.create_transfer(withdrawals[1]), Ok);
+    assert_eq!(ledger.create_transfers(&withdrawals), [ExceedsCredits, Exists]);
+
+    let transfer = build_transfer(START_MS, 4);
+    preview_transfers(&mut ledger, &[transfer]);
+    assert_eq!([(); 2].map(|()| ledger.create_transfer(transfer)), [Ok, Exists]);
+    assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(20, 0), (0, 20), (10, 10)]);
+}
+
+#[test]
+fn lookup_returns_op_numbers_that_are_far_apart() {
+    let mut ledger = TestLedger::new();
+    let ops = [2, (1 << 28) + 1, (1 << 28) + 2, 1 << 60];
+    for op in ops {
+        ledger.op.0 = op - 1;
+        ledger.create_transfer(build_transfer(START_MS, op.into()));
+    }
+    for op in ops {
+        let expected =
+            TransferState::Found { op: OpNumber(op), item_index: 0, result: TransferResult::Ok };
+        assert_eq!(ledger.lookup_transfer(build_transfer(START_MS, op.into()).id), expected);
+    }
 }

@@ -37,7 +37,7 @@ pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
         (time_ms, 0..12_u128),
         (account_id(), account_id()),
         select(vec![0, 1, 1, 2, 3, u64::MAX]),
-        (generate_mostly(1, 2), generate_mostly(0, 1), generate_mostly(0, 1)),
+        (generate_mostly(1, 2), generate_mostly(0, 1), select(vec![0, 0, 0, 0, 0, 0, 1, 1, 1, 2])),
     )
         .prop_map(|((time_ms, suffix), accounts, amount, (ledger, code, flags))| Transfer {
             id: compose_transfer_id(time_ms, suffix),
@@ -48,12 +48,24 @@ pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
             code,
             flags,
         });
+    // Few chains of those transfers succeed, so these have valid fields and mostly new ids.
+    let valid_transfer = (0..2_000_u128, 1..=3_u128, 1..=2_u128, 1..4_u64, 0..2_u16).prop_map(
+        |(suffix, debit_account_id, distance, amount, flags)| Transfer {
+            id: compose_transfer_id(START_MS + 60_000, suffix),
+            debit_account_id,
+            credit_account_id: (debit_account_id + distance - 1) % 3 + 1,
+            amount,
+            ledger: 1,
+            code: 0,
+            flags,
+        },
+    );
+    let transfers = prop_oneof![2 => vec(transfer, 1..100), 1 => vec(valid_transfer, 1..100)];
     // Repeating a prefix makes exact retries common.
-    let transfers =
-        (vec(transfer, 1..100), 0..100_usize).prop_map(|(mut transfers, repeat_count)| {
-            transfers.extend_from_within(..repeat_count.min(transfers.len()));
-            transfers
-        });
+    let transfers = (transfers, 0..100_usize).prop_map(|(mut transfers, repeat_count)| {
+        transfers.extend_from_within(..repeat_count.min(transfers.len()));
+        transfers
+    });
     prop_oneof![
         2 => select(vec![1, PERIOD_MS - 1, PERIOD_MS, 60_000, DAY_MS - PERIOD_MS]).prop_map(Step::AdvanceTime),
         3 => vec(account, 1..8).prop_map(Step::CreateAccounts),

@@ -1,4 +1,4 @@
-//! The id window: its edges, its budget, and the reuse of forgotten partitions.
+//! The id window: its edges and its budget.
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::{LedgerLimits, Transfer, TransferState};
@@ -80,9 +80,9 @@ fn ids_of_one_millisecond_are_exact_up_to_the_budget() {
     assert_eq!(ledger.get_totals(2), (0, 10 * 408_001));
 }
 
-/// One id in every period is the worst case for the page pools, whose capacity is fixed.
+/// The rings of periods and of slices wrap around twice.
 #[test]
-fn one_id_in_every_period_for_three_days_fits_the_tables() {
+fn one_id_in_every_period_is_remembered_over_three_days() {
     let mut ledger = TestLedger::with_id_budget(22_000);
     let day_period_count = DAY_MS / PERIOD_MS;
     for period in 0..3 * day_period_count {
@@ -90,19 +90,5 @@ fn one_id_in_every_period_for_three_days_fits_the_tables() {
         assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms + 60_000, 0)), Ok);
         let earlier_ms = START_MS + period.saturating_sub(day_period_count) * PERIOD_MS;
         assert_eq!(ledger.create_transfer(build_transfer(earlier_ms + 60_000, 0)), Exists);
-    }
-}
-
-#[test]
-fn history_at_its_budget_reuses_memory() {
-    let mut ledger = TestLedger::with_id_budget(20_000);
-    // Without reuse, the record pool would be exhausted after 2.1 million ids.
-    for _ in 0..300 {
-        ledger.now_ms += PERIOD_MS;
-        let transfers: Vec<_> =
-            (0..8_000).map(|suffix| build_transfer(ledger.now_ms, suffix)).collect();
-        assert_eq!(ledger.create_transfers(&transfers), [Ok; 8_000]);
-        assert_eq!(ledger.create_transfers(&transfers[..100]), [Exists; 100]);
-        assert!(ledger.ledger.get_summary().remembered_id_count <= 20_000);
     }
 }

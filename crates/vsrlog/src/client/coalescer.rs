@@ -52,9 +52,12 @@ pub struct CoalescedReply {
 /// Tells the task when the last clone of the coalescer is gone.
 struct SharedOwner(Arc<Shared>);
 
+type RequestEncoder = fn(&[u8]) -> Vec<u8>;
+
 struct Shared {
     client: Client,
     max_item_count: usize,
+    encode_request: Option<RequestEncoder>,
     state: Mutex<State>,
 }
 
@@ -108,8 +111,27 @@ impl Coalescer {
     /// Creates a coalescer that merges calls up to `max_item_count` items and the cluster's request
     /// size limit. It uses the session and the timeout of `client`.
     pub fn new(client: Client, max_item_count: usize) -> Self {
+        Self::start_task(client, max_item_count, None)
+    }
+
+    /// Like [`Coalescer::new`], but sends what `encode_request` returns for the header and the items of
+    /// each request, for example a compressed form. `max_item_count` must keep that within the size limit.
+    pub fn with_encoder(
+        client: Client,
+        max_item_count: usize,
+        encode_request: fn(&[u8]) -> Vec<u8>,
+    ) -> Self {
+        Self::start_task(client, max_item_count, Some(encode_request))
+    }
+
+    fn start_task(
+        client: Client,
+        max_item_count: usize,
+        encode_request: Option<RequestEncoder>,
+    ) -> Self {
         let timeout = client.timeout;
-        let shared = Arc::new(Shared { client, max_item_count, state: Mutex::default() });
+        let shared =
+            Arc::new(Shared { client, max_item_count, encode_request, state: Mutex::default() });
         let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
         let runtime = &shared.client.owner.driver.runtime;
         runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
@@ -128,6 +150,17 @@ impl Coalescer {
     /// Like [`Client::submit`], it fails if the client is full; see [`Client::wait_for_capacity`].
     pub fn submit(&self, header: &[u8], item_count: usize, items: &[u8]) -> CoalescedCall {
         self.submit_parts(header, item_count, &[items])
+    }
+
+    /// Submits `request` unchanged as a request of its own, after all earlier calls.
+    pub fn submit_alone(&self, request: impl Into<Bytes>) -> Call {
+        let shared = &*self.owner.0;
+        let mut state = lock_mutex(&shared.state);
+        let waker = if state.open_batch.is_some() { state.task_waker.take() } else { None };
+        shared.send_open_batch(&mut state);
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+        shared.client.with_timeout(self.timeout).submit(request)
     }
 
     /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
@@ -187,7 +220,10 @@ impl Shared {
         let Some(batch) = state.open_batch.take() else { return };
         let OpenBatch { request, item_count, start_time, timeout, completer, .. } = batch;
         let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
-        let call = client.submit(request);
+        let call = match self.encode_request {
+            Some(encode_request) => client.submit(encode_request(&request)),
+            None => client.submit(request),
+        };
         state.sent_batches.push_back(SentBatch { call, item_count, completer });
         state.in_flight_count += 1;
     }

@@ -1,139 +1,139 @@
-//! The id history on disk: for each period, runs of records that are sorted by id.
+//! The id history on disk: for each range of id time, runs of records that are sorted by id.
 //!
 //! A chunk's key ends with its last id, so the manifest finds the one chunk of a run that can hold an
 //! id, and shows without a read that an id is above the whole run. A chunk is a *directory* (its
 //! layout, and the first id of each block of records) followed by the packed records. A lookup reads
-//! the directory and then one block, each about 4 KiB.
+//! the directory and then one block, each about 3 KiB.
 
 use std::ops::Range;
 
-use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
+use vsrlog::{Checkpoint, CheckpointError, MAX_CHUNK_SIZE};
 use zerocopy::IntoBytes;
 
 use super::build_format_error;
 use super::packing::Layout;
-use super::runs::{ChunkKind, GROUP_BITS, Group, SUFFIX_BITS, select_first_merged_run};
-use crate::ledger::history::{PERIOD_MS, RING_SIZE, TransferRecord, get_id_period, get_ring_slot};
+use super::runs::{ChunkKind, Group};
+use crate::ledger::history::{PERIOD_MS, RING_SIZE, TransferRecord};
+use crate::records::{compose_transfer_id, get_id_time_ms};
 
+/// A multiple of 8, so that a block begins a byte.
 const BLOCK_RECORDS: usize = 128;
 const CHUNK_BLOCKS: usize = 192;
+pub(super) const CHUNK_RECORDS: usize = CHUNK_BLOCKS * BLOCK_RECORDS;
 const MAX_DIRECTORY_SIZE: usize = size_of::<RecordLayout>() + CHUNK_BLOCKS * size_of::<u128>();
-/// The ids of one period differ in 12 bytes, and an item index has 2.
-const MAX_RECORD_SIZE: usize = 12 + 8 + 8 + 4 + 4 + 2 + 2 + 1;
-const TYPICAL_RECORD_SIZE: usize = 28;
-/// A period may have this many runs without a merge. Ids in time order then are written only once:
-/// the runs of consecutive checkpoints hardly overlap, so merging them would save no reads.
-const UNMERGED_RUN_COUNT: usize = 3;
-/// Bounds the memory of a merge.
-const MAX_MERGE_SIZE: usize = 64 << 20;
+/// The ids of one group differ in 13 bytes, and an item index has 2.
+const MAX_RECORD_SIZE: usize = 13 + 8 + 8 + 4 + 4 + 2 + 2 + 1;
+/// All groups of a tier together cover this much id time, which exceeds the window by a group.
+const RING_MS: u64 = RING_SIZE as u64 * PERIOD_MS;
 
-type RecordLayout = Layout<8>;
+type RecordLayout = Layout<10>;
 
-const _: () = {
-    assert!(MAX_DIRECTORY_SIZE + CHUNK_BLOCKS * BLOCK_RECORDS * MAX_RECORD_SIZE <= MAX_CHUNK_SIZE);
-    // A key identifies an id within the window: a ring slot, and the bits below the period.
-    assert!(RING_SIZE <= 1 << GROUP_BITS && 80 + PERIOD_MS.ilog2() == SUFFIX_BITS);
-};
+const _: () = assert!(MAX_DIRECTORY_SIZE + CHUNK_RECORDS * MAX_RECORD_SIZE <= MAX_CHUNK_SIZE);
 
-fn get_period_group(period: u64) -> Group {
-    Group::new(ChunkKind::Ids, get_ring_slot(period))
+/// A division of id time into groups. A record is in one tier, and a lookup searches both.
+#[derive(Clone, Copy)]
+pub(super) enum Tier {
+    /// A group is a period.
+    Dense,
+    /// A group is 128 periods, about 9 minutes.
+    Sparse,
 }
 
-fn convert_to_row(record: &TransferRecord) -> [u128; 8] {
+impl Tier {
+    pub(super) const ALL: [Self; 2] = [Self::Dense, Self::Sparse];
+
+    fn get_group_ms(self) -> u64 {
+        match self {
+            Self::Dense => PERIOD_MS,
+            Self::Sparse => 128 * PERIOD_MS,
+        }
+    }
+
+    pub(super) fn get_group_number(self, id_time_ms: u64) -> u64 {
+        id_time_ms / self.get_group_ms()
+    }
+
+    /// A key identifies an id within the window: a ring slot, and the bits of the id below its group.
+    pub(super) fn get_group(self, id_time_ms: u64) -> Group {
+        let kind = match self {
+            Self::Dense => ChunkKind::DenseIds,
+            Self::Sparse => ChunkKind::SparseIds,
+        };
+        let suffix_bits = compose_transfer_id(self.get_group_ms(), 0).ilog2();
+        Group::with_suffix_bits(kind, self.get_group_number(id_time_ms % RING_MS), suffix_bits)
+    }
+
+    /// Yields the groups that leave the window when its start moves over `expired_ms`.
+    pub(super) fn iter_expired_groups(
+        self,
+        expired_ms: &Range<u64>,
+    ) -> impl Iterator<Item = Group> {
+        let numbers =
+            self.get_group_number(expired_ms.start)..self.get_group_number(expired_ms.end);
+        let numbers = numbers.take(self.get_group_number(RING_MS) as usize);
+        numbers.map(move |number| self.get_group(number * self.get_group_ms()))
+    }
+
+    /// Returns whether, in a checkpoint whose window began at `start_ms`, the slot of `id_time_ms`
+    /// belonged to an earlier group.
+    pub(super) fn is_slot_reused(self, start_ms: u64, id_time_ms: u64) -> bool {
+        self.get_group_number(id_time_ms) >= self.get_group_number(start_ms + RING_MS)
+    }
+}
+
+/// The version bits of a UUID begin the second column and its variant bits the third, so that neither
+/// is stored.
+#[inline(always)]
+fn convert_to_row(record: &TransferRecord) -> [u64; 10] {
     [
-        record.id,
-        record.op.into(),
-        record.amount.into(),
-        record.debit_row.into(),
-        record.credit_row.into(),
+        get_id_time_ms(record.id),
+        ((record.id >> 64) as u16).into(),
+        record.id as u64,
+        record.op,
+        record.amount,
+        record.rows[0].into(),
+        record.rows[1].into(),
         record.item_index.into(),
         record.code.into(),
-        record.result.into(),
+        u64::from(record.is_linked) << 6 | u64::from(record.result),
     ]
 }
 
-fn convert_to_record(row: [u128; 8]) -> TransferRecord {
-    let [id, op, amount, debit_row, credit_row, item_index, code, result] = row;
+#[inline]
+fn convert_to_record(row: [u64; 10]) -> TransferRecord {
+    let [time_ms, id_middle, id_low, op, amount, debit, credit, item_index, code, outcome] = row;
     TransferRecord {
-        id,
-        op: op as u64,
-        amount: amount as u64,
-        debit_row: debit_row as u32,
-        credit_row: credit_row as u32,
-        item_index: item_index as u32,
+        id: compose_transfer_id(time_ms, u128::from(id_middle) << 64 | u128::from(id_low)),
+        op,
+        amount,
+        rows: [debit as u32, credit as u32],
+        item_index: item_index as u16,
         code: code as u16,
-        result: result as u8,
+        result: (outcome % (1 << 6)) as u8,
+        is_linked: outcome >> 6 != 0,
     }
 }
 
-/// Removes the chunks of `expired_periods`, and adds those of `records` that are in later periods.
-/// Reorders `records`.
-pub(super) fn write_records(
-    writer: &mut CheckpointWriter<'_>,
-    records: &mut [TransferRecord],
-    expired_periods: Range<u64>,
-) -> Result<(), CheckpointError> {
-    let previous = writer.get_previous();
-    for period in expired_periods.clone().take(RING_SIZE) {
-        get_period_group(period).remove_runs(writer, 0);
+/// Replaces `bytes` with the chunk of 1 to [`CHUNK_RECORDS`] `records`, whose ids ascend.
+pub(super) fn encode_chunk(records: &[TransferRecord], bytes: &mut Vec<u8>) {
+    let layout = RecordLayout::fit_rows(records.iter().map(convert_to_row));
+    bytes.clear();
+    bytes.extend_from_slice(layout.as_bytes());
+    for block in records.chunks(BLOCK_RECORDS) {
+        bytes.extend_from_slice(&block[0].id.to_le_bytes());
     }
-    // The ids within the window are distinct, so their order does not depend on the algorithm.
-    records.sort_unstable_by_key(|record| record.id);
-    let periods =
-        records.chunk_by(|first, second| get_id_period(first.id) == get_id_period(second.id));
-    for new_records in periods {
-        let period = get_id_period(new_records[0].id);
-        if period < expired_periods.end {
-            continue;
-        }
-        let group = get_period_group(period);
-        // Otherwise, what `previous` holds in this ring slot belongs to an expired period.
-        let is_previous_period = period - expired_periods.start < RING_SIZE as u64;
-        let run_sizes = if is_previous_period { group.list_run_sizes(previous) } else { vec![] };
-        let mut run = run_sizes.len();
-        if run >= UNMERGED_RUN_COUNT {
-            let new_size = size_of::<RecordLayout>() + new_records.len() * TYPICAL_RECORD_SIZE;
-            run = select_first_merged_run(&run_sizes, new_size, MAX_MERGE_SIZE);
-        }
-        if run == run_sizes.len() {
-            write_run(writer, group, run, new_records)?;
-            continue;
-        }
-        let mut merged_records = new_records.to_vec();
-        for (key, _) in previous.iter_chunks(group.get_keys_from(run)) {
-            let bytes = previous.read_chunk(key)?;
-            let directory = Directory::decode_prefix(key, bytes.len(), &bytes)?;
-            let rows = &bytes[directory.size..];
-            merged_records.extend(
-                (0..directory.layout.count_rows())
-                    .map(|index| convert_to_record(directory.layout.decode_row(rows, index))),
-            );
-        }
-        // The stable sort merges sorted sequences instead of sorting them again.
-        merged_records.sort_by_key(|record| record.id);
-        group.remove_runs(writer, run);
-        write_run(writer, group, run, &merged_records)?;
-    }
-    Ok(())
+    layout.encode_rows(records.iter().map(convert_to_row), bytes);
 }
 
-fn write_run(
-    writer: &mut CheckpointWriter<'_>,
-    group: Group,
-    run: usize,
-    records: &[TransferRecord],
+/// Appends the records of `bytes`, which is the chunk under `key`.
+pub(super) fn decode_chunk(
+    key: u128,
+    bytes: &[u8],
+    records: &mut Vec<TransferRecord>,
 ) -> Result<(), CheckpointError> {
-    let mut bytes = Vec::new();
-    for records in records.chunks(CHUNK_BLOCKS * BLOCK_RECORDS) {
-        let layout = RecordLayout::fit_rows(records.iter().map(convert_to_row));
-        bytes.clear();
-        bytes.extend_from_slice(layout.as_bytes());
-        for block in records.chunks(BLOCK_RECORDS) {
-            bytes.extend_from_slice(&block[0].id.to_le_bytes());
-        }
-        layout.encode_rows(records.iter().map(convert_to_row), &mut bytes);
-        writer.write_chunk(group.compose_key(run, records[records.len() - 1].id), &bytes)?;
-    }
+    let Directory { layout, size, .. } = Directory::decode_prefix(key, bytes.len(), bytes)?;
+    let rows = (0..layout.count_rows()).map(|index| layout.decode_row(&bytes[size..], index));
+    records.extend(rows.map(convert_to_record));
     Ok(())
 }
 
@@ -155,7 +155,7 @@ impl<'a> Directory<'a> {
             let block_count = layout.count_rows().div_ceil(BLOCK_RECORDS);
             let first_ids = remainder.as_chunks().0.get(..block_count)?;
             let size = size_of::<RecordLayout>() + size_of_val(first_ids);
-            let expected_size = size + layout.count_rows() * layout.get_row_size();
+            let expected_size = size + layout.locate_rows(0..layout.count_rows()).end;
             (chunk_size == expected_size).then_some(Self { layout, first_ids, size })
         });
         directory.ok_or_else(|| build_format_error(key))
@@ -181,16 +181,18 @@ struct BlockSearch<'a> {
     ids: &'a [u128],
 }
 
-/// Appends to `records` those of `checkpoint` that have one of `ids`, which ascend. It makes at most
+/// Returns the records of `checkpoint` that have one of `ids`, which ascend. It makes at most
 /// two calls to the store: one for the directories and one for the blocks.
 pub(in crate::ledger) fn find_records(
     checkpoint: &Checkpoint,
     ids: &[u128],
-    records: &mut Vec<TransferRecord>,
-) -> Result<(), CheckpointError> {
-    let chunk_searches = plan_chunk_searches(checkpoint, ids);
+) -> Result<Vec<TransferRecord>, CheckpointError> {
+    let (mut records, mut chunk_searches) = (Vec::new(), Vec::new());
+    for tier in Tier::ALL {
+        plan_chunk_searches(checkpoint, tier, ids, &mut chunk_searches);
+    }
     if chunk_searches.is_empty() {
-        return Ok(());
+        return Ok(records);
     }
     let directory_ranges: Vec<_> = (chunk_searches.iter())
         .map(|search| (search.key, 0..search.chunk_size.min(MAX_DIRECTORY_SIZE)))
@@ -209,29 +211,35 @@ pub(in crate::ledger) fn find_records(
         for blocks in blocks.chunk_by(|first, second| second - first <= 1) {
             let end_row = layout.count_rows().min((blocks[blocks.len() - 1] + 1) * BLOCK_RECORDS);
             let rows = blocks[0] * BLOCK_RECORDS..end_row;
-            let get_offset = |row: usize| directory.size + row * layout.get_row_size();
-            block_ranges.push((search.key, get_offset(rows.start)..get_offset(rows.end)));
+            let Range { start, end } = layout.locate_rows(rows.clone());
+            block_ranges.push((search.key, directory.size + start..directory.size + end));
             let ids = ids.split_off(..blocks.len()).expect("each id has a block");
             block_searches.push(BlockSearch { layout, row_count: rows.len(), ids });
         }
     }
     if !block_ranges.is_empty() {
         for (search, rows) in block_searches.iter().zip(checkpoint.read_ranges(&block_ranges)?) {
-            search.collect_records(&rows, records);
+            search.collect_records(&rows, &mut records);
         }
     }
-    Ok(())
+    Ok(records)
 }
 
-/// A ring slot of `checkpoint` may hold an expired period. Searching it finds nothing, because
+/// A ring slot of `checkpoint` may hold an expired group. Searching it finds nothing, because
 /// records have whole ids.
-fn plan_chunk_searches<'a>(checkpoint: &Checkpoint, ids: &'a [u128]) -> Vec<ChunkSearch<'a>> {
-    let mut searches = Vec::new();
-    for period_ids in ids.chunk_by(|&first, &second| get_id_period(first) == get_id_period(second))
+fn plan_chunk_searches<'a>(
+    checkpoint: &Checkpoint,
+    tier: Tier,
+    ids: &'a [u128],
+    searches: &mut Vec<ChunkSearch<'a>>,
+) {
+    let get_group_number = |id| tier.get_group_number(get_id_time_ms(id));
+    for group_ids in
+        ids.chunk_by(|&first, &second| get_group_number(first) == get_group_number(second))
     {
-        let group = get_period_group(get_id_period(period_ids[0]));
+        let group = tier.get_group(get_id_time_ms(group_ids[0]));
         for run in 0..group.list_run_sizes(checkpoint).len() {
-            let mut remaining_ids = period_ids;
+            let mut remaining_ids = group_ids;
             while let Some(&first_id) = remaining_ids.first()
                 && let Some((key, chunk_size)) =
                     checkpoint.iter_chunks(group.get_run_keys(run, first_id)).next()
@@ -244,12 +252,11 @@ fn plan_chunk_searches<'a>(checkpoint: &Checkpoint, ids: &'a [u128]) -> Vec<Chun
             }
         }
     }
-    searches
 }
 
 impl BlockSearch<'_> {
     fn collect_records(&self, rows: &[u8], records: &mut Vec<TransferRecord>) {
-        let decode_id = |index| self.layout.decode_row(rows, index)[0];
+        let decode_id = |index| convert_to_record(self.layout.decode_row(rows, index)).id;
         // The ids ascend, so each search starts where the previous one ended. Its step doubles, so a
         // repeated batch, whose records are adjacent, takes constant time per id.
         let mut start = 0;

@@ -2,13 +2,14 @@
 //!
 //! A snapshot never reads memory that `apply` changes. Account fields are append-only, and the
 //! records decided since the previous capture are both the new ids and a redo log of the totals.
-//! Capturing therefore only swaps a buffer, and the work that follows is proportional to the changes.
+//! Capturing therefore only seals those records, and the work that follows is proportional to the changes.
 //!
 //! Every chunk is a function of the previous checkpoint and those changes, so it is the same on every
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
 mod field_chunks;
 mod id_chunks;
+mod id_writer;
 mod packing;
 mod runs;
 mod total_chunks;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
 pub(super) use self::id_chunks::find_records;
+pub(super) use self::total_chunks::TotalWriter;
 use super::accounts::AccountFields;
 use super::history::{CapturedHistory, IdWindow};
 use super::{Counters, Ledger, LedgerLimits};
@@ -44,7 +46,7 @@ struct Header {
 pub(super) struct CaptureMark {
     checkpoint_count: u64,
     account_count: usize,
-    first_period: u64,
+    window_start_ms: u64,
 }
 
 struct LedgerSnapshot {
@@ -52,17 +54,21 @@ struct LedgerSnapshot {
     previous: CaptureMark,
     fields: SharedRows<AccountFields>,
     history: Arc<Mutex<CapturedHistory>>,
+    total_writer: Arc<Mutex<TotalWriter>>,
 }
 
 impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
-        let mut history = self.history.lock().map_err(CheckpointError::from_cause)?;
-        let CapturedHistory { window, new_records } = &mut *history;
+        let history = self.history.lock().map_err(CheckpointError::from_cause)?;
+        let mut total_writer = self.total_writer.lock().map_err(CheckpointError::from_cause)?;
+        let CapturedHistory { window, new_pages } = &*history;
+        let pages: Vec<_> =
+            new_pages.iter().flat_map(|pages| pages.iter().map(|page| &**page)).collect();
         let (previous, mark) = (self.previous, self.header.mark);
         writer.write_value(&(&self.header, window))?;
         field_chunks::write_fields(writer, &self.fields, previous.account_count)?;
-        total_chunks::write_totals(writer, new_records, mark.checkpoint_count)?;
-        id_chunks::write_records(writer, new_records, previous.first_period..mark.first_period)
+        total_writer.write_totals(writer, &pages, mark.account_count, mark.checkpoint_count)?;
+        id_writer::write_records(writer, &pages, previous.window_start_ms..mark.window_start_ms)
     }
 }
 
@@ -72,14 +78,15 @@ impl Ledger {
         let mark = CaptureMark {
             checkpoint_count: self.capture_mark.checkpoint_count + 1,
             account_count: fields.len(),
-            first_period: self.history.get_window().get_first_period(),
+            window_start_ms: self.history.get_window().start_ms,
         };
         let Self { limits, counters, .. } = *self;
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
             fields,
-            history: self.history.capture_changes(self.id_cache_size),
+            history: self.history.capture_changes(),
+            total_writer: Arc::clone(&self.total_writer),
         })
     }
 
@@ -103,7 +110,9 @@ impl Ledger {
             &self.hasher,
             |fields| field_chunks::read_fields(checkpoint, fields),
             |totals| total_chunks::read_totals(checkpoint, totals),
-        )
+        )?;
+        self.reserve_working_memory();
+        Ok(())
     }
 }
 

@@ -1,10 +1,10 @@
 //! The keys of the ledger's chunks, and the policy by which runs are merged.
 //!
-//! Totals and ids are each divided into *groups*: ranges of accounts, and periods of id time. A
+//! Totals and ids are each divided into *groups*: ranges of accounts, and of id time. A
 //! checkpoint adds one sorted *run* of chunks to each group that changed, and sometimes merges it with
 //! the group's latest runs. All of this structure is in the keys, so the manifest is the only catalog:
 //!
-//! | Bits | 4 | 15 | 17 | 92 |
+//! | Bits | 4 | 15, or 8 for sparse ids | 17 | 92, or 99 for sparse ids |
 //! |---|---|---|---|---|
 //! | Field | kind | group | run | suffix |
 
@@ -12,52 +12,59 @@ use std::ops::RangeInclusive;
 
 use vsrlog::{Checkpoint, CheckpointWriter};
 
-pub(super) const GROUP_BITS: u32 = 15;
+const KIND_SHIFT: u32 = 124;
 const RUN_BITS: u32 = 17;
-pub(super) const SUFFIX_BITS: u32 = 92;
-const SUFFIX_MASK: u128 = (1 << SUFFIX_BITS) - 1;
+const DEFAULT_SUFFIX_BITS: u32 = 92;
 
 #[derive(Clone, Copy)]
 pub(super) enum ChunkKind {
     Fields = 1,
     Totals = 2,
-    Ids = 3,
+    DenseIds = 3,
+    SparseIds = 4,
 }
 
 /// The chunks of one kind and group. Its runs are numbered from 0, oldest first, without gaps.
 #[derive(Clone, Copy)]
 pub(super) struct Group {
     first_key: u128,
+    suffix_bits: u32,
 }
 
 impl Group {
-    pub(super) fn new(kind: ChunkKind, index: usize) -> Self {
-        assert!(index < 1 << GROUP_BITS, "group index {index} exceeds {GROUP_BITS} bits");
-        let prefix = (kind as u128) << GROUP_BITS | index as u128;
-        Self { first_key: prefix << (RUN_BITS + SUFFIX_BITS) }
+    pub(super) fn new(kind: ChunkKind, index: u64) -> Self {
+        Self::with_suffix_bits(kind, index, DEFAULT_SUFFIX_BITS)
     }
 
-    /// Returns the key for the low [`SUFFIX_BITS`] of `suffix`.
+    pub(super) fn with_suffix_bits(kind: ChunkKind, index: u64, suffix_bits: u32) -> Self {
+        let group_bits = KIND_SHIFT - RUN_BITS - suffix_bits;
+        assert!(index < 1 << group_bits, "group index {index} exceeds {group_bits} bits");
+        let first_key =
+            (kind as u128) << KIND_SHIFT | u128::from(index) << (RUN_BITS + suffix_bits);
+        Self { first_key, suffix_bits }
+    }
+
+    /// Returns the key for as many low bits of `suffix` as it has room for.
     pub(super) fn compose_key(self, run: usize, suffix: u128) -> u128 {
         assert!(run < 1 << RUN_BITS, "run number {run} exceeds {RUN_BITS} bits");
-        self.first_key | (run as u128) << SUFFIX_BITS | suffix & SUFFIX_MASK
+        self.first_key | (run as u128) << self.suffix_bits | suffix & ((1 << self.suffix_bits) - 1)
     }
 
     /// Returns the keys of `run` from `first_suffix` on.
     pub(super) fn get_run_keys(self, run: usize, first_suffix: u128) -> RangeInclusive<u128> {
-        self.compose_key(run, first_suffix)..=self.compose_key(run, SUFFIX_MASK)
+        self.compose_key(run, first_suffix)..=self.compose_key(run, u128::MAX)
     }
 
     /// Returns the keys of `first_run` and of all later runs.
     pub(super) fn get_keys_from(self, first_run: usize) -> RangeInclusive<u128> {
-        self.compose_key(first_run, 0)..=self.compose_key((1 << RUN_BITS) - 1, SUFFIX_MASK)
+        self.compose_key(first_run, 0)..=self.compose_key((1 << RUN_BITS) - 1, u128::MAX)
     }
 
     /// Returns the size in bytes of each run.
     pub(super) fn list_run_sizes(self, checkpoint: &Checkpoint) -> Vec<usize> {
         let mut sizes = Vec::new();
         for (key, size) in checkpoint.iter_chunks(self.get_keys_from(0)) {
-            let run = ((key - self.first_key) >> SUFFIX_BITS) as usize;
+            let run = ((key - self.first_key) >> self.suffix_bits) as usize;
             sizes.resize(run + 1, 0);
             sizes[run] += size;
         }

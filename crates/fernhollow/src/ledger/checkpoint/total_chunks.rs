@@ -1,68 +1,191 @@
-//! The accounts' totals, as runs of increments. An account's totals are the sum of its increments.
+//! The accounts' totals, as runs of increments. A total is the sum of its increments.
 //!
-//! A run lists, in row order, only the accounts that changed: the distance from the previous row, and
-//! the increments of the debits and the credits, as `postcard` variable-length integers. That byte
-//! sequence is cut into chunks.
+//! The totals of a group are numbered: the debits and then the credits of each account. A run lists, in
+//! that order, only the totals that changed: the distance from the previous number, and the two halves
+//! of the increment. These rows are packed in blocks, and that byte sequence is cut into chunks.
+
+use std::io;
 
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 use zerocopy::FromZeros;
 
+use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
 use super::{build_format_error, load_slices};
-use crate::ledger::accounts::{AccountRow, Totals};
-use crate::ledger::history::TransferRecord;
+use crate::ledger::accounts::Totals;
+use crate::ledger::history::RecordPage;
 use crate::results::TransferResult;
+use crate::table::{Column, prefetch};
 
 const GROUP_ACCOUNTS: usize = 1 << 18;
+const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
+/// A large increment widens only the rows of its block.
+const BLOCK_ROWS: usize = 256;
 /// A group merges at only one checkpoint in this many, and the groups take turns. Under uniform load
 /// they would otherwise all merge at once, and no chunk of totals would survive that checkpoint.
 const MERGE_STRIDE: u64 = 8;
 /// A group with this many runs merges out of turn: it may never change at its turn.
 const MAX_RUN_COUNT: usize = 40;
+/// The postings for which address space is reserved: two for each record that memory can hold.
+const MAX_POSTING_COUNT: usize = 1 << 32;
+/// How many postings ahead of an addition its sum is prefetched.
+const PREFETCH_DISTANCE: usize = 16;
+
+type IncrementLayout = Layout<3>;
 
 /// One side of a successful transfer.
+#[derive(Clone, Copy, FromZeros)]
+#[repr(C, packed(4))]
 struct Posting {
-    row: AccountRow,
-    is_debit: bool,
+    /// The number of the total in its group.
+    number: u32,
     amount: u64,
 }
 
-/// Adds the successful transfers among `records` to the totals.
-pub(super) fn write_totals(
-    writer: &mut CheckpointWriter<'_>,
-    records: &[TransferRecord],
-    checkpoint_count: u64,
-) -> Result<(), CheckpointError> {
-    let previous = writer.get_previous();
-    let mut merged_totals = Vec::new();
-    for (index, mut postings) in group_postings(records).into_iter().enumerate() {
-        if postings.is_empty() {
-            continue;
-        }
-        postings.sort_unstable_by_key(|posting| posting.row);
-        let accounts = postings.chunk_by(|first, second| first.row == second.row);
-        let mut bytes = encode_run(accounts.map(sum_postings));
+/// Writes the totals of each checkpoint. It keeps its buffers, so that it touches no fresh memory.
+pub(in crate::ledger) struct TotalWriter {
+    /// Ordered by group.
+    postings: Column<Posting>,
+    increments: Increments,
+}
 
-        let group = Group::new(ChunkKind::Totals, index);
-        let run_sizes = group.list_run_sizes(previous);
-        let mut run = run_sizes.len();
-        if (checkpoint_count + index as u64).is_multiple_of(MERGE_STRIDE) || run >= MAX_RUN_COUNT {
-            run = select_first_merged_run(&run_sizes, bytes.len(), usize::MAX);
+/// The sums of the increments of one group.
+#[derive(Default)]
+struct Increments {
+    sums: Vec<u128>,
+    /// A bit for each of `sums` that is not zero.
+    changed_bits: Vec<u64>,
+}
+
+impl TotalWriter {
+    pub(in crate::ledger) fn new() -> io::Result<Self> {
+        Ok(Self { postings: Column::new(MAX_POSTING_COUNT)?, increments: Increments::default() })
+    }
+
+    /// Commits the memory for a checkpoint of `record_count` records in the background.
+    pub(in crate::ledger) fn reserve_memory(&self, record_count: usize) {
+        self.postings.reserve_memory(2 * record_count);
+    }
+
+    /// Adds the successful transfers in `pages` to the totals of `account_count` accounts.
+    pub(super) fn write_totals(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        pages: &[&RecordPage],
+        account_count: usize,
+        checkpoint_count: u64,
+    ) -> Result<(), CheckpointError> {
+        let previous = writer.get_previous();
+        let group_ends = self.group_postings(pages, account_count.div_ceil(GROUP_ACCOUNTS));
+        let (increments, mut bytes, mut start) = (&mut self.increments, Vec::new(), 0);
+        increments.sums.resize(GROUP_TOTALS.min(2 * account_count), 0);
+        increments.changed_bits.resize(increments.sums.len().div_ceil(64), 0);
+        // An earlier attempt may have failed during a merge.
+        increments.take_run(&mut bytes);
+        for (index, end) in group_ends.into_iter().enumerate() {
+            let postings = &self.postings[std::mem::replace(&mut start, end)..end];
+            if postings.is_empty() {
+                continue;
+            }
+            increments.add_postings(postings);
+            increments.take_run(&mut bytes);
+
+            let group = Group::new(ChunkKind::Totals, index as u64);
+            let run_sizes = group.list_run_sizes(previous);
+            let mut run = run_sizes.len();
+            if (checkpoint_count + index as u64).is_multiple_of(MERGE_STRIDE)
+                || run >= MAX_RUN_COUNT
+            {
+                run = select_first_merged_run(&run_sizes, bytes.len(), usize::MAX);
+            }
+            if run < run_sizes.len() {
+                let mut add_increment = |number, amount| increments.add_increment(number, amount);
+                decode_run(&bytes, &mut add_increment).expect("the run was encoded above");
+                decode_stored_runs(previous, group, run, add_increment)?;
+                increments.take_run(&mut bytes);
+                group.remove_runs(writer, run);
+            }
+            for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+                writer.write_chunk(group.compose_key(run, suffix), chunk)?;
+            }
         }
-        if run < run_sizes.len() {
-            merged_totals.clear();
-            merged_totals.resize(GROUP_ACCOUNTS, Totals::new_zeroed());
-            add_run(&bytes, &mut merged_totals).expect("the run was encoded above");
-            add_stored_runs(previous, group, run, &mut merged_totals)?;
-            let increments = merged_totals.iter().copied().enumerate();
-            bytes = encode_run(increments.filter(|(_, totals)| totals.debits | totals.credits > 0));
-            group.remove_runs(writer, run);
+        Ok(())
+    }
+
+    /// Fills `postings` by a counting sort, and returns the end of each group in it.
+    fn group_postings(&mut self, pages: &[&RecordPage], group_count: usize) -> Vec<usize> {
+        let mut offsets = vec![0; group_count];
+        visit_postings(pages, |group_index, _| offsets[group_index] += 1);
+        let mut posting_count = 0;
+        for offset in &mut offsets {
+            posting_count += std::mem::replace(offset, posting_count);
         }
-        for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-            writer.write_chunk(group.compose_key(run, suffix), chunk)?;
+        self.postings.clear_rows();
+        let postings = self.postings.append_rows(posting_count);
+        visit_postings(pages, |group_index, posting| {
+            let offset = offsets[group_index];
+            postings[offset] = posting;
+            // There are more groups than the processor has prefetch streams.
+            prefetch(postings.as_ptr().wrapping_add(offset + PREFETCH_DISTANCE));
+            offsets[group_index] += 1;
+        });
+        offsets
+    }
+}
+
+/// Calls `visit` with the group index and the posting of each side of each successful transfer.
+#[inline(always)]
+fn visit_postings(pages: &[&RecordPage], mut visit: impl FnMut(usize, Posting)) {
+    for page in pages {
+        for record in (0..page.count_records()).map(|index| page.get_record(index)) {
+            if record.result == TransferResult::Ok as u8 {
+                for (side, row) in (0..2).zip(record.rows) {
+                    let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
+                    visit(row as usize / GROUP_ACCOUNTS, Posting { number, amount: record.amount });
+                }
+            }
         }
     }
-    Ok(())
+}
+
+impl Increments {
+    fn add_postings(&mut self, postings: &[Posting]) {
+        for (index, &Posting { number, amount }) in postings.iter().enumerate() {
+            if let Some(later) = postings.get(index + PREFETCH_DISTANCE) {
+                prefetch(self.sums.as_ptr().wrapping_add(later.number as usize));
+            }
+            self.add_increment(number as usize, amount.into()).expect("the account exists");
+        }
+    }
+
+    /// Returns `None` if there is no such total, or if it overflows.
+    #[inline(always)]
+    fn add_increment(&mut self, number: usize, amount: u128) -> Option<()> {
+        let sum = self.sums.get_mut(number)?;
+        *sum = sum.checked_add(amount)?;
+        self.changed_bits[number / 64] |= 1 << (number % 64);
+        Some(())
+    }
+
+    /// Replaces `bytes` with the run of the sums, and sets them to zero.
+    fn take_run(&mut self, bytes: &mut Vec<u8>) {
+        bytes.clear();
+        let (mut block, mut previous_number) = (Vec::with_capacity(BLOCK_ROWS + 64), 0);
+        let word_count = self.changed_bits.len();
+        for (word_index, word) in self.changed_bits.iter_mut().enumerate() {
+            while *word != 0 {
+                let number = 64 * word_index + word.trailing_zeros() as usize;
+                *word &= *word - 1;
+                let sum = std::mem::take(&mut self.sums[number]);
+                block.push([(number - previous_number) as u64, sum as u64, (sum >> 64) as u64]);
+                previous_number = number;
+            }
+            if block.len() >= BLOCK_ROWS || (word_index + 1 == word_count && !block.is_empty()) {
+                IncrementLayout::pack_rows(block.iter().copied(), bytes);
+                block.clear();
+            }
+        }
+    }
 }
 
 pub(super) fn read_totals(
@@ -72,67 +195,37 @@ pub(super) fn read_totals(
     load_slices(totals, GROUP_ACCOUNTS, |index, totals| {
         // This also faults in the rows that have no increments, which `apply` would otherwise do.
         totals.zero();
-        add_stored_runs(checkpoint, Group::new(ChunkKind::Totals, index), 0, totals)
+        let group = Group::new(ChunkKind::Totals, index as u64);
+        decode_stored_runs(checkpoint, group, 0, |number, amount| {
+            let Totals { debits, credits } = totals.get_mut(number / 2)?;
+            let total = if number % 2 == 0 { debits } else { credits };
+            total.checked_add(amount).map(|sum| *total = sum)
+        })
     })
 }
 
-/// Returns the postings of each group.
-fn group_postings(records: &[TransferRecord]) -> Vec<Vec<Posting>> {
-    let mut groups: Vec<Vec<Posting>> = Vec::new();
-    for record in records.iter().filter(|record| record.result == TransferResult::Ok as u8) {
-        for (row, is_debit) in [(record.debit_row, true), (record.credit_row, false)] {
-            let index = row as usize / GROUP_ACCOUNTS;
-            if index >= groups.len() {
-                groups.resize_with(index + 1, Vec::new);
-            }
-            groups[index].push(Posting { row, is_debit, amount: record.amount });
-        }
-    }
-    groups
-}
-
-/// Returns the offset of one account in its group, and the sums of its `postings`.
-fn sum_postings(postings: &[Posting]) -> (usize, Totals) {
-    let mut totals = Totals::new_zeroed();
-    for posting in postings {
-        let total = if posting.is_debit { &mut totals.debits } else { &mut totals.credits };
-        *total += u128::from(posting.amount);
-    }
-    (postings[0].row as usize % GROUP_ACCOUNTS, totals)
-}
-
-/// Encodes `increments`, whose offsets ascend.
-fn encode_run(increments: impl Iterator<Item = (usize, Totals)>) -> Vec<u8> {
-    let (mut bytes, mut previous_offset) = (Vec::new(), 0);
-    for (offset, Totals { debits, credits }) in increments {
-        let increment = ((offset - previous_offset) as u32, debits, credits);
-        bytes = postcard::to_extend(&increment, bytes).expect("integers can be serialized");
-        previous_offset = offset;
-    }
-    bytes
-}
-
-/// Adds a run to the `totals` of its group. Returns `None` if `bytes` is not a run of that group.
-fn add_run(mut bytes: &[u8], totals: &mut [Totals]) -> Option<()> {
-    let mut offset = 0;
+/// Passes each number and increment of a run to `add_increment`. Returns `None` if that does, or if
+/// `bytes` is not a run.
+fn decode_run(
+    mut bytes: &[u8],
+    add_increment: &mut impl FnMut(usize, u128) -> Option<()>,
+) -> Option<()> {
+    let mut number = 0_usize;
     while !bytes.is_empty() {
-        let ((distance, debits, credits), remainder) =
-            postcard::take_from_bytes::<(u32, u128, u128)>(bytes).ok()?;
-        bytes = remainder;
-        offset += distance as usize;
-        let account = totals.get_mut(offset)?;
-        account.debits = account.debits.checked_add(debits)?;
-        account.credits = account.credits.checked_add(credits)?;
+        for [distance, low, high] in IncrementLayout::unpack_rows(&mut bytes)? {
+            number = number.checked_add(distance as usize)?;
+            add_increment(number, u128::from(high) << 64 | u128::from(low))?;
+        }
     }
     Some(())
 }
 
-/// Adds `first_run` and all later runs of `group` to its `totals`.
-fn add_stored_runs(
+/// Decodes `first_run` and all later runs of `group`.
+fn decode_stored_runs(
     checkpoint: &Checkpoint,
     group: Group,
     first_run: usize,
-    totals: &mut [Totals],
+    mut add_increment: impl FnMut(usize, u128) -> Option<()>,
 ) -> Result<(), CheckpointError> {
     let mut bytes = Vec::new();
     for run in first_run..group.list_run_sizes(checkpoint).len() {
@@ -140,7 +233,8 @@ fn add_stored_runs(
         for (key, _) in checkpoint.iter_chunks(group.get_run_keys(run, 0)) {
             bytes.extend_from_slice(&checkpoint.read_chunk(key)?);
         }
-        add_run(&bytes, totals).ok_or_else(|| build_format_error(group.compose_key(run, 0)))?;
+        decode_run(&bytes, &mut add_increment)
+            .ok_or_else(|| build_format_error(group.compose_key(run, 0)))?;
     }
     Ok(())
 }

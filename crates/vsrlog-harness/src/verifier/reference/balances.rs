@@ -14,6 +14,21 @@ impl Row for AccountState {
     }
 }
 
+#[derive(Clone, Copy)]
+enum ChainOutcome {
+    Succeeded,
+    /// No transfer was executed, and each new one has this result.
+    Refused(TransferResult),
+    Failed {
+        item_index: usize,
+        result: TransferResult,
+    },
+}
+
+fn is_linked(transfer: &Transfer) -> bool {
+    transfer.flags & Transfer::LINKED != 0
+}
+
 #[derive(Default)]
 pub(in crate::verifier) struct Balances {
     accounts: IdTable<AccountState>,
@@ -49,13 +64,14 @@ impl Balances {
             Batch::Transfers(transfers) => {
                 self.batch_count += 1;
                 self.transfer_count += transfers.len() as u64;
-                let class_groups = classes.chunks(PREFETCH_ITEM_COUNT);
-                for (group, classes) in transfers.chunks(PREFETCH_ITEM_COUNT).zip(class_groups) {
-                    self.prefetch_accounts(group.iter());
-                    let items = group.iter().zip(classes);
-                    result_codes.extend(
-                        items.map(|(item, &class)| self.create_transfer(item, class) as u8),
-                    );
+                let (mut start, mut prefetched_count) = (0, 0);
+                for chain in transfers.chunk_by(|transfer, _| is_linked(transfer)) {
+                    if start >= prefetched_count {
+                        self.prefetch_accounts(transfers[start..].iter().take(PREFETCH_ITEM_COUNT));
+                        prefetched_count = start + PREFETCH_ITEM_COUNT;
+                    }
+                    self.apply_chain(chain, &classes[start..][..chain.len()], result_codes);
+                    start += chain.len();
                 }
             }
         }
@@ -114,7 +130,53 @@ impl Balances {
         }
     }
 
-    fn create_transfer(&mut self, transfer: &Transfer, class: IdClass) -> TransferResult {
+    /// A transfer outside any chain follows the same rules as a chain of one.
+    fn apply_chain(&mut self, chain: &[Transfer], classes: &[IdClass], result_codes: &mut Vec<u8>) {
+        let outcome = if chain.last().is_some_and(is_linked) {
+            ChainOutcome::Refused(TransferResult::LinkedChainOpen)
+        } else if classes.iter().any(|class| !matches!(class, IdClass::New { .. })) {
+            ChainOutcome::Refused(TransferResult::LinkedTransferFailed)
+        } else {
+            self.execute_chain(chain)
+        };
+        for (index, &class) in classes.iter().enumerate() {
+            let result_if_new = match outcome {
+                ChainOutcome::Succeeded => TransferResult::Ok,
+                ChainOutcome::Refused(result) => result,
+                ChainOutcome::Failed { item_index, result } if item_index == index => result,
+                ChainOutcome::Failed { .. } => TransferResult::LinkedTransferFailed,
+            };
+            result_codes.push(self.conclude_transfer(class, result_if_new) as u8);
+        }
+    }
+
+    fn execute_chain(&mut self, chain: &[Transfer]) -> ChainOutcome {
+        for (item_index, transfer) in chain.iter().enumerate() {
+            let result = self.move_money(transfer);
+            if result != TransferResult::Ok {
+                chain[..item_index].iter().for_each(|earlier| self.revert_transfer(earlier));
+                return ChainOutcome::Failed { item_index, result };
+            }
+        }
+        ChainOutcome::Succeeded
+    }
+
+    fn revert_transfer(&mut self, transfer: &Transfer) {
+        let [debit_index, credit_index] = [transfer.debit_account_id, transfer.credit_account_id]
+            .map(|id| self.accounts.find_index(id).expect("the transfer succeeded"));
+        let amount = u128::from(transfer.amount);
+        self.total_debits -= amount;
+        self.accounts.get_row_mut(debit_index).debits -= amount;
+        self.accounts.get_row_mut(credit_index).credits -= amount;
+        self.ok_transfer_count -= 1;
+    }
+
+    /// Returns the result of a transfer, and remembers it if its id is new.
+    fn conclude_transfer(
+        &mut self,
+        class: IdClass,
+        result_if_new: TransferResult,
+    ) -> TransferResult {
         match class {
             IdClass::OutOfWindow => TransferResult::IdOutOfWindow,
             IdClass::Repeated { period_number, id_number, has_equal_fields } => {
@@ -130,15 +192,15 @@ impl Balances {
                 if period_number as usize == self.first_successes.len() {
                     self.first_successes.push(Vec::new());
                 }
-                let result = self.move_money(transfer);
-                self.first_successes[period_number as usize].push(result == TransferResult::Ok);
-                result
+                self.first_successes[period_number as usize]
+                    .push(result_if_new == TransferResult::Ok);
+                result_if_new
             }
         }
     }
 
     fn move_money(&mut self, transfer: &Transfer) -> TransferResult {
-        if transfer.flags != 0 {
+        if transfer.flags & !Transfer::LINKED != 0 {
             return TransferResult::ReservedFlag;
         }
         if transfer.debit_account_id == transfer.credit_account_id {

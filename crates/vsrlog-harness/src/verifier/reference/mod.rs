@@ -117,7 +117,7 @@ mod tests {
         use TransferResult::*;
         let mut ledger = create_ledger(ID_BUDGET);
         let cases = [
-            (8, 8, 0, 1, ReservedFlag),
+            (8, 8, 0, 2, ReservedFlag),
             (8, 8, 0, 0, AccountsMustBeDifferent),
             (8, 9, 0, 0, AmountMustNotBeZero),
             (8, 9, 5, 0, DebitAccountNotFound),

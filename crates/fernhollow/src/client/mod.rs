@@ -1,16 +1,26 @@
-//! The typed client: one batch per request, over a [`vsrlog::Client`].
+//! The typed client, over a [`vsrlog::Client`].
 //!
 //! A call starts when its method is called, from any thread, and not when its future is polled. The
 //! writes of one client execute in the order of the calls.
 
-use bytes::Bytes;
-use vsrlog::{Call, Client, ClientError, Config, Execution, OpNumber, ReplicaId};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+mod export;
+mod old_ids;
+mod writer;
 
+use std::pin::Pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vsrlog::{Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
+use zerocopy::{FromBytes, Immutable};
+
+pub use self::export::{ExportedTransfer, TransferExport};
+use self::old_ids::split_old_ids;
+use self::writer::{PendingWrite, WriteReply, Writer};
 use crate::records::{Account, AccountState, Summary, Transfer, TransferState};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, decode_reply, decode_results,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, decode_reply, decode_result_range,
     encode_request, encode_transfers,
 };
 
@@ -29,6 +39,16 @@ pub enum LedgerError {
     /// The reply has no items.
     #[error(transparent)]
     Reply(#[from] ReplyError),
+    /// A past balance depends on a transfer whose result the ledger has forgotten.
+    #[error(
+        "the result of transfer {id} in op {op} is unknown, because the id has left the id window"
+    )]
+    OutcomeExpired {
+        /// The op of the transfer.
+        op: OpNumber,
+        /// Its id.
+        id: u128,
+    },
 }
 
 impl LedgerError {
@@ -36,7 +56,9 @@ impl LedgerError {
     /// transfers again is still safe, because an id takes effect at most once.
     pub fn get_execution(&self) -> Execution {
         match self {
-            Self::BatchSize { .. } | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
+            Self::BatchSize { .. }
+            | Self::OutcomeExpired { .. }
+            | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::Client(error) => error.get_execution(),
             Self::Reply(ReplyError::Malformed { .. }) => Execution::Unknown,
         }
@@ -49,6 +71,8 @@ impl LedgerError {
 pub struct BatchReply<T> {
     /// The op number of a write. For a read, the last op that the answering replica had applied.
     pub op: OpNumber,
+    /// The index of the batch's first item in its op, which is not 0 if calls were coalesced.
+    pub first_item_index: u32,
     /// The log time and the id window at `op`.
     pub time: LedgerTime,
     /// One result for each item of the batch, in the same order.
@@ -78,7 +102,8 @@ pub struct WriteBatch<R> {
 impl WriteBatch<AccountResult> {
     /// Encodes a batch that creates `accounts`.
     pub fn from_accounts(accounts: &[Account]) -> Result<Self, LedgerError> {
-        let body = encode_batch(Operation::CreateAccounts, accounts)?;
+        check_batch_size(accounts.len())?;
+        let body = encode_request(Operation::CreateAccounts, accounts).into();
         Ok(Self { body, item_count: accounts.len(), decode_result: AccountResult::from_code })
     }
 }
@@ -96,6 +121,7 @@ impl WriteBatch<TransferResult> {
 #[derive(Clone, Debug)]
 pub struct LedgerClient {
     client: Client,
+    writer: Arc<Writer>,
     read_replica: Option<ReplicaId>,
 }
 
@@ -107,7 +133,7 @@ impl LedgerClient {
 
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
-        Self { client, read_replica: None }
+        Self { writer: Arc::new(Writer::new(client.clone())), client, read_replica: None }
     }
 
     /// Returns the underlying client, which reports the replicas' status and closes the session.
@@ -118,7 +144,7 @@ impl LedgerClient {
     /// Returns a clone whose reads only `replica` answers, or any replica for `None`. Reads are
     /// linearizable in both cases.
     pub fn with_read_replica(&self, replica: Option<ReplicaId>) -> Self {
-        Self { client: self.client.clone(), read_replica: replica }
+        Self { read_replica: replica, ..self.clone() }
     }
 
     /// Creates 1 to [`MAX_BATCH_SIZE`] accounts.
@@ -130,27 +156,27 @@ impl LedgerClient {
         async { reply?.await }
     }
 
-    /// Executes 1 to [`MAX_BATCH_SIZE`] transfers, one after another.
+    /// Executes 1 to [`MAX_BATCH_SIZE`] transfers, one after another, in one op.
+    ///
+    /// Concurrent calls share an op, but an idle client adds no delay. If the ids are old and scattered
+    /// in time, the replicas first load them in small steps, which delays this client's writes, and not
+    /// those of others.
     pub fn create_transfers(
         &self,
         transfers: &[Transfer],
     ) -> impl Future<Output = Result<BatchReply<TransferResult>, LedgerError>> + Send + use<> {
-        let reply = WriteBatch::from_transfers(transfers).map(|batch| self.submit_batch(batch));
-        async { reply?.await }
+        let item_count = transfers.len();
+        let write = check_batch_size(item_count).map(|()| self.writer.submit_transfers(transfers));
+        async move { receive_results(write?, item_count, TransferResult::from_code).await }
     }
 
-    /// Submits a batch that was encoded earlier.
-    pub fn submit_batch<R: Clone + Send>(
+    /// Submits a batch that was encoded earlier, as exactly one request.
+    pub fn submit_batch<R: Send>(
         &self,
         batch: WriteBatch<R>,
     ) -> impl Future<Output = Result<BatchReply<R>, LedgerError>> + Send + use<R> {
-        let WriteBatch { body, item_count, decode_result } = batch;
-        let call = self.client.submit(body);
-        async move {
-            let reply = call.await?;
-            let (time, results) = decode_results(&reply.body, item_count, decode_result)?;
-            Ok(BatchReply { op: reply.op, time, results })
-        }
+        let write = self.writer.submit_request(batch.body, Vec::new());
+        receive_results(write, batch.item_count, batch.decode_result)
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`] accounts at one op. An unknown id yields `None`.
@@ -159,37 +185,78 @@ impl LedgerClient {
         ids: &[u128],
     ) -> impl Future<Output = Result<BatchReply<Option<AccountState>>, LedgerError>> + Send + use<>
     {
-        let call = encode_batch(Operation::LookupAccounts, ids).map(|query| self.start_read(query));
-        receive_reply(call, ids.len(), |state: AccountState| {
-            Some((state.account.id != 0).then_some(state))
-        })
+        let reply = check_batch_size(ids.len())
+            .map(|()| self.read_items(Operation::LookupAccounts, ids, None, convert_account_state));
+        async { reply?.await }
     }
 
     /// Reads the op number and the first result of 1 to [`MAX_BATCH_SIZE`] transfer ids.
+    ///
+    /// Ids that are old and scattered in time are read in several steps, of which the reply describes
+    /// the last.
     pub fn lookup_transfers(
         &self,
         ids: &[u128],
     ) -> impl Future<Output = Result<BatchReply<TransferState>, LedgerError>> + Send + use<> {
-        let call =
-            encode_batch(Operation::LookupTransfers, ids).map(|query| self.start_read(query));
-        receive_reply(call, ids.len(), TransferState::from_bytes)
+        let reply = check_batch_size(ids.len()).map(|()| self.read_transfers(ids, None));
+        async { reply?.await }
     }
 
     /// Reads the ledger's counters and its balance digest.
     pub fn get_summary(
         &self,
     ) -> impl Future<Output = Result<SummaryReply, LedgerError>> + Send + use<> {
-        let call = self.start_read(encode_request::<u8>(Operation::GetSummary, &[]).into());
+        let reply = self.read_items(Operation::GetSummary, &[], None, Some);
         async {
-            let BatchReply { op, time, results } = receive_reply(Ok(call), 1, Some).await?;
+            let BatchReply { op, time, results, .. } = reply.await?;
             Ok(SummaryReply { op, time, summary: results[0] })
         }
     }
 
-    fn start_read(&self, query: Bytes) -> Call {
-        match self.read_replica {
-            Some(replica) => self.client.read_from(replica, query),
-            None => self.client.read(query),
+    /// Reads the parts of `ids`, of which there is at least one, in turn.
+    fn read_transfers(
+        &self,
+        ids: &[u128],
+        min_op: Option<OpNumber>,
+    ) -> impl Future<Output = Result<BatchReply<TransferState>, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        let read_part = move |ids: &[u128]| {
+            client.read_items(Operation::LookupTransfers, ids, min_op, TransferState::from_bytes)
+        };
+        let parts: Vec<_> =
+            split_old_ids(ids, |&id| id).into_iter().map(<[u128]>::to_vec).collect();
+        let first_reply = read_part(&parts[0]);
+        async move {
+            let mut reply = first_reply.await?;
+            for part in &parts[1..] {
+                let BatchReply { op, time, results, .. } = read_part(part).await?;
+                (reply.op, reply.time) = (op, time);
+                reply.results.extend(results);
+            }
+            Ok(reply)
+        }
+    }
+
+    /// Starts a read that is linearizable, or else of any state that includes `min_op`.
+    fn read_items<T: FromBytes + Immutable + Copy, U>(
+        &self,
+        operation: Operation,
+        ids: &[u128],
+        min_op: Option<OpNumber>,
+        convert_item: fn(T) -> Option<U>,
+    ) -> impl Future<Output = Result<BatchReply<U>, LedgerError>> + Send + use<T, U> {
+        // The reply to a query without ids is one summary.
+        let (query, item_count) = (encode_request(operation, ids), ids.len().max(1));
+        let call: Pin<Box<dyn Future<Output = Result<Reply, ClientError>> + Send>> =
+            match (min_op, self.read_replica) {
+                (Some(min_op), replica) => Box::pin(self.client.read_at(replica, min_op, query)),
+                (None, Some(replica)) => Box::pin(self.client.read_from(replica, query)),
+                (None, None) => Box::pin(self.client.read(query)),
+            };
+        async move {
+            let reply = call.await?;
+            let (time, results) = decode_reply(&reply.body, item_count, convert_item)?;
+            Ok(BatchReply { op: reply.op, first_item_index: 0, time, results })
         }
     }
 }
@@ -201,20 +268,19 @@ fn check_batch_size(item_count: usize) -> Result<(), LedgerError> {
     }
 }
 
-fn encode_batch<T: IntoBytes + Immutable>(
-    operation: Operation,
-    items: &[T],
-) -> Result<Bytes, LedgerError> {
-    check_batch_size(items.len())?;
-    Ok(encode_request(operation, items).into())
+fn convert_account_state(state: AccountState) -> Option<Option<AccountState>> {
+    Some((state.account.id != 0).then_some(state))
 }
 
-async fn receive_reply<T: FromBytes + Immutable + Copy, U>(
-    call: Result<Call, LedgerError>,
+async fn receive_results<R>(
+    write: PendingWrite,
     item_count: usize,
-    convert_item: impl Fn(T) -> Option<U>,
-) -> Result<BatchReply<U>, LedgerError> {
-    let reply = call?.await?;
-    let (time, results) = decode_reply(&reply.body, item_count, convert_item)?;
-    Ok(BatchReply { op: reply.op, time, results })
+    decode_result: fn(u8) -> Option<R>,
+) -> Result<BatchReply<R>, LedgerError> {
+    let WriteReply { op, body, request_item_count, item_indexes } =
+        write.receive_reply(item_count).await?;
+    let first_item_index = item_indexes.start as u32;
+    let (time, results) =
+        decode_result_range(&body, request_item_count, item_indexes, decode_result)?;
+    Ok(BatchReply { op, first_item_index, time, results })
 }

@@ -1,0 +1,174 @@
+//! Submits the writes of a client in the order of their calls.
+//!
+//! Small batches of transfers are coalesced. A batch of scattered old ids is preceded by
+//! `prefetch_transfers` requests, one at a time, between which the replicas serve other clients. A
+//! thread waits for those, and later writes wait in its backlog.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vsrlog::{
+    Call, CallError, Client, ClientError, CoalescedCall, Coalescer, Execution, OpNumber, Wait,
+};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::old_ids::split_old_ids;
+use crate::records::Transfer;
+use crate::wire::{Operation, compute_max_batch_size, encode_request, encode_transfers};
+
+/// A larger batch gains little from company, and is encoded without a copy.
+const MAX_COALESCED_BATCH_SIZE: usize = 1_000;
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+
+#[derive(Debug)]
+pub(super) struct Writer {
+    coalescer: Coalescer,
+    max_coalesced_size: usize,
+    /// It exists while its thread runs.
+    backlog: Mutex<Option<Backlog>>,
+}
+
+#[derive(Debug, Default)]
+struct Backlog {
+    writes: VecDeque<WaitingWrite>,
+    size: usize,
+}
+
+#[derive(Debug)]
+struct WaitingWrite {
+    prefetch_requests: Vec<Vec<u8>>,
+    request: Bytes,
+    call_sender: oneshot::Sender<Call>,
+}
+
+/// A write that has its position in the order of the client's writes.
+pub(super) enum PendingWrite {
+    Coalesced(CoalescedCall),
+    Alone(Call),
+    Waiting(oneshot::Receiver<Call>),
+    Failed(ClientError),
+}
+
+/// The reply to the request that contained a batch.
+pub(super) struct WriteReply {
+    pub(super) op: OpNumber,
+    pub(super) body: Bytes,
+    pub(super) request_item_count: usize,
+    /// The items of the batch in that request.
+    pub(super) item_indexes: Range<usize>,
+}
+
+fn encode_coalesced_transfers(records: &[u8]) -> Vec<u8> {
+    let records = records.chunks_exact(size_of::<Transfer>());
+    let transfers =
+        records.map(|record| Transfer::read_from_bytes(record).expect("the size is exact"));
+    encode_transfers(&transfers.collect::<Vec<_>>())
+}
+
+impl Writer {
+    pub(super) fn new(client: Client) -> Self {
+        let max_batch_size = compute_max_batch_size(client.get_max_request_bytes());
+        Self {
+            coalescer: Coalescer::with_encoder(client, max_batch_size, encode_coalesced_transfers),
+            max_coalesced_size: max_batch_size.min(MAX_COALESCED_BATCH_SIZE),
+            backlog: Mutex::default(),
+        }
+    }
+
+    /// Submits a batch whose size is valid.
+    pub(super) fn submit_transfers(self: &Arc<Self>, transfers: &[Transfer]) -> PendingWrite {
+        let parts = split_old_ids(transfers, |transfer| transfer.id);
+        if parts.len() > 1 {
+            let encode_prefetch = |part: &[Transfer]| {
+                let ids: Vec<_> = part.iter().map(|transfer| transfer.id).collect();
+                encode_request(Operation::PrefetchTransfers, &ids)
+            };
+            let prefetch_requests = parts.into_iter().map(encode_prefetch).collect();
+            return self.submit_request(encode_transfers(transfers).into(), prefetch_requests);
+        }
+        // An open chain would continue in the batch of the next caller.
+        let is_open = transfers.last().is_some_and(|last| last.flags & Transfer::LINKED != 0);
+        if !is_open && transfers.len() <= self.max_coalesced_size && self.lock_backlog().is_none() {
+            let call = self.coalescer.submit(&[], transfers.len(), transfers.as_bytes());
+            return PendingWrite::Coalesced(call);
+        }
+        self.submit_request(encode_transfers(transfers).into(), Vec::new())
+    }
+
+    /// Submits `request` as an op of its own, once `prefetch_requests` have been answered in turn.
+    pub(super) fn submit_request(
+        self: &Arc<Self>,
+        request: Bytes,
+        prefetch_requests: Vec<Vec<u8>>,
+    ) -> PendingWrite {
+        let mut backlog = self.lock_backlog();
+        if backlog.is_none() {
+            if prefetch_requests.is_empty() {
+                return PendingWrite::Alone(self.coalescer.submit_alone(request));
+            }
+            let (writer, builder) = (Arc::clone(self), std::thread::Builder::new());
+            let builder = builder.name("ledger-backlog".into());
+            if let Err(error) = builder.spawn(move || writer.submit_backlog()) {
+                return PendingWrite::Failed(ClientError::ThreadSpawn(error.into()));
+            }
+        }
+        let backlog = backlog.get_or_insert_default();
+        if backlog.size + request.len() > MAX_BACKLOG_BYTES {
+            return PendingWrite::Failed(CallError::QueueFull { limit: MAX_BACKLOG_BYTES }.into());
+        }
+        let (call_sender, call_receiver) = oneshot::channel();
+        backlog.size += request.len();
+        backlog.writes.push_back(WaitingWrite { prefetch_requests, request, call_sender });
+        PendingWrite::Waiting(call_receiver)
+    }
+
+    fn submit_backlog(&self) {
+        while let Some(WaitingWrite { prefetch_requests, request, call_sender }) = self.take_write()
+        {
+            // A prefetch affects only speed. After an error, the request reports its own.
+            let _ = (prefetch_requests.into_iter())
+                .try_for_each(|prefetch| self.coalescer.submit_alone(prefetch).wait().map(drop));
+            let _ = call_sender.send(self.coalescer.submit_alone(request));
+        }
+    }
+
+    /// Removes the next write from the backlog, or else ends the backlog.
+    fn take_write(&self) -> Option<WaitingWrite> {
+        let mut backlog = self.lock_backlog();
+        backlog.take_if(|backlog| backlog.writes.is_empty());
+        let Backlog { writes, size } = backlog.as_mut()?;
+        writes.pop_front().inspect(|write| *size -= write.request.len())
+    }
+
+    fn lock_backlog(&self) -> MutexGuard<'_, Option<Backlog>> {
+        self.backlog.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl PendingWrite {
+    /// Waits for the reply to a batch of `item_count` items.
+    pub(super) async fn receive_reply(self, item_count: usize) -> Result<WriteReply, ClientError> {
+        let reply = match self {
+            Self::Coalesced(call) => {
+                let reply = call.await?;
+                return Ok(WriteReply {
+                    op: reply.op,
+                    body: reply.body,
+                    request_item_count: reply.item_count,
+                    item_indexes: reply.first_index..reply.first_index + item_count,
+                });
+            }
+            Self::Alone(call) => call.await?,
+            Self::Waiting(call_receiver) => {
+                let closed = CallError::Closed { execution: Execution::Unknown };
+                call_receiver.await.or(Err(closed))?.await?
+            }
+            Self::Failed(error) => return Err(error),
+        };
+        let (op, body) = (reply.op, reply.body);
+        Ok(WriteReply { op, body, request_item_count: item_count, item_indexes: 0..item_count })
+    }
+}

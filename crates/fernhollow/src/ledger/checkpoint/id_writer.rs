@@ -1,0 +1,190 @@
+//! Adds the new records of a checkpoint to the runs of ids, and removes the expired runs.
+//!
+//! Records arrive almost in order of id time. Only *spans* of records with one id time are therefore
+//! sorted globally, and the records of each millisecond are sorted in the cache.
+
+use std::ops::Range;
+
+use vsrlog::{CheckpointError, CheckpointWriter};
+
+use super::id_chunks::{CHUNK_RECORDS, Tier, decode_chunk, encode_chunk};
+use super::runs::{Group, select_first_merged_run};
+use crate::ledger::history::{RecordPage, TransferRecord};
+use crate::records::get_id_time_ms;
+
+/// A period with fewer new records shares a run with its neighbors: a chunk costs a write, however
+/// small it is. `journal/first-checkpoint-of-a-sparse-history.md` has the figures.
+const MIN_DENSE_RECORD_COUNT: usize = 4_096;
+const TYPICAL_RECORD_SIZE: usize = 24;
+const TYPICAL_DIRECTORY_SIZE: usize = 128;
+/// A group may have this many runs without a merge. Ids in time order then are written only once:
+/// the runs of consecutive checkpoints hardly overlap, so merging them would save no reads.
+const UNMERGED_RUN_COUNT: usize = 3;
+/// Bounds the memory of a merge.
+const MAX_MERGE_SIZE: usize = 64 << 20;
+
+/// Consecutive records of one page that have the same id time.
+#[derive(Clone)]
+struct Span<'a> {
+    id_time_ms: u64,
+    page: &'a RecordPage,
+    indexes: Range<u16>,
+}
+
+/// Removes the groups that expire when the window's start moves over `expired_ms`, and adds the records
+/// of `pages` that are in the window.
+pub(super) fn write_records(
+    writer: &mut CheckpointWriter<'_>,
+    pages: &[&RecordPage],
+    expired_ms: Range<u64>,
+) -> Result<(), CheckpointError> {
+    for tier in Tier::ALL {
+        tier.iter_expired_groups(&expired_ms).for_each(|group| group.remove_runs(writer, 0));
+    }
+    let mut spans = list_spans(pages);
+    spans.retain(|span| span.id_time_ms >= expired_ms.end);
+    spans.sort_by_key(|span| span.id_time_ms);
+    let mut run_writer = RunWriter { previous_start_ms: expired_ms.start, ..RunWriter::default() };
+    for spans in split_groups(&spans, Tier::Sparse) {
+        let mut sparse_spans = Vec::new();
+        for spans in split_groups(spans, Tier::Dense) {
+            if count_records(spans) < MIN_DENSE_RECORD_COUNT {
+                sparse_spans.extend_from_slice(spans);
+            } else {
+                run_writer.write_run(writer, Tier::Dense, spans)?;
+            }
+        }
+        if !sparse_spans.is_empty() {
+            run_writer.write_run(writer, Tier::Sparse, &sparse_spans)?;
+        }
+    }
+    Ok(())
+}
+
+fn list_spans<'a>(pages: &[&'a RecordPage]) -> Vec<Span<'a>> {
+    let mut spans = Vec::new();
+    for &page in pages {
+        let get_time_ms = |index: u16| get_id_time_ms(page.get_record(index.into()).id);
+        let (mut start, record_count) = (0, page.count_records() as u16);
+        while start < record_count {
+            let id_time_ms = get_time_ms(start);
+            let end = (start..record_count).find(|&index| get_time_ms(index) != id_time_ms);
+            let end = end.unwrap_or(record_count);
+            spans.push(Span { id_time_ms, page, indexes: start..end });
+            start = end;
+        }
+    }
+    spans
+}
+
+fn split_groups<'a, 'b>(spans: &'a [Span<'b>], tier: Tier) -> impl Iterator<Item = &'a [Span<'b>]> {
+    spans.chunk_by(move |first, second| {
+        tier.get_group_number(first.id_time_ms) == tier.get_group_number(second.id_time_ms)
+    })
+}
+
+fn count_records(spans: &[Span<'_>]) -> usize {
+    spans.iter().map(|span| span.indexes.len()).sum()
+}
+
+/// Its buffers serve all runs of a checkpoint.
+#[derive(Default)]
+struct RunWriter {
+    /// The start of the window in the previous checkpoint.
+    previous_start_ms: u64,
+    /// For each record of one millisecond: the rest of its id, the index of its span, and its index.
+    sort_keys: Vec<u128>,
+    chunk_records: Vec<TransferRecord>,
+    bytes: Vec<u8>,
+}
+
+impl RunWriter {
+    /// Adds `spans`, which are in one group of `tier` and in order of id time, as a run.
+    fn write_run(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        tier: Tier,
+        spans: &[Span<'_>],
+    ) -> Result<(), CheckpointError> {
+        let group = tier.get_group(spans[0].id_time_ms);
+        let (run, merged_records) = self.take_merged_runs(writer, tier, spans)?;
+        let mut merged_records = merged_records.into_iter().peekable();
+        let mut sort_keys = std::mem::take(&mut self.sort_keys);
+        for spans in spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
+            sort_keys.clear();
+            for (span_index, Span { page, indexes, .. }) in (0_u128..).zip(spans) {
+                sort_keys.extend(indexes.clone().map(|index| {
+                    page.get_record(index.into()).id << 48 | span_index << 16 | u128::from(index)
+                }));
+            }
+            // The ids within the window are distinct, so their order does not depend on the spans.
+            sort_keys.sort_unstable();
+            for &key in &sort_keys {
+                let record =
+                    spans[(key >> 16) as u32 as usize].page.get_record((key as u16).into());
+                while let Some(earlier) = merged_records.next_if(|other| other.id < record.id) {
+                    self.append_record(writer, group, run, earlier)?;
+                }
+                self.append_record(writer, group, run, record)?;
+            }
+        }
+        self.sort_keys = sort_keys;
+        merged_records.try_for_each(|record| self.append_record(writer, group, run, record))?;
+        self.write_chunk(writer, group, run)
+    }
+
+    /// Returns the number of the run for `spans`, and the sorted records of the runs that it replaces.
+    fn take_merged_runs(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+        tier: Tier,
+        spans: &[Span<'_>],
+    ) -> Result<(usize, Vec<TransferRecord>), CheckpointError> {
+        let (previous, id_time_ms) = (writer.get_previous(), spans[0].id_time_ms);
+        if tier.is_slot_reused(self.previous_start_ms, id_time_ms) {
+            return Ok((0, Vec::new()));
+        }
+        let group = tier.get_group(id_time_ms);
+        let run_sizes = group.list_run_sizes(previous);
+        let mut run = run_sizes.len();
+        if run >= UNMERGED_RUN_COUNT {
+            let new_size = TYPICAL_DIRECTORY_SIZE + count_records(spans) * TYPICAL_RECORD_SIZE;
+            run = select_first_merged_run(&run_sizes, new_size, MAX_MERGE_SIZE);
+        }
+        let mut records = Vec::new();
+        for (key, _) in previous.iter_chunks(group.get_keys_from(run)) {
+            decode_chunk(key, &previous.read_chunk(key)?, &mut records)?;
+        }
+        // The stable sort merges sorted sequences instead of sorting them again.
+        records.sort_by_key(|record| record.id);
+        group.remove_runs(writer, run);
+        Ok((run, records))
+    }
+
+    #[inline(always)]
+    fn append_record(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        group: Group,
+        run: usize,
+        record: TransferRecord,
+    ) -> Result<(), CheckpointError> {
+        if self.chunk_records.len() == CHUNK_RECORDS {
+            self.write_chunk(writer, group, run)?;
+        }
+        self.chunk_records.push(record);
+        Ok(())
+    }
+
+    fn write_chunk(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        group: Group,
+        run: usize,
+    ) -> Result<(), CheckpointError> {
+        let last_id = self.chunk_records.last().expect("a run has a record").id;
+        encode_chunk(&self.chunk_records, &mut self.bytes);
+        self.chunk_records.clear();
+        writer.write_chunk(group.compose_key(run, last_id), &self.bytes)
+    }
+}

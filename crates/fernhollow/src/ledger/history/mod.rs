@@ -1,0 +1,323 @@
+//! The id history: what was decided for each transfer id in the id window.
+//!
+//! Id time is divided into *slices* of 64 ms. A new record enters the *open* segment of its slice. A
+//! busy slice has that segment to itself, so fresh ids meet an index that fits the cache; quiet slices
+//! share one. A capture *seals* all segments and passes those that were open to the snapshot. Once the
+//! checkpoint is finished, the sealed segments with the earliest ids are *evicted*.
+//!
+//! A slice that names an evicted segment has *stored* records, which only the checkpoint holds.
+//! `fetch_records` loads those before the request that needs them. Where a record is differs between
+//! replicas, and affects only speed. `journal/ledger-apply.md` has the figures.
+
+mod record;
+mod segment;
+mod window;
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use foldhash::HashMap;
+use vsrlog::{Checkpoint, CheckpointError};
+
+pub(super) use self::record::{RecordPage, TransferRecord};
+pub(super) use self::segment::RecordPages;
+use self::segment::{Segment, SegmentPool};
+pub(crate) use self::window::WINDOW_MS;
+pub(super) use self::window::{IdWindow, PERIOD_MS, RING_SIZE};
+use super::checkpoint::find_records;
+use crate::records::get_id_time_ms;
+use crate::table::{IdHash, IdHasher};
+use crate::wire::MAX_BATCH_SIZE;
+
+const SLICE_MS: u64 = 64;
+const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
+/// The latest segment accepts further slices while it has fewer records.
+const SHARED_SEGMENT_RECORDS: usize = 4_096;
+/// Creating an index for this many records takes about 0.3 ms.
+const MAX_PRESIZED_RECORDS: usize = 1 << 18;
+/// The records for which address space is reserved. They would take over 120 GB of memory.
+const MAX_MEMORY_RECORDS: usize = 1 << 31;
+/// Bounds the answers that `warm_records` keeps for later requests.
+const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
+
+/// Segments are numbered from 1. A number recurs only long after its slices have left the window.
+type SegmentNumber = u32;
+const NO_SEGMENT: SegmentNumber = 0;
+/// Stands for any number of segments that count as evicted.
+const EVICTED_SEGMENTS: SegmentNumber = SegmentNumber::MAX;
+
+/// The low bits of a slice, which tell it from an expired one with the same slot, and then its segments,
+/// the latest first. Each of those was open between a different pair of captures.
+type SliceEntry = [u32; 4];
+
+/// What a snapshot needs of the history. Each capture reuses its memory.
+pub(super) struct CapturedHistory {
+    pub(super) window: IdWindow,
+    /// The records since the capture before, those of expired periods included.
+    pub(super) new_pages: Vec<RecordPages>,
+}
+
+pub(super) struct IdHistory {
+    window: IdWindow,
+    budget: u64,
+    slices: Vec<SliceEntry>,
+    segments: HashMap<SegmentNumber, Segment>,
+    /// In order of creation.
+    open_segments: Vec<SegmentNumber>,
+    last_segment_number: SegmentNumber,
+    /// The slices below this one may have records from before the latest restore.
+    restored_slice_end: u64,
+    pool: SegmentPool,
+    captured: Arc<Mutex<CapturedHistory>>,
+    /// The stored records that the current request needs.
+    fetched_records: HashMap<u128, TransferRecord>,
+    /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
+    /// without being named, so an entry is never out of date.
+    warmed_records: HashMap<u128, Option<TransferRecord>>,
+}
+
+/// Returns the slice of `id`.
+#[inline(always)]
+pub(crate) fn get_id_slice(id: u128) -> u64 {
+    get_id_time_ms(id) / SLICE_MS
+}
+
+/// The records of one slice.
+#[derive(Clone, Copy)]
+pub(super) struct SliceRecords<'a> {
+    history: &'a IdHistory,
+    segments: [Option<&'a Segment>; 3],
+    has_stored_records: bool,
+}
+
+impl SliceRecords<'_> {
+    /// Starts loading the index buckets of `hashes`.
+    #[inline(always)]
+    pub(super) fn prefetch_buckets(&self, hashes: impl Iterator<Item = IdHash> + Clone) {
+        for segment in self.segments.iter().flatten() {
+            hashes.clone().for_each(|hash| segment.prefetch_bucket(&self.history.pool, hash));
+        }
+    }
+
+    /// Returns the record of `id`, which must have been passed to the latest `fetch_records`.
+    #[inline(always)]
+    pub(super) fn find_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
+        if let Some(record) = self.find_resident_record(id, hash) {
+            return Some(record);
+        }
+        self.has_stored_records.then(|| self.history.fetched_records.get(&id).copied())?
+    }
+
+    #[inline(always)]
+    fn find_resident_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
+        for segment in self.segments.iter().flatten() {
+            if let Some(record) = segment.find_record(&self.history.pool, id, hash) {
+                return Some(record);
+            }
+        }
+        None
+    }
+}
+
+impl IdHistory {
+    /// Creates a history that remembers at most `budget` ids, or one batch if that is larger.
+    pub(super) fn new(budget: u64) -> io::Result<Self> {
+        let mut captured = CapturedHistory { window: IdWindow::new(), new_pages: Vec::new() };
+        let window = IdWindow::new();
+        // This faults in the copy's memory before the first capture.
+        captured.window.copy_from(&window);
+        Ok(Self {
+            window,
+            budget,
+            slices: vec![[0; 4]; SLICE_RING_SIZE],
+            segments: HashMap::default(),
+            open_segments: Vec::new(),
+            last_segment_number: NO_SEGMENT,
+            restored_slice_end: 0,
+            pool: SegmentPool::new(MAX_MEMORY_RECORDS)?,
+            captured: Arc::new(Mutex::new(captured)),
+            fetched_records: HashMap::default(),
+            warmed_records: HashMap::default(),
+        })
+    }
+
+    /// Commits the memory of `record_count` records in the background.
+    pub(super) fn reserve_memory(&self, record_count: usize) {
+        self.pool.reserve_memory(record_count);
+    }
+
+    /// Gives a new history the `window` of a checkpoint, which holds all of its records.
+    pub(super) fn restore_window(&mut self, window: IdWindow) {
+        self.restored_slice_end = window.last_id_time_ms / SLICE_MS + 1;
+        self.window = window;
+    }
+
+    #[inline]
+    pub(super) fn get_window(&self) -> &IdWindow {
+        &self.window
+    }
+
+    /// Moves the window to the log time `now_ms`, which never decreases, and then shortens it until
+    /// `item_count` more ids fit in the budget.
+    pub(super) fn advance_window(&mut self, now_ms: u64, item_count: usize) {
+        self.window.advance_to(now_ms, self.budget.saturating_sub(item_count as u64));
+    }
+
+    fn get_segment_numbers(&self, slice: u64) -> [SegmentNumber; 3] {
+        let [tag, segments @ ..] = self.slices[slice as usize % SLICE_RING_SIZE];
+        if tag == slice as u32 { segments } else { [NO_SEGMENT; 3] }
+    }
+
+    #[inline]
+    pub(super) fn get_slice_records(&self, slice: u64) -> SliceRecords<'_> {
+        let mut has_stored_records = slice < self.restored_slice_end;
+        let segments = self.get_segment_numbers(slice).map(|number| {
+            let segment = (number != NO_SEGMENT).then(|| self.segments.get(&number))?;
+            has_stored_records |= segment.is_none();
+            segment
+        });
+        SliceRecords { history: self, segments, has_stored_records }
+    }
+
+    /// Remembers `records`, whose ids are in `slice`, in the window, and not in the history.
+    ///
+    /// Records that were resident may then count as stored, so the request must have finished its
+    /// lookups.
+    #[inline]
+    pub(super) fn insert_records(
+        &mut self,
+        slice: u64,
+        records: impl Iterator<Item = (TransferRecord, IdHash)>,
+    ) {
+        let mut records = records.peekable();
+        if records.peek().is_none() {
+            return;
+        }
+        let number = self.open_slice(slice);
+        let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
+        let previous_count = segment.count_records();
+        let last_id_time_ms = segment.insert_records(&mut self.pool, records);
+        self.window.add_records(last_id_time_ms, (segment.count_records() - previous_count) as u64);
+    }
+
+    /// Returns the open segment of `slice`, after assigning one if there is none.
+    fn open_slice(&mut self, slice: u64) -> SegmentNumber {
+        let [latest, second, third] = self.get_segment_numbers(slice);
+        if self.segments.get(&latest).is_some_and(Segment::is_open) {
+            return latest;
+        }
+        let number = self.select_segment();
+        // `second` was sealed at least two captures ago, so the latest checkpoint holds it.
+        let earlier = if third == NO_SEGMENT { second } else { EVICTED_SEGMENTS };
+        self.slices[slice as usize % SLICE_RING_SIZE] = [slice as u32, number, latest, earlier];
+        number
+    }
+
+    /// Returns the segment for a slice that has no open one.
+    fn select_segment(&mut self) -> SegmentNumber {
+        let latest_counts = self.open_segments.iter().rev().take(2);
+        let mut latest_counts = latest_counts.map(|number| self.segments[number].count_records());
+        let latest_count = latest_counts.next();
+        if latest_count.is_some_and(|record_count| record_count < SHARED_SEGMENT_RECORDS) {
+            return self.last_segment_number;
+        }
+        let expected_count = latest_count.min(latest_counts.next()).unwrap_or(0);
+        let number = self.last_segment_number % (EVICTED_SEGMENTS - 1) + 1;
+        let expected_count = expected_count.min(MAX_PRESIZED_RECORDS);
+        self.segments.insert(number, Segment::new(&mut self.pool, expected_count));
+        self.open_segments.push(number);
+        self.last_segment_number = number;
+        number
+    }
+
+    /// Returns those of `ids` that only the checkpoint can hold, in ascending order.
+    ///
+    /// The window may move before their records are used. That is harmless: an id above the current
+    /// window has no record, because the window's end never decreases.
+    fn list_missing_ids(&self, ids: impl Iterator<Item = u128>, hasher: &IdHasher) -> Vec<u128> {
+        let (mut missing_ids, mut latest) = (Vec::new(), None);
+        for id in ids {
+            let slice = get_id_slice(id);
+            latest.take_if(|(latest_slice, _)| *latest_slice != slice);
+            let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
+            if records.has_stored_records
+                && self.window.contains_id(id)
+                && records.find_resident_record(id, hasher.hash_id(id)).is_none()
+            {
+                missing_ids.push(id);
+            }
+        }
+        missing_ids.sort_unstable();
+        missing_ids.dedup();
+        missing_ids
+    }
+
+    /// Loads the stored records of `ids` from the latest `checkpoint`, for the next request.
+    pub(super) fn fetch_records(
+        &mut self,
+        ids: impl Iterator<Item = u128>,
+        hasher: &IdHasher,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.fetched_records.clear();
+        let mut missing_ids = self.list_missing_ids(ids, hasher);
+        missing_ids.retain(|id| {
+            let Some(record) = self.warmed_records.remove(id) else { return true };
+            self.fetched_records.extend(record.map(|record| (*id, record)));
+            false
+        });
+        let records = find_records(checkpoint, &missing_ids)?;
+        self.fetched_records.extend(records.into_iter().map(|record| (record.id, record)));
+        Ok(())
+    }
+
+    /// Loads the stored records of `ids` from the latest `checkpoint`, for some later request.
+    pub(super) fn warm_records(
+        &mut self,
+        ids: impl Iterator<Item = u128>,
+        hasher: &IdHasher,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let missing_ids = self.list_missing_ids(ids, hasher);
+        let records = find_records(checkpoint, &missing_ids)?;
+        if self.warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
+            self.warmed_records.clear();
+        }
+        self.warmed_records.extend(missing_ids.into_iter().map(|id| (id, None)));
+        self.warmed_records.extend(records.into_iter().map(|record| (record.id, Some(record))));
+        Ok(())
+    }
+
+    /// Seals the open segments, and returns them with a copy of the window.
+    pub(super) fn capture_changes(&mut self) -> Arc<Mutex<CapturedHistory>> {
+        let mut captured = self.captured.lock().expect("the previous snapshot has been written");
+        assert!(captured.new_pages.is_empty(), "the previous checkpoint is not finished");
+        captured.window.copy_from(&self.window);
+        for number in self.open_segments.drain(..) {
+            let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
+            captured.new_pages.push(segment.seal_pages());
+        }
+        Arc::clone(&self.captured)
+    }
+
+    /// Evicts sealed segments, which the latest checkpoint now holds, until at most `cache_size`
+    /// records are in memory. Those with the latest ids stay, even if a client's clock is ahead.
+    pub(super) fn evict_segments(&mut self, cache_size: usize) {
+        self.captured.lock().expect("the snapshot has been written").new_pages.clear();
+        let mut segments: Vec<_> = (self.segments.iter())
+            .map(|(&number, segment)| {
+                (number, segment.is_open(), segment.count_records(), segment.get_last_id_time_ms())
+            })
+            .collect();
+        segments.sort_unstable_by_key(|&(_, is_open, _, time_ms)| Reverse((is_open, time_ms)));
+        let mut total_count = 0;
+        for (number, is_open, record_count, _) in segments {
+            total_count += record_count;
+            if !is_open && total_count > cache_size {
+                let segment = self.segments.remove(&number).expect("the segment was just listed");
+                segment.release_pages(&mut self.pool);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The typed client against replicas in this process.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fernhollow::TransferResult::*;
+use fernhollow::{
+    Account, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits, Transfer,
+    TransferExport, TransferState, WriteBatch, compose_transfer_id, generate_transfer_id,
+};
+use vsrlog::testing::TestCluster;
+use vsrlog::{OpNumber, ReplicaId};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn build_account(id: u128, flags: u16) -> Account {
+    Account { id, flags, ..Account::default() }
+}
+
+fn build_transfer([debit_account_id, credit_account_id]: [u128; 2], amount: u64) -> Transfer {
+    let id = generate_transfer_id();
+    Transfer { id, debit_account_id, credit_account_id, amount, ..Transfer::default() }
+}
+
+fn build_old_transfer(age_ms: u64, accounts: [u128; 2]) -> Transfer {
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let transfer = build_transfer(accounts, 1);
+    Transfer { id: compose_transfer_id(now_ms - age_ms, transfer.id), ..transfer }
+}
+
+/// Starts a cluster with the accounts 1 and 2, and the account 3, which cannot be overdrawn.
+async fn start_cluster(limits: LedgerLimits) -> (TestCluster<Ledger>, LedgerClient) {
+    let cluster = TestCluster::start(3, move || Ledger::with_limits(limits).unwrap()).unwrap();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let limited = build_account(3, Account::DEBITS_MUST_NOT_EXCEED_CREDITS);
+    client.create_accounts(&[build_account(1, 0), build_account(2, 0), limited]).await.unwrap();
+    (cluster, client)
+}
+
+async fn collect_transfers(export: &mut TransferExport, count: usize) -> Vec<ExportedTransfer> {
+    let mut transfers = Vec::new();
+    while transfers.len() < count {
+        transfers.extend(export.next_batch().await.unwrap());
+    }
+    transfers
+}
+
+/// The runtime has one thread, so no reply arrives while the calls are being made.
+#[tokio::test]
+async fn concurrent_calls_share_ops_and_keep_their_order_and_results() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let build_batch = |index: u64| match index % 3 {
+        0 => vec![build_transfer([1, 3], 5)],
+        1 => vec![build_transfer([3, 2], 6), build_transfer([3, 2], 5)],
+        _ => vec![build_transfer([1, 2], 0)],
+    };
+    let batches: Vec<_> = (0..300).map(build_batch).collect();
+    let calls: Vec<_> = batches.iter().map(|batch| client.create_transfers(batch)).collect();
+    let mut positions = Vec::new();
+    for (index, (call, batch)) in calls.into_iter().zip(&batches).enumerate() {
+        let reply = call.await.unwrap();
+        let expected = [&[Ok][..], &[ExceedsCredits, Ok], &[AmountMustNotBeZero]][index % 3];
+        assert_eq!(reply.results, expected);
+        positions.push((batch[0].id, reply.op, reply.first_item_index, expected[0]));
+    }
+    assert_eq!(client.get_summary().await.unwrap().summary.batch_count, 2);
+    let (ids, expected): (Vec<_>, Vec<_>) = (positions.into_iter())
+        .map(|(id, op, item_index, result)| (id, TransferState::Found { op, item_index, result }))
+        .unzip();
+    assert_eq!(client.lookup_transfers(&ids).await.unwrap().results, expected);
+}
+
+#[tokio::test]
+async fn open_chains_and_encoded_batches_are_sent_alone_and_in_order() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let submit_valid = || client.create_transfers(&[build_transfer([1, 2], 1)]);
+    let open_chain = [Transfer { flags: Transfer::LINKED, ..build_transfer([1, 2], 1) }];
+    let encoded = WriteBatch::from_transfers(&[build_transfer([1, 2], 1)]).unwrap();
+    let calls =
+        [submit_valid(), submit_valid(), client.create_transfers(&open_chain), submit_valid()];
+    let encoded_call = client.submit_batch(encoded);
+    let mut replies = Vec::new();
+    for call in calls {
+        replies.push(call.await.unwrap());
+    }
+    replies.push(encoded_call.await.unwrap());
+    assert!(replies.is_sorted_by(|first, second| first.op < second.op), "{replies:?}");
+    let results: Vec<_> = replies.iter().map(|reply| reply.results[0]).collect();
+    assert_eq!(results, [Ok, Ok, LinkedChainOpen, Ok, Ok]);
+}
+
+#[tokio::test]
+async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let first_op = client.get_summary().await.unwrap().op;
+    let deposits: Vec<_> =
+        (0..640).map(|index| build_old_transfer(HOUR_MS + index * 60_000, [1, 3])).collect();
+    let deposit_call = client.create_transfers(&deposits);
+    let withdrawal = client.create_transfers(&[build_transfer([3, 2], 640)]).await.unwrap();
+    assert_eq!(withdrawal.results, [Ok]);
+    let op = deposit_call.await.unwrap().op;
+    assert!(op.0 > first_op.0 + 10, "op {op} follows op {first_op} too closely");
+
+    let ids: Vec<_> = deposits.iter().map(|transfer| transfer.id).collect();
+    let expected = (0..640).map(|item_index| TransferState::Found { op, item_index, result: Ok });
+    assert_eq!(client.lookup_transfers(&ids).await.unwrap().results, expected.collect::<Vec<_>>());
+    assert_eq!(client.create_transfers(&deposits).await.unwrap().results, [Exists; 640]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_yields_each_decision_once_across_a_restart_of_the_primary() {
+    let (mut cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let mut export = client.export_transfers(OpNumber(0));
+    let [valid, failed, later] = [10, 0, 20].map(|amount| build_transfer([1, 2], amount));
+    let expired = build_old_transfer(25 * HOUR_MS, [1, 2]);
+    let premature = Transfer { id: u128::MAX, ..valid };
+    let first = client.create_transfers(&[expired, valid, valid, premature, failed]).await.unwrap();
+    let mut exported = collect_transfers(&mut export, 2).await;
+
+    cluster.stop_primary().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    client.get_log_client().submit("not a ledger request").await.unwrap();
+    let second = client.create_transfers(&[failed, valid, later]).await.unwrap();
+    exported.extend(collect_transfers(&mut export, 1).await);
+    let actual: Vec<_> =
+        exported.iter().map(|it| (it.op, it.item_index, it.transfer, it.result)).collect();
+    let expected = [
+        (first.op, 1, valid, Some(Ok)),
+        (first.op, 4, failed, Some(AmountMustNotBeZero)),
+        (second.op, 2, later, Some(Ok)),
+    ];
+    assert_eq!(actual, expected);
+    assert!(export.get_next_op() > second.op);
+    let expected_json = serde_json::json!({
+        "op": second.op.0, "item_index": 2, "timestamp_ns": second.time.timestamp_ns,
+        "id": later.id.to_string(), "debit_account_id": "1", "credit_account_id": "2",
+        "amount": 20, "ledger": 0, "code": 0, "flags": 0, "result": "ok",
+    });
+    assert_eq!(serde_json::to_value(exported[2]).unwrap(), expected_json);
+}
+
+#[tokio::test]
+async fn every_replica_reports_the_balances_of_each_past_op() {
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let (ids, mut history) = ([1, 3, 9, 3], Vec::new());
+    let repeated = build_transfer([1, 3], 7);
+    for amount in 1..6 {
+        let accounts = [[1, 3], [3, 2], [3, 2], [2, 1]];
+        let batch = [&[repeated][..], &accounts.map(|ids| build_transfer(ids, amount))].concat();
+        client.create_transfers(&batch).await.unwrap();
+        history.push(client.lookup_accounts(&ids).await.unwrap());
+    }
+    // The log then ends with an op that is not a request.
+    let other_client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    for replica in (0..3).map(ReplicaId) {
+        let auditor = other_client.with_read_replica(Some(replica));
+        for expected in &history {
+            let actual = auditor.lookup_accounts_at(expected.op, &ids).await.unwrap();
+            assert_eq!((actual.op, &actual.results), (expected.op, &expected.results));
+        }
+    }
+}
+
+#[tokio::test]
+async fn forgotten_outcome_is_reported_and_not_guessed() {
+    let (_cluster, client) =
+        start_cluster(LedgerLimits { id_budget: 1, ..LedgerLimits::default() }).await;
+    let forgotten = build_old_transfer(HOUR_MS, [1, 2]);
+    let op = client.create_transfers(&[forgotten]).await.unwrap().op;
+    client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    let exported = collect_transfers(&mut client.export_transfers(op), 2).await;
+    assert_eq!([exported[0].result, exported[1].result], [None, Some(Ok)]);
+    let error = client.lookup_accounts_at(OpNumber(op.0 - 1), &[1]).await.unwrap_err();
+    assert!(
+        matches!(error, LedgerError::OutcomeExpired { id, .. } if id == forgotten.id),
+        "{error}"
+    );
+}
