@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use vsrlog::{CONFIG_FILE_NAME, Config, ReplicaLocation, create_cluster};
+use vsrlog::{CONFIG_FILE_NAME, Config, ReplicaConfig, ReplicaLocation, create_cluster};
 
 use crate::arguments::{format_command, get_default_directory};
 
@@ -20,15 +20,15 @@ pub struct Arguments {
 /// The replicas of a new cluster.
 #[derive(clap::Args)]
 pub(crate) struct LayoutArguments {
-    /// The number of replicas on loopback.
-    #[arg(long, value_name = "COUNT", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
-    replica_count: u8,
+    /// The number of replicas on loopback [default: 6].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    replica_count: Option<u8>,
     /// The number of zones over which they are spread [default: 3, or 1 below three replicas].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     zone_count: Option<u8>,
-    /// The UDP port of replica 0 on loopback. The others use the following ports.
-    #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
-    base_port: u16,
+    /// The UDP port of replica 0 on loopback. The others use the following ports [default: 7400].
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
     /// One replica, instead of the loopback layout: HOST:PORT[,zone=N][,listen=HOST:PORT]. Repeat it
     /// for each replica, in the order of their ids.
     #[arg(
@@ -41,45 +41,52 @@ pub(crate) struct LayoutArguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let config = create_cluster(&arguments.directory, &arguments.layout.to_locations()?)?;
-    arguments.layout.print_new_cluster(&arguments.directory, &config)
+    let config = create_cluster(&arguments.directory, &arguments.layout.to_locations(None)?)?;
+    print_new_cluster(&arguments.directory, &config)
 }
 
 impl LayoutArguments {
-    pub(crate) fn to_locations(&self) -> anyhow::Result<Vec<ReplicaLocation>> {
-        if self.locations.is_empty() {
-            create_loopback_locations(self)
-        } else {
-            Ok(self.locations.clone())
-        }
-    }
-
-    /// Prints the replicas of the cluster in `directory`, and how to start them.
-    pub(crate) fn print_new_cluster(
+    /// Without any option, the replicas are where those of the `previous` cluster were.
+    pub(crate) fn to_locations(
         &self,
-        directory: &Path,
-        config: &Config,
-    ) -> anyhow::Result<()> {
-        let mut output = std::io::stdout().lock();
-        let path = directory.join(CONFIG_FILE_NAME);
-        writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
-        for (id, replica) in config.replicas.iter().enumerate() {
-            writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
-        }
-        writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;
+        previous: Option<&Config>,
+    ) -> anyhow::Result<Vec<ReplicaLocation>> {
         if !self.locations.is_empty() {
-            writeln!(
-                output,
-                "Or move each replica-N directory to its machine, keep no copy of it, and run there: {}",
-                format_command("start --replica N", directory)
-            )?;
+            return Ok(self.locations.clone());
         }
-        Ok(())
+        let to_location = |replica: &ReplicaConfig| ReplicaLocation {
+            listen_address: replica.listen_address.clone(),
+            ..ReplicaLocation::new(&replica.address, replica.zone)
+        };
+        match (previous, self.replica_count.or(self.zone_count), self.base_port) {
+            (Some(config), None, None) => Ok(config.replicas.iter().map(to_location).collect()),
+            _ => create_loopback_locations(self),
+        }
     }
 }
 
+/// Prints the replicas of the cluster in `directory`, and how to start them.
+pub(crate) fn print_new_cluster(directory: &Path, config: &Config) -> anyhow::Result<()> {
+    let mut output = std::io::stdout().lock();
+    let path = directory.join(CONFIG_FILE_NAME);
+    writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
+    for (id, replica) in config.replicas.iter().enumerate() {
+        writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
+    }
+    writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;
+    if !config.replicas.iter().all(|replica| replica.address.starts_with("127.")) {
+        writeln!(
+            output,
+            "Or move each replica-N directory to its machine, keep no copy of it, and run there: {}",
+            format_command("start --replica N", directory)
+        )?;
+    }
+    Ok(())
+}
+
 fn create_loopback_locations(arguments: &LayoutArguments) -> anyhow::Result<Vec<ReplicaLocation>> {
-    let &LayoutArguments { replica_count, base_port, .. } = arguments;
+    let (replica_count, base_port) =
+        (arguments.replica_count.unwrap_or(6), arguments.base_port.unwrap_or(7400));
     let zone_count = arguments.zone_count.unwrap_or(if replica_count < 3 { 1 } else { 3 });
     ensure!(
         zone_count <= replica_count,

@@ -34,9 +34,12 @@
 //! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones.
 
 mod arguments;
+mod backup;
 mod certificate;
 mod cluster;
 mod init;
+mod inspect;
+mod lost_quorum;
 mod output;
 mod process;
 mod start;
@@ -48,8 +51,11 @@ use clap::Parser;
 use vsrlog::StateMachine;
 
 pub use self::arguments::{ClientArguments, ConfigArguments};
-pub use self::output::format_table;
-pub use self::process::{Interrupted, install_logger, report_error};
+pub use self::output::{format_table, format_timestamp};
+pub use self::process::{
+    Interrupted, exit_when_output_closes, install_logger, report_error, report_outage,
+    watch_stop_signals,
+};
 pub use self::start::run_replica;
 
 /// Runs the operator command on this process's command line, and returns its exit code.
@@ -84,6 +90,17 @@ pub enum OperatorCommand {
     /// List, issue and renew certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
+    /// Show what the data directory of a stopped replica holds. Changes nothing.
+    Inspect(inspect::InspectArguments),
+    /// Check every entry and chunk in the data directory of a stopped replica. Changes nothing.
+    Verify(inspect::DirectoryArguments),
+    /// Create, list, verify and prune backups.
+    #[command(subcommand)]
+    Backup(backup::Command),
+    /// Create a new cluster from a backup.
+    Restore(backup::RestoreArguments),
+    /// After the permanent loss of a quorum, create a new cluster from the surviving data directories.
+    ForceNewCluster(lost_quorum::Arguments),
 }
 
 impl OperatorCommand {
@@ -99,6 +116,11 @@ impl OperatorCommand {
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
             Self::Certificate(command) => certificate::run_command(command),
+            Self::Inspect(arguments) => inspect::run_inspect(&arguments),
+            Self::Verify(arguments) => inspect::run_verify(&arguments),
+            Self::Backup(command) => backup::run_command(command),
+            Self::Restore(arguments) => backup::run_restore(&arguments),
+            Self::ForceNewCluster(arguments) => lost_quorum::run_command(&arguments),
         }
     }
 }

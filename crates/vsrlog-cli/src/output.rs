@@ -1,6 +1,8 @@
 //! Formatting for terminals.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+use vsrlog::{LogHead, Timestamp};
 
 /// Formats left-aligned columns, with one line per row.
 pub fn format_table(rows: &[Vec<String>]) -> String {
@@ -31,6 +33,20 @@ pub(crate) fn format_mib(size_bytes: u64) -> String {
 /// Formats `time` as RFC 3339, in UTC and to the second.
 pub(crate) fn format_time(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string()
+}
+
+/// Formats the time of an entry as RFC 3339, in UTC and to the microsecond.
+pub fn format_timestamp(timestamp: Timestamp) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_nanos(timestamp.0);
+    humantime::format_rfc3339_micros(time).to_string()
+}
+
+/// Formats the op of an entry and its time.
+pub(crate) fn format_head(head: &LogHead) -> String {
+    match head.op.0 {
+        0 => "op 0".to_owned(),
+        op => format!("op {op} ({})", format_timestamp(head.timestamp)),
+    }
 }
 
 #[cfg(test)]

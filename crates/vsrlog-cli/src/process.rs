@@ -5,8 +5,12 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use vsrlog::{CallError, ClientError};
+
+const CLOSED_PIPE_EXIT_CODE: u8 = 141;
 
 /// SIGINT or SIGTERM ended a command before it was complete.
 #[derive(Debug)]
@@ -24,10 +28,33 @@ impl std::error::Error for Interrupted {}
 /// SIGINT (130) or SIGPIPE (141). A closed pipe prints nothing, as in other Unix tools.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::from(141);
+        return ExitCode::from(CLOSED_PIPE_EXIT_CODE);
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
     if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
+}
+
+/// Ends the process as soon as standard output is a pipe without a reader. A command that follows an
+/// idle log would otherwise notice that only at its next record.
+pub fn exit_when_output_closes() {
+    std::thread::spawn(|| {
+        let output = io::stdout();
+        // Without requested events, `poll` returns only for an error or a hang-up.
+        let mut descriptors = [PollFd::new(&output, PollFlags::empty())];
+        if rustix::io::retry_on_intr(|| poll(&mut descriptors, None)).is_ok() {
+            std::process::exit(CLOSED_PIPE_EXIT_CODE.into());
+        }
+    });
+}
+
+/// Returns whether `error` of a subscription means only that no replica answers. It then prints a
+/// warning, and a command that follows the log can continue.
+pub fn report_outage(error: &ClientError) -> bool {
+    let is_outage = matches!(error, ClientError::Call(CallError::Timeout { .. }));
+    if is_outage {
+        let _ = writeln!(io::stderr(), "warning: the cluster does not answer; still waiting");
+    }
+    is_outage
 }
 
 /// Sends log events to standard error, filtered by `RUST_LOG` or else by `default_filter`. It does
@@ -60,8 +87,8 @@ pub(crate) fn run_async<T>(future: impl Future<Output = anyhow::Result<T>>) -> a
 }
 
 /// Returns a future that completes at the first SIGTERM or SIGINT after this call. SIGHUP keeps its
-/// disposition, so that `nohup` works.
-pub(crate) fn watch_stop_signals() -> anyhow::Result<impl Future<Output = ()>> {
+/// disposition, so that `nohup` works. Call it within a tokio runtime.
+pub fn watch_stop_signals() -> anyhow::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
     let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
     Ok(async move {

@@ -23,6 +23,8 @@ pub enum StorageError {
     AlreadyFormatted(String),
     #[error("the data directory holds no replica: it has no superblock and no log")]
     NotFormatted,
+    #[error("the superblock is older than the log")]
+    StaleSuperblock,
     #[error("the data directory belongs to cluster {stored}, not to cluster {expected}")]
     WrongCluster { stored: ClusterId, expected: ClusterId },
     #[error("the data directory belongs to replica {stored}, not to replica {expected}")]

@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::error::StorageError;
 use crate::open::list_storage_files;
 use crate::reader::LogReader;
-use crate::recovery::recover_log;
+use crate::recovery::{RecoveredLog, recover_log};
 use crate::superblock::SuperblockFiles;
 
 /// The entries that a restart would find, from the first that is not trimmed, committed or not. It
@@ -36,12 +36,22 @@ impl LogIterator {
         }
         let (_, superblock) = SuperblockFiles::read_copies(&*disk)?;
         let log = recover_log(&disk, &file_names, superblock, None)?;
-        Ok(Self {
+        Ok(Self::from_log(disk, log))
+    }
+
+    pub(crate) fn from_log(disk: Arc<dyn Disk>, log: RecoveredLog) -> Self {
+        Self {
             stored_state: log.to_stored_state(),
             reader: LogReader::new(disk, log.index),
             next_op: log.anchor.start.trimmed_op + 1,
             buffered_entries: VecDeque::new(),
-        })
+        }
+    }
+
+    /// Continues at `op`, or at the first op that is not trimmed if that is later.
+    pub fn seek_to_op(&mut self, op: OpNumber) {
+        self.next_op = op.max(self.stored_state.trimmed_op + 1);
+        self.buffered_entries.clear();
     }
 
     /// Returns the state that a restart would find.

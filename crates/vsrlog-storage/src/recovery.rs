@@ -161,7 +161,7 @@ fn recover_intact_prefix(
     Ok(recovered)
 }
 
-fn finish_recovery(
+pub(crate) fn finish_recovery(
     log: ScannedLog,
     state: DurableState,
     salt: Option<u64>,

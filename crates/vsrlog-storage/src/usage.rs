@@ -65,7 +65,10 @@ pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError
 }
 
 /// Follows the record headers of the superblock's generation from its anchor.
-fn find_log_end(disk: &dyn Disk, superblock: &Superblock) -> Result<Position, StorageError> {
+pub(crate) fn find_log_end(
+    disk: &dyn Disk,
+    superblock: &Superblock,
+) -> Result<Position, StorageError> {
     let Superblock { salt, ref anchor, .. } = *superblock;
     let (mut end, name) = (anchor.position, format_segment_name(anchor.position.segment));
     while end.block < anchor.segment_block_count {

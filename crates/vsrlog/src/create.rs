@@ -3,7 +3,7 @@
 //! Each directory is created exclusively, so nothing is overwritten and two concurrent calls cannot
 //! mix their files. The configuration file is written last: if it exists, the cluster is complete.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -65,7 +65,28 @@ pub fn create_cluster(
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
 ) -> Result<Config, CreateError> {
-    let directory = directory.as_ref();
+    create_cluster_with(directory.as_ref(), locations, |_| Ok(()))
+}
+
+/// Like [`create_cluster`], but calls `prepare` before the configuration file is written. It may change
+/// the configuration and fill the data directories.
+pub(crate) fn create_cluster_with<E: From<CreateError>>(
+    directory: &Path,
+    locations: &[ReplicaLocation],
+    prepare: impl FnOnce(&mut Config) -> Result<(), E>,
+) -> Result<Config, E> {
+    let (mut config, mut created) = create_directories(directory, locations)?;
+    prepare(&mut config)?;
+    let config_path = created.config_file.insert(directory.join(CONFIG_FILE_NAME));
+    config.save(config_path).map_err(CreateError::from)?;
+    created.keep_paths();
+    Ok(config)
+}
+
+fn create_directories(
+    directory: &Path,
+    locations: &[ReplicaLocation],
+) -> Result<(Config, CreatedPaths), CreateError> {
     let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
     let to_replica = |ReplicaLocation { address, zone, listen_address }| ReplicaConfig {
         address,
@@ -95,10 +116,7 @@ pub fn create_cluster(
             .and_then(|disk| format_directory(&disk, &identity, DurableState::default()))
             .map_err(|cause| CreateError::Storage { path: path.clone(), cause })?;
     }
-    created.config_file = Some(config_path.clone());
-    config.save(&config_path)?;
-    created.keep_paths();
-    Ok(config)
+    Ok((config, created))
 }
 
 fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateError> {
@@ -116,7 +134,7 @@ fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateErr
 }
 
 fn sync_directory(path: &Path) -> Result<(), CreateError> {
-    File::open(path).and_then(|directory| directory.sync_all()).map_err(create_io_error(path))
+    crate::files::sync_directory(path).map_err(create_io_error(path))
 }
 
 fn create_io_error(path: &Path) -> impl FnOnce(io::Error) -> CreateError {

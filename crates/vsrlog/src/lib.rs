@@ -8,6 +8,7 @@
 #![doc = include_str!("../examples/counter.rs")]
 //! ```
 
+pub mod backup;
 mod client;
 mod clock;
 mod config;
@@ -45,7 +46,7 @@ pub use crate::client::{
 };
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
-pub use crate::log_reader::{LogReader, read_log};
+pub use crate::log_reader::{LogReader, Verification, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
 
@@ -58,7 +59,9 @@ pub mod certificates {
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
-    pub use vsrlog_storage::{BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, StorageError};
+    pub use vsrlog_storage::{
+        BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, ReplicaIdentity, StorageError,
+    };
 }
 
 /// Compiles the examples of the guide.

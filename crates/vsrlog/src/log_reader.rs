@@ -1,17 +1,22 @@
-//! Reads the log of a stopped replica.
+//! Reads and verifies the log and the checkpoint of a stopped replica.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
+use vsrlog_core::checkpoint::{
+    CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore, Manifest,
+};
 use vsrlog_core::entry::{Entry, LogHead};
-use vsrlog_core::types::OpNumber;
-use vsrlog_storage::{FileDisk, LogIterator, StorageError};
+use vsrlog_core::types::{OpNumber, View};
+use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
 /// Opens the log in `data_directory` without changing it. Fails while a replica runs there.
 pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageError> {
-    let disk = FileDisk::open_read_only(data_directory)?;
-    Ok(LogReader { entries: LogIterator::open(Arc::new(disk))? })
+    let disk = Arc::new(FileDisk::open_read_only(data_directory)?);
+    let entries = LogIterator::open(disk.clone())?;
+    Ok(LogReader { entries, metadata: DirectoryMetadata::read_from(disk)? })
 }
 
 /// The verified entries of a log, in op order, from the first one that is not trimmed. They are
@@ -21,9 +26,42 @@ pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageEr
 /// can start on the directory while the reader exists.
 pub struct LogReader {
     entries: LogIterator,
+    pub(crate) metadata: DirectoryMetadata,
+}
+
+/// What [`LogReader::verify_data`] found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Verification {
+    /// The number of intact entries.
+    pub entry_count: u64,
+    /// The number of intact chunks of the checkpoint.
+    pub chunk_count: u64,
+    /// The ops that cannot be read.
+    pub damaged_ops: Vec<RangeInclusive<OpNumber>>,
+    /// The chunks that cannot be read. A damaged chunk of the manifest hides all others.
+    pub damaged_chunks: Vec<ChunkId>,
+    /// The last entry up to which the state can be rebuilt from this directory alone, if there is one.
+    pub restorable_head: Option<LogHead>,
+    /// Whether the replica has lost synced data, or is a replacement that has not caught up.
+    pub is_empty: bool,
+    /// Whether the last write is incomplete, which is normal after a crash.
+    pub has_torn_write: bool,
+    /// Whether a redundant copy of the superblock or of the chunk index is damaged or outdated.
+    pub has_lost_metadata_copy: bool,
 }
 
 impl LogReader {
+    /// Returns the owner of the directory, unless its superblock is lost.
+    pub fn get_identity(&self) -> Option<&ReplicaIdentity> {
+        self.metadata.identity.as_ref()
+    }
+
+    /// Returns the highest view that the replica has entered.
+    pub fn get_view(&self) -> View {
+        self.entries.get_stored_state().durable_state.view
+    }
+
     /// Returns the last entry's position.
     pub fn get_head(&self) -> LogHead {
         self.entries.get_stored_state().head
@@ -43,6 +81,80 @@ impl LogReader {
     pub fn get_commit(&self) -> OpNumber {
         self.entries.get_stored_state().commit
     }
+
+    /// Continues the iteration at `op`, or at the first entry if that is later.
+    pub fn seek_to_op(&mut self, op: OpNumber) {
+        self.entries.seek_to_op(op);
+    }
+
+    /// Reads every entry and every chunk of the checkpoint, checks their checksums and the chain of the
+    /// entries, and leaves the iteration at its end. Damage is a result, not an error.
+    pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
+        let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
+        let metadata = &self.metadata;
+        let (chunk_count, damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
+        let mut result = Verification {
+            chunk_count,
+            restorable_head: damaged_chunks.is_empty().then_some(checkpoint.head),
+            damaged_chunks,
+            is_empty: state.durable_state.is_empty,
+            has_torn_write: state.has_discarded_tail,
+            has_lost_metadata_copy: !(metadata.has_all_superblock_copies
+                && metadata.has_all_index_copies),
+            ..Verification::default()
+        };
+        self.seek_to_op(OpNumber(1));
+        let mut previous = None;
+        for entry in &mut self.entries {
+            let header = match entry {
+                Ok(entry) => *entry.get_header(),
+                Err(StorageError::DamagedEntries(ops)) => {
+                    result.damaged_ops.push(ops);
+                    previous = None;
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            };
+            if previous.replace(header.checksum).is_some_and(|it| it != header.parent_checksum) {
+                result.damaged_ops.push(header.op..=header.op);
+                continue;
+            }
+            result.entry_count += 1;
+            if result.restorable_head.is_some_and(|head| head.checksum == header.parent_checksum) {
+                result.restorable_head = Some(header.to_head());
+            }
+        }
+        Ok(result)
+    }
+}
+
+/// Returns the chunks of `checkpoint`, those of its manifest included.
+pub(crate) fn list_chunks(
+    store: &dyn ChunkStore,
+    checkpoint: &CheckpointDescriptor,
+) -> Result<BTreeSet<ChunkId>, CheckpointError> {
+    let Some(root) = checkpoint.find_manifest() else { return Ok(BTreeSet::new()) };
+    Ok(Manifest::load_from(store, root)?.iter_chunks().collect())
+}
+
+/// Returns the number of intact chunks of `checkpoint`, and the damaged ones.
+fn verify_checkpoint(
+    store: &dyn ChunkStore,
+    checkpoint: &CheckpointDescriptor,
+) -> Result<(u64, Vec<ChunkId>), CheckpointError> {
+    let ids = match list_chunks(store, checkpoint) {
+        Err(CheckpointError::Unavailable(id)) => return Ok((0, vec![id])),
+        result => result?,
+    };
+    let mut damaged = Vec::new();
+    for &id in &ids {
+        match store.read_chunk(id) {
+            Ok(bytes) if ChunkId::compute(&bytes) == id => {}
+            Ok(_) | Err(CheckpointError::Unavailable(_)) => damaged.push(id),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(((ids.len() - damaged.len()) as u64, damaged))
 }
 
 impl Iterator for LogReader {

@@ -93,6 +93,10 @@ impl IndexFiles {
         Ok((slots, sequences))
     }
 
+    pub(super) fn has_all_copies(&self) -> bool {
+        self.invalid_pages.iter().all(BTreeSet::is_empty)
+    }
+
     /// Makes both files at least `page_count` pages long.
     pub(super) fn extend_files(
         &mut self,
@@ -168,7 +172,7 @@ impl IndexFiles {
                 }
             }
         }
-        if self.invalid_pages.iter().all(BTreeSet::is_empty) {
+        if self.has_all_copies() {
             return Ok(());
         }
         self.save_changes(disk, table)

@@ -86,13 +86,22 @@ impl DiskChunkStore {
         disk: Arc<dyn Disk>,
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
-        let block_count = count_blocks(&*disk, CHUNK_FILE_NAME)?;
+        let growth_block_count = options.segment_size / BLOCK_SIZE as u64;
+        let store = Self { growth_block_count, ..Self::open_read_only(disk)?.0 };
+        ignore_full_disk(store.lock_files().index.save_changes(&*store.disk, &store.table))?;
+        Ok(store)
+    }
+
+    /// Loads the index without writing, and also returns whether both of its copies are current.
+    pub(crate) fn open_read_only(disk: Arc<dyn Disk>) -> Result<(Self, bool), StorageError> {
         let mut index = IndexFiles::default();
         let (slots, sequences) = index.load_pages(&*disk)?;
+        // A running replica extends the file before it lists a chunk there.
+        let block_count = count_blocks(&*disk, CHUNK_FILE_NAME)?;
         let table = SharedTable(ChunkTable::from_slots(slots, &sequences, block_count).into());
-        ignore_full_disk(index.save_changes(&*disk, &table))?;
-        let growth_block_count = options.segment_size / BLOCK_SIZE as u64;
-        Ok(Self { disk, growth_block_count, files: Files { index, block_count }.into(), table })
+        let has_all_copies = index.has_all_copies();
+        let files = Files { index, block_count }.into();
+        Ok((Self { disk, growth_block_count: 0, files, table }, has_all_copies))
     }
 
     /// Returns the blocks of [`CHUNK_FILE_NAME`] that hold chunk `id`, in order, or none if it is

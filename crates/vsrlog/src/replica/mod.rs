@@ -35,6 +35,7 @@ use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::paced_disk::PacedDisk;
+pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_thread::{Event, ProtocolThread};
 use crate::clock::Clock;
 use crate::config::Config;

@@ -35,6 +35,12 @@ impl PacedDisk {
     }
 }
 
+/// Limits the reads of a tool, such as a backup, that shares `inner` with a running replica.
+pub(crate) fn limit_read_rate(inner: Arc<dyn Disk>, rate_mib_s: u64) -> Arc<dyn Disk> {
+    let lifecycle = Arc::new(Lifecycle::new(Default::default(), Default::default()));
+    Arc::new(PacedDisk::new(inner, &lifecycle, Pacer::with_fixed_rate(rate_mib_s)))
+}
+
 impl Disk for PacedDisk {
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         if let Some(pacer) = &mut *self.lock_pacer() {

@@ -1,0 +1,170 @@
+//! `backup` and `restore`, over [`vsrlog::backup`].
+
+use std::io::Write;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use vsrlog::backup::{BackupOptions, Repository, create_backup, prune_backups, restore_backup};
+use vsrlog::{Client, Config, OpNumber, Role, View};
+
+use crate::arguments::{CLIENT_LOG_FILTER, create_connector};
+use crate::init::{LayoutArguments, print_new_cluster};
+use crate::inspect::DirectoryArguments;
+use crate::output::{create_header, format_head, format_mib, format_table};
+use crate::process::{install_logger, run_async};
+use crate::status::ClusterStatus;
+
+/// The time for which a replica that is down delays a round of statuses.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add what has changed to a backup directory, from a replica on this machine. It may be running.
+    Create(CreateArguments),
+    /// Show the ops to which a backup directory can be restored.
+    List(RepositoryArguments),
+    /// Check every file of a backup directory.
+    Verify(RepositoryArguments),
+    /// Delete the older checkpoints of a backup directory, and the log before the remaining ones.
+    Prune {
+        #[command(flatten)]
+        repository: RepositoryArguments,
+        /// The number of checkpoints to keep.
+        #[arg(long, value_name = "COUNT")]
+        keep: NonZeroUsize,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RepositoryArguments {
+    /// The backup directory.
+    backup_directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    repository: RepositoryArguments,
+    #[command(flatten)]
+    source: DirectoryArguments,
+    /// The rate at which the data directory is read.
+    #[arg(long, value_name = "MIB_S", default_value_t = BackupOptions::default().rate_mib_s)]
+    rate_mib_s: NonZeroU32,
+    /// Do not ask the cluster what is committed. The backup then lacks the last requests.
+    #[arg(long)]
+    offline: bool,
+    /// How long to wait for the cluster's answer.
+    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    timeout_ms: u32,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Without a layout option, the replicas have the addresses of the old ones.")]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    repository: RepositoryArguments,
+    /// Where to write the new cluster, as `init` does. Nothing is overwritten.
+    directory: PathBuf,
+    /// The last op to restore [default: the last one in the backup].
+    #[arg(long, value_name = "OP")]
+    to_op: Option<u64>,
+    #[command(flatten)]
+    layout: LayoutArguments,
+}
+
+pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
+    let report = match command {
+        Command::Create(arguments) => run_create(&arguments)?,
+        Command::List(arguments) => format_ranges(&Repository::open(arguments.backup_directory)?),
+        Command::Verify(arguments) => run_verify(&Repository::open(arguments.backup_directory)?)?,
+        Command::Prune { repository, keep } => {
+            format_ranges(&prune_backups(repository.backup_directory, keep)?)
+        }
+    };
+    Ok(std::io::stdout().write_all(report.as_bytes())?)
+}
+
+pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
+    let RestoreArguments { repository, directory, to_op, layout } = arguments;
+    let repository = Repository::open(&repository.backup_directory)?;
+    let locations = layout.to_locations(Some(&repository.load_config()?))?;
+    let (config, head) = restore_backup(&repository, to_op.map(OpNumber), directory, &locations)?;
+    let cluster_id = repository.get_cluster_id();
+    writeln!(std::io::stdout(), "Restored cluster {cluster_id} up to {}", format_head(&head))?;
+    print_new_cluster(directory, &config)
+}
+
+fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
+    install_logger(CLIENT_LOG_FILTER);
+    let (config, data_directory) =
+        (arguments.source.config.load_config()?, arguments.source.find_path()?);
+    let mut options = BackupOptions::default();
+    options.rate_mib_s = arguments.rate_mib_s;
+    if !arguments.offline {
+        let connector = create_connector(&config, STATUS_TIMEOUT)?;
+        let timeout = Duration::from_millis(arguments.timeout_ms.into());
+        options.commit = Some(run_async(async {
+            fetch_commit(&connector.connect_in_background()?, &config, timeout).await
+        })?);
+    }
+    let directory = &arguments.repository.backup_directory;
+    let summary = create_backup(&config, data_directory, directory, &options)?;
+    Ok(format!(
+        "Backed up to {}: copied {}, reused {}\n",
+        format_head(&summary.head),
+        format_mib(summary.copied_bytes),
+        format_mib(summary.reused_bytes)
+    ))
+}
+
+/// Returns a committed op that is at least every op that was acknowledged before this call, and its
+/// view. A primary's own commit number can be behind the replies of backups or of its predecessor, but
+/// its log has all of those ops.
+async fn fetch_commit(
+    client: &Client,
+    config: &Config,
+    timeout: Duration,
+) -> anyhow::Result<(View, OpNumber)> {
+    let (start_time, mut target) = (Instant::now(), None);
+    loop {
+        let status = ClusterStatus::fetch_statuses(client, config).await;
+        let primaries = status.iter_statuses().filter(|status| status.role == Role::Primary);
+        if let Some(primary) =
+            primaries.max_by_key(|status| status.view).filter(|_| status.is_serving)
+        {
+            target.take_if(|(view, _)| *view != primary.view);
+            let (view, op) = *target.get_or_insert((primary.view, primary.head.op));
+            if primary.commit >= op {
+                return Ok((view, op));
+            }
+        }
+        if start_time.elapsed() >= timeout {
+            bail!("cannot learn what is committed, so --offline is needed: {}", status.explanation);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn run_verify(repository: &Repository) -> anyhow::Result<String> {
+    let (file_count, damaged_paths) = repository.verify_files()?;
+    for path in &damaged_paths {
+        writeln!(std::io::stdout(), "{}", path.display())?;
+    }
+    ensure!(
+        damaged_paths.is_empty(),
+        "{} of {file_count} files are missing or damaged; start a new backup directory",
+        damaged_paths.len()
+    );
+    Ok(format!("{file_count} files are intact\n"))
+}
+
+fn format_ranges(repository: &Repository) -> String {
+    let mut rows = vec![create_header("CHECKPOINT LOG_ENDS_AT")];
+    for range in repository.list_ranges() {
+        rows.push(vec![format_head(&range.checkpoint.head), format_head(&range.head)]);
+    }
+    format!("Backups of cluster {}\n{}", repository.get_cluster_id(), format_table(&rows))
+}

@@ -1,0 +1,58 @@
+//! A record as one line of JSON, which `tail --json` writes and `append --json` reads. It holds any
+//! bytes: UTF-8 as `text`, and everything else as `base64`.
+
+use std::io::Write;
+
+use anyhow::{Context, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use vsrlog::Record;
+
+#[derive(Serialize)]
+struct OutputLine<'a> {
+    op: u64,
+    index: u32,
+    time: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base64: Option<String>,
+}
+
+/// Other fields are ignored, so that one log's output is another's input.
+#[derive(Deserialize)]
+#[serde(expecting = "an object with the field `text` or `base64`")]
+struct InputLine {
+    text: Option<String>,
+    base64: Option<String>,
+}
+
+pub(crate) fn write_record(output: &mut impl Write, record: &Record) -> std::io::Result<()> {
+    let text = str::from_utf8(&record.body).ok();
+    let line = OutputLine {
+        op: record.position.op.0,
+        index: record.position.index,
+        time: vsrlog_cli::format_timestamp(record.timestamp),
+        text,
+        base64: text.is_none().then(|| BASE64_STANDARD.encode(&record.body)),
+    };
+    serde_json::to_writer(&mut *output, &line)?;
+    output.write_all(b"\n")
+}
+
+/// Returns the record on `line`, or `None` if the line is blank.
+pub(crate) fn parse_record(line: &[u8]) -> anyhow::Result<Option<Vec<u8>>> {
+    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii();
+    if line.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(match serde_json::from_slice(line).context("it is not one object of UTF-8 JSON")? {
+        InputLine { text: Some(text), base64: None } => text.into_bytes(),
+        InputLine { text: None, base64: Some(base64) } => {
+            BASE64_STANDARD.decode(base64).context("its field `base64` is invalid")?
+        }
+        _ => bail!(
+            "it needs either the field `text` or `base64`; to store the lines themselves, omit --json"
+        ),
+    }))
+}

@@ -1,0 +1,46 @@
+//! The `vsrlog` command: a replicated log of opaque records, with no application code. It uses only
+//! the public interfaces of `vsrlog` and `vsrlog-cli`.
+
+mod append;
+mod json;
+mod retention;
+mod tail;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use vsrlog::PlainLog;
+use vsrlog_cli::{OperatorCommand, report_error};
+
+/// A replicated, ordered, durable log.
+#[derive(Parser)]
+#[command(name = "vsrlog", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Append each argument, or else each line of standard input, as a record.
+    Append(append::Arguments),
+    /// Print the records of the log, one per line.
+    Tail(tail::Arguments),
+    /// Permanently remove the records before an op.
+    Trim(retention::TrimArguments),
+    /// Show the size of the log, and show or set the limits at which it removes old records.
+    Retention(retention::Arguments),
+    #[command(flatten)]
+    Operator(OperatorCommand),
+}
+
+fn main() -> ExitCode {
+    let result = match CommandLine::parse().command {
+        Command::Append(arguments) => append::run_command(arguments),
+        Command::Tail(arguments) => tail::run_command(arguments),
+        Command::Trim(arguments) => retention::run_trim(arguments),
+        Command::Retention(arguments) => retention::run_command(arguments),
+        Command::Operator(command) => command.run_command(|| Ok(PlainLog::default())),
+    };
+    result.map_or_else(|error| report_error(&error), |()| ExitCode::SUCCESS)
+}

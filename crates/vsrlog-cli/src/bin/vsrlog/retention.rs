@@ -1,0 +1,82 @@
+//! `vsrlog trim` and `vsrlog retention`. Without them, the log keeps every record.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::ensure;
+use vsrlog::{LogBounds, LogClient, OpNumber, Retention};
+use vsrlog_cli::ClientArguments;
+
+#[derive(clap::Args)]
+pub(crate) struct TrimArguments {
+    /// The first op to keep.
+    #[arg(long, value_name = "OP")]
+    before_op: u64,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Remove a record once the newer ones have this size.
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    max_mib: Option<u64>,
+    /// Remove a record once it has this age, such as 12h or 30days.
+    #[arg(long, value_name = "DURATION", value_parser = parse_age)]
+    max_age: Option<Duration>,
+    /// Remove both limits.
+    #[arg(long, conflicts_with_all = ["max_mib", "max_age"])]
+    unlimited: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
+    print_bounds(arguments.client.run_with_client(async |client| {
+        let (log, first_op) = (LogClient::new(client.clone()), OpNumber(arguments.before_op));
+        // A mistyped op would remove everything.
+        let end_op = log.get_bounds().await?.last_op + 1;
+        ensure!(
+            first_op <= end_op,
+            "--before-op {first_op} is after the log, expected at most {end_op}"
+        );
+        log.trim(first_op).await?;
+        Ok(log.get_bounds().await?)
+    })?)
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { max_mib, max_age, unlimited, client } = arguments;
+    print_bounds(client.run_with_client(async |client| {
+        let log = LogClient::new(client.clone());
+        if unlimited {
+            log.set_retention(Retention::default()).await?;
+        } else if max_mib.is_some() || max_age.is_some() {
+            let current = log.get_bounds().await?.retention;
+            let max_bytes = max_mib.map(|mib| mib << 20).or(current.max_bytes);
+            log.set_retention(Retention { max_bytes, max_age: max_age.or(current.max_age) })
+                .await?;
+        }
+        Ok(log.get_bounds().await?)
+    })?)
+}
+
+fn print_bounds(bounds: LogBounds) -> anyhow::Result<()> {
+    let LogBounds { first_op, last_op, size_bytes, retention, .. } = bounds;
+    let format_limit = |limit: Option<String>| limit.unwrap_or_else(|| "none".to_owned());
+    let max_size = format_limit(retention.max_bytes.map(|bytes| format!("{bytes} bytes")));
+    let max_age =
+        format_limit(retention.max_age.map(|age| humantime::format_duration(age).to_string()));
+    Ok(writeln!(
+        std::io::stdout(),
+        "first op: {first_op}\nlast op: {last_op}\nsize: {size_bytes} bytes\n\
+         size limit: {max_size}\nage limit: {max_age}"
+    )?)
+}
+
+/// Refuses zero, which other systems take to mean no limit, and which would remove everything here.
+fn parse_age(text: &str) -> anyhow::Result<Duration> {
+    let age = humantime::parse_duration(text)?;
+    ensure!(!age.is_zero(), "expected more than zero; --unlimited removes the limits");
+    Ok(age)
+}

@@ -1,0 +1,148 @@
+//! `vsrlog tail`. A record is printed byte for byte, followed by its delimiter.
+
+use std::collections::VecDeque;
+use std::io::{self, BufWriter, Write};
+
+use vsrlog::{LogBounds, LogClient, OpNumber, Position, Record, ReplicaId, Subscription};
+use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
+
+use crate::json;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("format").multiple(false))]
+pub(crate) struct Arguments {
+    /// Start at this op, or at the position OP.INDEX [default: the first record].
+    #[arg(long, value_name = "POSITION", value_parser = parse_position)]
+    from: Option<Position>,
+    /// Start with the last COUNT records.
+    #[arg(long, short = 'n', value_name = "COUNT", conflicts_with = "from")]
+    last: Option<usize>,
+    /// Continue with new records until Ctrl-C, also across an outage.
+    #[arg(long, short)]
+    follow: bool,
+    /// Read from this replica only.
+    #[arg(long, short, value_name = "ID")]
+    replica: Option<u8>,
+    /// End each record with a NUL byte instead of a newline.
+    #[arg(long, short, group = "format")]
+    zero_terminated: bool,
+    /// Print nothing between records.
+    #[arg(long, group = "format")]
+    raw: bool,
+    /// Print JSON Lines, with each record's position, time, and `text` or `base64`.
+    #[arg(long, group = "format")]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.follow {
+        exit_when_output_closes();
+    }
+    arguments.client.run_with_client(async |client| {
+        let log = LogClient::new(client.clone());
+        let subscribe = |op: OpNumber| match arguments.replica {
+            Some(replica) => log.subscribe(op).with_replica(ReplicaId(replica)),
+            None => log.subscribe(op),
+        };
+        let bounds = log.get_bounds().await?;
+        let start = match arguments.last {
+            Some(count) => find_last_records(subscribe, bounds, count).await?,
+            None => arguments.from.unwrap_or(bounds.first_op.into()),
+        };
+        let end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
+        // From the start of the op, because the wait for a record after its last would never end.
+        let mut reader = RangeReader::new(subscribe(start.op), end_op);
+        let (mut output, mut has_warned) = (BufWriter::new(io::stdout().lock()), false);
+        loop {
+            let records = match reader.read_batch().await {
+                Ok(Some(records)) => records,
+                Ok(None) => return Ok(()),
+                Err(error) if arguments.follow && report_outage(&error) => continue,
+                Err(error) => return Err(error.into()),
+            };
+            for record in records.iter().filter(|record| record.position >= start) {
+                write_record(&mut output, record, &arguments, &mut has_warned)?;
+            }
+            output.flush()?;
+        }
+    })
+}
+
+/// The records of a subscription up to `end_op`, which is the op of a record or is never reached.
+struct RangeReader {
+    subscription: Subscription,
+    end_op: OpNumber,
+}
+
+impl RangeReader {
+    fn new(subscription: Subscription, end_op: OpNumber) -> Self {
+        Self { subscription, end_op }
+    }
+
+    async fn read_batch(&mut self) -> Result<Option<Vec<Record>>, vsrlog::ClientError> {
+        if self.subscription.get_position().op > self.end_op {
+            return Ok(None);
+        }
+        let mut records = self.subscription.next_batch().await?;
+        records.retain(|record| record.position.op <= self.end_op);
+        Ok(Some(records))
+    }
+}
+
+/// Returns the position of the first of the last `count` records. The log is read only forward, so
+/// this reads suffixes of doubling length.
+async fn find_last_records(
+    subscribe: impl Fn(OpNumber) -> Subscription,
+    bounds: LogBounds,
+    count: usize,
+) -> anyhow::Result<Position> {
+    let mut op_count = 1u64;
+    loop {
+        let first_op = (bounds.last_op + 1 - op_count).max(bounds.first_op);
+        let mut reader = RangeReader::new(subscribe(first_op), bounds.last_op);
+        let mut positions = VecDeque::new();
+        while let Some(records) = reader.read_batch().await? {
+            positions.extend(records.iter().map(|record| record.position));
+            positions.drain(..positions.len().saturating_sub(count));
+        }
+        if positions.len() == count || first_op == bounds.first_op {
+            return Ok(positions.pop_front().unwrap_or((bounds.last_op + 1).into()));
+        }
+        op_count = op_count.saturating_mul(2);
+    }
+}
+
+fn write_record(
+    output: &mut impl Write,
+    record: &Record,
+    arguments: &Arguments,
+    has_warned: &mut bool,
+) -> io::Result<()> {
+    if arguments.json {
+        return json::write_record(output, record);
+    }
+    output.write_all(&record.body)?;
+    if arguments.raw {
+        return Ok(());
+    }
+    let delimiter = if arguments.zero_terminated { 0 } else { b'\n' };
+    if !*has_warned && record.body.contains(&delimiter) {
+        *has_warned = true;
+        let _ = writeln!(
+            io::stderr(),
+            "warning: record {} contains the delimiter and looks like several; --json tells them apart",
+            record.position
+        );
+    }
+    output.write_all(&[delimiter])
+}
+
+fn parse_position(text: &str) -> Result<Position, &'static str> {
+    let (op, index) = text.split_once('.').unwrap_or((text, "0"));
+    let position = op.parse().ok().zip(index.parse().ok());
+    position
+        .map(|(op, index)| Position { op: OpNumber(op), index })
+        .ok_or("expected OP or OP.INDEX")
+}

@@ -1,0 +1,160 @@
+//! `inspect` and `verify` read the data directory of a stopped replica. They never write, and they
+//! need neither the state machine nor the rest of the cluster.
+
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use vsrlog::storage::StorageError;
+use vsrlog::{EntryHeader, LogReader, OpNumber, Verification, read_log};
+
+use crate::arguments::ConfigArguments;
+use crate::output::{format_head, format_list, format_table, format_timestamp};
+
+/// The damaged ranges or chunks that are named in a message.
+const MAX_LISTED_COUNT: usize = 10;
+
+/// A data directory, by its path or by its replica.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+pub struct DirectoryArguments {
+    /// The replica whose data directory the configuration names.
+    #[arg(long, short, value_name = "ID", group = "source")]
+    replica: Option<u8>,
+    /// The data directory, instead of --replica.
+    #[arg(long, value_name = "DIRECTORY", group = "source")]
+    data_directory: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) config: ConfigArguments,
+}
+
+#[derive(clap::Args)]
+pub struct InspectArguments {
+    #[command(flatten)]
+    directory: DirectoryArguments,
+    /// Print the header of each entry as a line of JSON, instead of the summary.
+    #[arg(long)]
+    entries: bool,
+    /// Start at this op.
+    #[arg(long, value_name = "OP", default_value_t = 1, requires = "entries")]
+    from_op: u64,
+}
+
+impl DirectoryArguments {
+    pub(crate) fn find_path(&self) -> anyhow::Result<PathBuf> {
+        let Some(id) = self.replica else {
+            return Ok(self.data_directory.clone().expect("clap requires one of the two options"));
+        };
+        let replicas = self.config.load_config()?.replicas;
+        let replica = replicas.get(usize::from(id)).with_context(|| {
+            format!(
+                "replica {id} does not exist; the configuration has {} replicas",
+                replicas.len()
+            )
+        })?;
+        Ok(replica.data_directory.clone())
+    }
+
+    fn open_log(&self) -> anyhow::Result<LogReader> {
+        let path = self.find_path()?;
+        read_log(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+pub(crate) fn run_inspect(arguments: &InspectArguments) -> anyhow::Result<()> {
+    let mut log = arguments.directory.open_log()?;
+    if !arguments.entries {
+        return Ok(std::io::stdout().write_all(format_summary(&log).as_bytes())?);
+    }
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    log.seek_to_op(OpNumber(arguments.from_op));
+    for entry in log {
+        let line = match entry {
+            Ok(entry) => convert_header(entry.get_header()),
+            Err(StorageError::DamagedEntries(ops)) => {
+                json!({"op": ops.start(), "kind": "Damaged", "last_op": ops.end()})
+            }
+            Err(error) => return Err(error.into()),
+        };
+        writeln!(output, "{line}")?;
+    }
+    Ok(output.flush()?)
+}
+
+fn convert_header(header: &EntryHeader) -> serde_json::Value {
+    json!({
+        "op": header.op,
+        "view": header.view,
+        "kind": format!("{:?}", header.kind),
+        "time": format_timestamp(header.timestamp),
+        "session": header.session,
+        "request_number": header.request_number,
+        "body_bytes": header.body_size,
+        "checksum": header.checksum.to_string(),
+    })
+}
+
+fn format_summary(log: &LogReader) -> String {
+    let mut rows = match log.get_identity() {
+        Some(identity) => vec![
+            ("cluster", identity.cluster.to_string()),
+            ("replica", identity.replica.to_string()),
+            ("zones", format_list(identity.membership.get_zones())),
+        ],
+        None => vec![("cluster", "unknown, because the superblock is lost".to_owned())],
+    };
+    let (head, checkpoint) = (log.get_head(), log.get_checkpoint());
+    rows.extend([
+        ("view", log.get_view().to_string()),
+        ("log starts after", format!("op {}", log.get_trimmed_op())),
+        ("log ends at", format!("{} of view {}", format_head(&head), head.view)),
+        ("recorded commit", format!("op {}", log.get_commit())),
+        ("checkpoint", format_head(&checkpoint.head)),
+    ]);
+    rows.extend(checkpoint.find_manifest().map(|manifest| ("manifest", manifest.to_string())));
+    format_table(&Vec::from_iter(
+        rows.into_iter().map(|(name, value)| vec![format!("{name}:"), value]),
+    ))
+}
+
+pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
+    let mut log = arguments.open_log()?;
+    let verification = log.verify_data()?;
+    let Verification { entry_count, chunk_count, .. } = verification;
+    let mut report = format!("{entry_count} entries and {chunk_count} chunks are intact\n");
+    if verification.has_torn_write {
+        report += "note: the last write is incomplete, as after a crash; a start discards it\n";
+    }
+    if verification.has_lost_metadata_copy {
+        report += "note: a copy of the superblock or of the chunk index is damaged or outdated; \
+                   a start rewrites it\n";
+    }
+    std::io::stdout().write_all(report.as_bytes())?;
+    let problems = list_problems(&verification, &log);
+    ensure!(
+        problems.is_empty(),
+        "{}; start the replica, which then fetches this from its peers",
+        problems.join("; ")
+    );
+    Ok(())
+}
+
+fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {
+    let Verification { damaged_ops, damaged_chunks, is_empty, .. } = verification;
+    let describe_damage = |noun: &str, items: Vec<String>| {
+        let suffix = if items.len() > MAX_LISTED_COUNT { " and more" } else { "" };
+        let list = format_list(items.iter().take(MAX_LISTED_COUNT));
+        (!items.is_empty()).then(|| format!("damaged {noun}: {list}{suffix}"))
+    };
+    let ops = damaged_ops.iter().map(|ops| format!("{} to {}", ops.start(), ops.end()));
+    let (trimmed_op, checkpoint_op) = (log.get_trimmed_op(), log.get_checkpoint().head.op);
+    let problems = [
+        is_empty.then(|| "data that the replica may have acknowledged is missing".to_owned()),
+        (trimmed_op > checkpoint_op)
+            .then(|| format!("the transfer of the checkpoint at op {trimmed_op} is unfinished")),
+        describe_damage("ops", ops.collect()),
+        describe_damage("chunks", damaged_chunks.iter().map(ToString::to_string).collect()),
+    ];
+    problems.into_iter().flatten().collect()
+}

@@ -1,0 +1,76 @@
+//! Read-only access to a data directory, for verification and backups.
+//!
+//! A running replica changes its directory during the read. Nothing that it has synced changes until it
+//! is recycled, and recycled blocks fail their checksums, so such a read finds right data or reports it
+//! as damaged. The caller then reads again.
+
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
+
+use crate::chunks::DiskChunkStore;
+use crate::disk::Disk;
+use crate::error::StorageError;
+use crate::iterator::LogIterator;
+use crate::open::list_storage_files;
+use crate::options::ReplicaIdentity;
+use crate::recovery::{finish_recovery, list_segments};
+use crate::scan::scan_log;
+use crate::superblock::{Superblock, SuperblockFiles};
+use crate::usage::find_log_end;
+
+/// The superblock and the chunks of a data directory. Opening it reads no log and no content.
+pub struct DirectoryMetadata {
+    /// The owner, unless every copy of the superblock is damaged.
+    pub identity: Option<ReplicaIdentity>,
+    /// The latest checkpoint, which is at op 0 if there is none.
+    pub checkpoint: CheckpointDescriptor,
+    /// The chunks, for reading.
+    pub chunks: Arc<dyn ChunkStore>,
+    /// Whether all copies of the superblock are intact and current.
+    pub has_all_superblock_copies: bool,
+    /// Whether both copies of the chunk index are intact and current.
+    pub has_all_index_copies: bool,
+}
+
+impl DirectoryMetadata {
+    /// Reads the metadata on `disk`, whose replica may be running. It never writes.
+    pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        // The index comes second, because a checkpoint's chunks are synced before it is saved.
+        let (files, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(disk)?;
+        Ok(Self {
+            checkpoint: superblock
+                .as_ref()
+                .map(|it| it.anchor.start.checkpoint)
+                .unwrap_or_default(),
+            identity: superblock.map(|superblock| superblock.identity),
+            chunks: Arc::new(chunks),
+            has_all_superblock_copies: files.has_all_copies(),
+            has_all_index_copies,
+        })
+    }
+}
+
+impl LogIterator {
+    /// Scans the log of a replica that may be running, as far as it was written at the start of this
+    /// call. `disk` must not have been read before, because it may keep renamed files open.
+    pub fn open_live(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        let superblock = SuperblockFiles::read_copies(&*disk)?.1;
+        let superblock = superblock.ok_or(StorageError::NotFormatted)?;
+        let end = find_log_end(&*disk, &superblock)?;
+        // Later records may belong to a later superblock, which would make this one look stale.
+        let mut segments = list_segments(&*disk, &list_storage_files(&*disk)?)?;
+        segments.retain(|file| file.segment <= end.segment);
+        if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
+            file.block_count = file.block_count.min(end.block);
+        }
+        let Superblock { state, salt, anchor, .. } = superblock;
+        let log = scan_log(&*disk, &segments, salt, Some(&anchor))?;
+        if log.is_anchor_stale {
+            return Err(StorageError::StaleSuperblock);
+        }
+        let log = finish_recovery(log, state, Some(salt), end.block, anchor.history, anchor.start);
+        Ok(Self::from_log(disk, log))
+    }
+}

@@ -1,0 +1,145 @@
+//! The list of a repository's checkpoints and pieces of log.
+//!
+//! A checkpoint and the pieces that follow it without a gap restore any op in between. The last
+//! checkpoint always reaches the last piece. There is a gap wherever the replica trimmed entries between
+//! two backups.
+
+use serde::{Deserialize, Serialize};
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
+
+/// Starts the file. The checksum of the content and the content follow.
+const FORMAT_LINE: &str = "vsrlog backup 1\n";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Catalog {
+    pub(super) cluster_id: ClusterId,
+    /// In ascending order. One at op 0 stands for the initial state.
+    pub(super) checkpoints: Vec<CheckpointDescriptor>,
+    /// In ascending order, without overlap.
+    pub(super) log_pieces: Vec<LogPiece>,
+}
+
+/// Consecutive committed entries, stored like a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LogPiece {
+    pub(super) first_op: OpNumber,
+    pub(super) head: LogHead,
+    pub(super) id: ChunkId,
+}
+
+/// The ops to which one checkpoint of a repository and the log after it can be restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestoreRange {
+    /// The checkpoint, whose op is the first of the range.
+    pub checkpoint: CheckpointDescriptor,
+    /// The last entry of the range.
+    pub head: LogHead,
+}
+
+impl RestoreRange {
+    /// Formats ascending `ranges`, and merges those that overlap.
+    pub(super) fn format_list(ranges: &[Self]) -> String {
+        let groups = ranges.chunk_by(|first, second| first.head.op >= second.checkpoint.head.op);
+        let format_group = |group: &[Self]| {
+            format!("ops {} to {}", group[0].checkpoint.head.op, group[group.len() - 1].head.op)
+        };
+        groups.map(format_group).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Catalog {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let content = postcard::to_stdvec(self).expect("every list has a known length");
+        [FORMAT_LINE.as_bytes(), &Checksum::compute(&content).0, &content].concat()
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let bytes = (bytes.strip_prefix(FORMAT_LINE.as_bytes()))
+            .ok_or_else(|| format!("it does not start with {FORMAT_LINE:?}"))?;
+        match bytes.split_first_chunk() {
+            Some((checksum, content)) if *checksum == Checksum::compute(content).0 => {
+                postcard::from_bytes(content).map_err(|error| error.to_string())
+            }
+            _ => Err("its checksum does not match".to_owned()),
+        }
+    }
+
+    /// Returns the last entry that can be restored, unless the catalog is empty.
+    pub(super) fn find_head(&self) -> Option<LogHead> {
+        self.checkpoints.last().map(|checkpoint| self.find_range(checkpoint).head)
+    }
+
+    pub(super) fn list_ranges(&self) -> Vec<RestoreRange> {
+        self.checkpoints.iter().map(|checkpoint| self.find_range(checkpoint)).collect()
+    }
+
+    /// Returns the pieces that have any op after `op`.
+    pub(super) fn get_pieces_after(&self, op: OpNumber) -> &[LogPiece] {
+        &self.log_pieces[self.log_pieces.partition_point(|piece| piece.head.op <= op)..]
+    }
+
+    /// Keeps the last `count` checkpoints and the log after them.
+    pub(super) fn keep_checkpoints(&mut self, count: usize) {
+        self.checkpoints.drain(..self.checkpoints.len().saturating_sub(count));
+        if let Some(first) = self.checkpoints.first() {
+            self.log_pieces = self.get_pieces_after(first.head.op).to_vec();
+        }
+    }
+
+    fn find_range(&self, checkpoint: &CheckpointDescriptor) -> RestoreRange {
+        let mut head = checkpoint.head;
+        for piece in self.get_pieces_after(head.op) {
+            if piece.first_op > head.op + 1 {
+                break;
+            }
+            head = piece.head;
+        }
+        RestoreRange { checkpoint: *checkpoint, head }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_catalog(checkpoint_ops: &[u64], pieces: &[(u64, u64)]) -> Catalog {
+        let to_head = |op| LogHead { op: OpNumber(op), ..LogHead::default() };
+        let to_checkpoint = |&op| CheckpointDescriptor { head: to_head(op), ..Default::default() };
+        let to_piece = |&(first_op, last_op)| LogPiece {
+            first_op: OpNumber(first_op),
+            head: to_head(last_op),
+            id: ChunkId::default(),
+        };
+        Catalog {
+            cluster_id: 7.into(),
+            checkpoints: checkpoint_ops.iter().map(to_checkpoint).collect(),
+            log_pieces: pieces.iter().map(to_piece).collect(),
+        }
+    }
+
+    #[test]
+    fn ranges_end_at_gaps_and_pruning_keeps_the_log_after_the_first_checkpoint() {
+        let mut catalog = create_catalog(&[0, 15, 40, 50], &[(1, 10), (11, 20), (41, 45)]);
+        let format_ranges = |catalog: &Catalog| RestoreRange::format_list(&catalog.list_ranges());
+        assert_eq!(format_ranges(&catalog), "ops 0 to 20, ops 40 to 45, ops 50 to 50");
+        assert_eq!(catalog.find_head().unwrap().op, OpNumber(50));
+        catalog.keep_checkpoints(3);
+        assert_eq!(catalog, create_catalog(&[15, 40, 50], &[(11, 20), (41, 45)]));
+    }
+
+    #[test]
+    fn any_changed_byte_or_truncation_is_detected() {
+        let catalog = create_catalog(&[5], &[(6, 9)]);
+        let bytes = catalog.encode();
+        assert_eq!(Catalog::decode(&bytes), Ok(catalog));
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            assert!(
+                Catalog::decode(&damaged).is_err() && Catalog::decode(&bytes[..index]).is_err()
+            );
+        }
+    }
+}

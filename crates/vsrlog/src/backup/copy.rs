@@ -1,0 +1,221 @@
+//! Copies a checkpoint and the committed log from the data directory of a running replica.
+//!
+//! The replica does not know of the backup, so it cannot be delayed by one that hangs. In return it may
+//! free what is being copied. That reads as damage, and the next attempt continues with the replica's
+//! newer checkpoint and keeps the chunks that it has.
+
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use vsrlog_core::entry::LogHead;
+use vsrlog_core::types::{OpNumber, View};
+use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
+use zerocopy::IntoBytes;
+
+use super::catalog::LogPiece;
+use super::{BackupError, Repository, check_cluster, create_storage_error};
+use crate::Config;
+use crate::log_reader::list_chunks;
+use crate::replica::limit_read_rate;
+
+const LOG_PIECE_BYTES: usize = 8 << 20;
+const MAX_ATTEMPT_COUNT: u32 = 10;
+/// Multiplied by the number of the attempt.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The settings of [`create_backup`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct BackupOptions {
+    /// The rate at which the data directory is read. Default: 128.
+    pub rate_mib_s: NonZeroU32,
+    /// The `view` and `commit` of any replica's status. The backup then includes that op. Otherwise it
+    /// ends at the last op that the directory records as committed, which leaves out the last requests.
+    pub commit: Option<(View, OpNumber)>,
+}
+
+impl Default for BackupOptions {
+    fn default() -> Self {
+        Self { rate_mib_s: NonZeroU32::new(128).expect("it is not zero"), commit: None }
+    }
+}
+
+/// What [`create_backup`] did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct BackupSummary {
+    /// The last entry that the repository can restore.
+    pub head: LogHead,
+    /// The size of the chunks and entries that were written.
+    pub copied_bytes: u64,
+    /// The size of the checkpoint's chunks that the repository already had.
+    pub reused_bytes: u64,
+}
+
+/// Adds the state in `data_directory`, which belongs to a running or stopped replica of the cluster
+/// `config`, to the repository in `directory`. That is created if it is missing or empty.
+pub fn create_backup(
+    config: &Config,
+    data_directory: impl AsRef<Path>,
+    directory: impl AsRef<Path>,
+    options: &BackupOptions,
+) -> Result<BackupSummary, BackupError> {
+    let source = Source { config, data_directory: data_directory.as_ref(), options };
+    source.read_metadata()?;
+    let repository = Repository::open_for_backup(directory.as_ref(), config)?;
+    let mut backup = Backup { source, repository, summary: BackupSummary::default() };
+    let mut attempt_number = 1;
+    loop {
+        match backup.run_attempt() {
+            Err(BackupError::SourceUnavailable { .. }) if attempt_number < MAX_ATTEMPT_COUNT => {}
+            result => return result.map(|()| backup.summary),
+        }
+        std::thread::sleep(RETRY_DELAY * attempt_number);
+        attempt_number += 1;
+    }
+}
+
+struct Source<'a> {
+    config: &'a Config,
+    data_directory: &'a Path,
+    options: &'a BackupOptions,
+}
+
+impl Source<'_> {
+    fn open_disk(&self) -> Result<Arc<dyn Disk>, BackupError> {
+        let disk =
+            FileDisk::open_unlocked(self.data_directory).map_err(|e| self.convert_error(e))?;
+        Ok(limit_read_rate(Arc::new(disk), self.options.rate_mib_s.get().into()))
+    }
+
+    fn read_metadata(&self) -> Result<DirectoryMetadata, BackupError> {
+        let to_error = create_storage_error(self.data_directory);
+        let metadata = DirectoryMetadata::read_from(self.open_disk()?).map_err(to_error)?;
+        let identity =
+            metadata.identity.as_ref().ok_or_else(|| to_error(StorageError::NotFormatted))?;
+        check_cluster(self.data_directory, identity.cluster, self.config.cluster_id)?;
+        Ok(metadata)
+    }
+
+    fn report_unavailable(&self, reason: impl ToString) -> BackupError {
+        let data_directory = self.data_directory.to_owned();
+        BackupError::SourceUnavailable { data_directory, reason: reason.to_string() }
+    }
+
+    fn convert_error(&self, error: StorageError) -> BackupError {
+        match error {
+            StorageError::DamagedEntries(_) => self.report_unavailable(error),
+            _ => create_storage_error(self.data_directory)(error),
+        }
+    }
+
+    fn convert_chunk_error(&self, error: CheckpointError) -> BackupError {
+        match error {
+            CheckpointError::Unavailable(_) => self.report_unavailable(error),
+            _ => error.into(),
+        }
+    }
+
+    /// Returns the log and its last op that is known to be committed.
+    fn open_log(&self) -> Result<(LogIterator, OpNumber), BackupError> {
+        let log = LogIterator::open_live(self.open_disk()?).map_err(|e| self.convert_error(e))?;
+        let (head, recorded_commit) = (log.get_stored_state().head, log.get_stored_state().commit);
+        let (view, commit) = self.options.commit.unwrap_or_default();
+        // A log that reaches into `view` or a later one agrees with everything that was committed by then.
+        if commit > recorded_commit && (head.view < view || head.op < commit) {
+            return Err(self.report_unavailable(format!(
+                "its log ends at op {} of view {}, and the cluster has committed op {commit} in view {view}",
+                head.op, head.view
+            )));
+        }
+        Ok((log, commit.max(recorded_commit)))
+    }
+}
+
+struct Backup<'a> {
+    source: Source<'a>,
+    repository: Repository,
+    summary: BackupSummary,
+}
+
+impl Backup<'_> {
+    fn run_attempt(&mut self) -> Result<(), BackupError> {
+        // The chunks come first, because the log after a checkpoint is retained for longer.
+        let checkpoint = self.copy_checkpoint()?;
+        let (log, commit) = self.source.open_log()?;
+        let trimmed_op = log.get_stored_state().trimmed_op;
+        let mut catalog = self.repository.catalog.clone();
+        let previous_head = catalog.find_head();
+        if catalog.checkpoints.last().is_none_or(|last| last.head.op < checkpoint.head.op) {
+            catalog.checkpoints.push(checkpoint);
+        }
+        // Continuing the previous backup makes every op in between restorable.
+        let mut parents = previous_head.into_iter().chain([checkpoint.head]);
+        let Some(parent) = parents.find(|head| head.op >= trimmed_op) else {
+            let op = checkpoint.head.op;
+            return Err(self.source.report_unavailable(format!(
+                "its log starts after op {trimmed_op}, and its checkpoint was at op {op}"
+            )));
+        };
+        catalog.log_pieces.extend(self.copy_log(log, parent, commit)?);
+        self.summary.head = catalog.find_head().unwrap_or_default();
+        self.repository.catalog = catalog;
+        self.repository.save_catalog()
+    }
+
+    fn copy_checkpoint(&mut self) -> Result<CheckpointDescriptor, BackupError> {
+        let DirectoryMetadata { checkpoint, chunks, .. } = self.source.read_metadata()?;
+        let ids =
+            list_chunks(&*chunks, &checkpoint).map_err(|e| self.source.convert_chunk_error(e))?;
+        self.summary.reused_bytes = 0;
+        for id in ids {
+            if self.repository.chunks.contains_chunk(id) {
+                self.summary.reused_bytes += id.size;
+                continue;
+            }
+            let bytes = chunks.read_chunk(id).map_err(|e| self.source.convert_chunk_error(e))?;
+            if self.write_chunk(&bytes)? != id {
+                return Err(self.source.convert_chunk_error(CheckpointError::Unavailable(id)));
+            }
+        }
+        Ok(checkpoint)
+    }
+
+    /// Copies the entries after `parent`, up to `commit`.
+    fn copy_log(
+        &mut self,
+        mut log: LogIterator,
+        parent: LogHead,
+        commit: OpNumber,
+    ) -> Result<Vec<LogPiece>, BackupError> {
+        let (mut pieces, mut bytes) = (Vec::new(), Vec::new());
+        let (mut first_op, mut head) = (parent.op + 1, parent);
+        log.seek_to_op(first_op);
+        for entry in log.take(commit.count_since(parent.op) as usize) {
+            let entry = entry.map_err(|error| self.source.convert_error(error))?;
+            let header = entry.get_header();
+            if header.parent_checksum != head.checksum {
+                return Err(BackupError::BrokenChain(header.op));
+            }
+            head = header.to_head();
+            bytes.extend_from_slice(header.as_bytes());
+            bytes.extend_from_slice(entry.get_body());
+            if bytes.len() >= LOG_PIECE_BYTES || head.op == commit {
+                pieces.push(LogPiece { first_op, head, id: self.write_chunk(&bytes)? });
+                first_op = head.op + 1;
+                bytes.clear();
+            }
+        }
+        Ok(pieces)
+    }
+
+    fn write_chunk(&mut self, bytes: &[u8]) -> Result<ChunkId, BackupError> {
+        let id = ChunkId::compute(bytes);
+        self.repository.chunks.write_chunk(id, bytes)?;
+        self.summary.copied_bytes += id.size;
+        Ok(id)
+    }
+}

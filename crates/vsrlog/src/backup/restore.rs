@@ -1,0 +1,135 @@
+//! Creates a cluster whose replicas all start with the same checkpoint and committed log.
+//!
+//! Entries and chunks do not name their cluster, so they keep their ops, times and checksums. One call
+//! writes every data directory, because replicas that were restored to different ops would each take
+//! their own log as committed.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
+use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_core::types::OpNumber;
+use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
+
+use super::{BackupError, Repository, create_storage_error};
+use crate::create::create_cluster_with;
+use crate::log_reader::list_chunks;
+use crate::{Config, ReplicaLocation};
+
+/// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state that
+/// `repository` has at `last_op`, or else at its last op. Returns its configuration, which has the old
+/// one's `[protocol]`, `[storage]` and `[network]`, and its last entry.
+pub fn restore_backup(
+    repository: &Repository,
+    last_op: Option<OpNumber>,
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+) -> Result<(Config, LogHead), BackupError> {
+    let ranges = repository.list_ranges();
+    let op = last_op.unwrap_or(repository.catalog.find_head().unwrap_or_default().op);
+    let Some(range) = ranges.iter().rfind(|it| (it.checkpoint.head.op..=it.head.op).contains(&op))
+    else {
+        return Err(BackupError::OpNotCovered { op, ranges });
+    };
+    let (checkpoint, chunks) = (range.checkpoint, &repository.chunks);
+    let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
+    let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
+        let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
+        let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
+        Ok(entries.slice_ops(checkpoint.head.op + 1, op))
+    });
+    let state = State { checkpoint, chunks, log: log.filter_map(Result::transpose) };
+    state.create_cluster(&repository.load_config()?, directory.as_ref(), locations)
+}
+
+/// The initial state of a new cluster.
+pub(super) struct State<'a, Log> {
+    pub(super) checkpoint: CheckpointDescriptor,
+    pub(super) chunks: &'a dyn ChunkStore,
+    /// The entries after the checkpoint.
+    pub(super) log: Log,
+}
+
+impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
+    pub(super) fn create_cluster(
+        self,
+        previous: &Config,
+        directory: &Path,
+        locations: &[ReplicaLocation],
+    ) -> Result<(Config, LogHead), BackupError> {
+        let mut head = LogHead::default();
+        let config = create_cluster_with(directory, locations, |config| {
+            config.protocol = previous.protocol.clone();
+            config.storage = previous.storage.clone();
+            config.network = previous.network.clone();
+            self.write_directories(config).map(|last_entry| head = last_entry)
+        })?;
+        Ok((config, head))
+    }
+
+    fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
+        let (Self { checkpoint, chunks, log }, mut targets) = (self, Targets::open(config)?);
+        for id in list_chunks(chunks, &checkpoint)? {
+            let bytes = chunks.read_chunk(id)?;
+            targets.run_on_each(|storage, _| Ok(storage.chunks.write_chunk(id, &bytes)?))?;
+        }
+        if checkpoint.find_manifest().is_some() {
+            targets.run_on_each(|storage, _| Ok(storage.chunks.sync_chunks()?))?;
+            targets.perform_write(&WriteOperation::ResetLog(checkpoint))?;
+            targets.perform_write(&WriteOperation::SaveCheckpoint(checkpoint))?;
+        }
+        let mut head = checkpoint.head;
+        for entries in log {
+            let entries = entries?;
+            if entries[0].get_header().parent_checksum != head.checksum {
+                return Err(BackupError::BrokenChain(entries.get_first_op()));
+            }
+            head = entries.get_head();
+            targets.perform_write(&WriteOperation::Append { entries, commit: head.op })?;
+        }
+        // Until the log is sealed, damage to its last record would pass as a torn write.
+        targets.run_on_each(|storage, path| {
+            while storage.writer.run_idle_step().map_err(create_storage_error(path))? {}
+            Ok(())
+        })?;
+        Ok(head)
+    }
+}
+
+/// The data directories of the new cluster.
+struct Targets<'a>(Vec<(Storage, &'a Path)>);
+
+impl<'a> Targets<'a> {
+    fn open(config: &'a Config) -> Result<Self, BackupError> {
+        let (membership, options) = (config.to_membership()?, config.storage.to_options());
+        let mut targets = Vec::new();
+        for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
+            let (path, membership) = (&*replica_config.data_directory, membership.clone());
+            let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
+            let storage = FileDisk::open(path)
+                .and_then(|disk| Storage::open(Arc::new(disk), &identity, &options));
+            targets.push((storage.map_err(create_storage_error(path))?, path));
+        }
+        Ok(Self(targets))
+    }
+
+    fn run_on_each(
+        &mut self,
+        action: impl Fn(&mut Storage, &Path) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        self.0.iter_mut().try_for_each(|(storage, path)| action(storage, path))
+    }
+
+    fn perform_write(&mut self, operation: &WriteOperation) -> Result<(), BackupError> {
+        self.run_on_each(|storage, path| {
+            let mut queue = VecDeque::from([WriteCommand { id: 1, operation: operation.clone() }]);
+            while !queue.is_empty() {
+                storage.writer.write_batch(&mut queue).map_err(create_storage_error(path))?;
+            }
+            Ok(())
+        })
+    }
+}
