@@ -27,6 +27,7 @@ pub use vsrlog_core::checkpoint::{
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
+pub use vsrlog_core::operator::OperatorError;
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,

@@ -196,6 +196,28 @@ impl Client {
         self.start_query(now, target, QueryKind::Status, Body::new(Bytes::new()), deadline)
     }
 
+    /// Like [`Self::query_status`] for the primary, or for another replica if it does not answer.
+    pub fn query_primary_status(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let body = Body::new(Bytes::new());
+        self.start_query(now, ReadTarget::Primary, QueryKind::Status, body, deadline)
+    }
+
+    /// Sends an encoded [operator's command](crate::operator) to `replica`, perhaps more than once.
+    pub fn send_operator_command(
+        &mut self,
+        now: Instant,
+        replica: ReplicaId,
+        command: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let target = ReadTarget::Replica(replica);
+        self.start_query(now, target, QueryKind::Operator, command, deadline)
+    }
+
     /// Completes the call with [`CallError::Cancelled`], unless it is already complete.
     pub fn cancel(&mut self, now: Instant, id: CallId) {
         self.context.now = now;
@@ -285,7 +307,7 @@ impl Client {
             Payload::LogTrimmed(LogTrimmed { read_id, first_op }) => {
                 self.complete_query(CallId(read_id), Err(CallError::Trimmed { first_op }));
             }
-            Payload::StatusReply(query, body) => {
+            Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
                 self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
             }
             Payload::Rejection(rejection) => match rejection.reason {

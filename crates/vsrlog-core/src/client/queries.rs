@@ -16,6 +16,7 @@ pub(super) enum QueryKind {
     StaleRead { min_op: OpNumber },
     Entries { first_op: OpNumber },
     Status,
+    Operator,
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +44,9 @@ impl Query {
         let id = self.call.id.0;
         let payload = match self.kind {
             QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
+            QueryKind::Operator => {
+                Payload::OperatorRequest(StatusQuery { query_id: id }, self.call.body.clone())
+            }
             QueryKind::StaleRead { min_op } => {
                 Payload::StaleRead(StaleRead { read_id: id, min_op }, self.call.body.clone())
             }

@@ -121,6 +121,8 @@ impl Message {
                     entries.compute_encoded_size()
                 }
                 Payload::Chunk(_, body)
+                | Payload::OperatorRequest(_, body)
+                | Payload::OperatorResponse(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -226,9 +228,11 @@ define_commands! {
         Request = 65,
         Read = 67,
         StaleRead = 70,
+        OperatorRequest = 72,
         Reply = 129,
         ReadReply = 130,
         StatusReply = 133,
+        OperatorResponse = 136,
     }
     with_history {
         DoViewChange = 4,

@@ -68,6 +68,7 @@ pub enum Payload {
     StaleRead(StaleRead, Body),
     RequestEntries(RequestEntries),
     RequestStatus(StatusQuery),
+    OperatorRequest(StatusQuery, Body),
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
@@ -77,6 +78,7 @@ pub enum Payload {
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     StatusReply(StatusQuery, Body),
+    OperatorResponse(StatusQuery, Body),
 }
 
 /// A class of traffic. Messages of different lanes must not queue behind one another. Within a
@@ -127,6 +129,7 @@ impl Payload {
             | Self::Request(..)
             | Self::AwaitReply(_)
             | Self::CloseSession(_)
+            | Self::OperatorRequest(..)
             | Self::Read(..)
             | Self::StaleRead(..)
             | Self::RequestEntries(_)
@@ -137,6 +140,7 @@ impl Payload {
             | Self::Entries(..)
             | Self::LogTrimmed(_)
             | Self::Rejection(_)
+            | Self::OperatorResponse(..)
             | Self::ViewNotice(_)
             | Self::StatusReply(..) => Lane::ToClient,
         }
