@@ -39,7 +39,9 @@ pub use vsrlog_core::{
     CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,
     WaitReason,
 };
-pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+pub use vsrlog_transport::{
+    CertificateError, ConnectionError, TransportError, TransportStatistics,
+};
 
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
