@@ -37,6 +37,7 @@ mod arguments;
 mod backup;
 mod certificate;
 mod cluster;
+mod handover;
 mod init;
 mod inspect;
 mod lost_quorum;
@@ -87,6 +88,8 @@ pub enum OperatorCommand {
     Cluster(cluster::Arguments),
     /// Show the state of each replica. Fails, with the reason, if the cluster is not committing.
     Status(status::Arguments),
+    /// Make another replica the primary.
+    Handover(handover::Arguments),
     /// List, issue and renew certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
@@ -115,6 +118,7 @@ impl OperatorCommand {
             Self::Start(arguments) => start::run_command(arguments, create_state_machine),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
+            Self::Handover(arguments) => handover::run_command(&arguments),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments),

@@ -1,22 +1,16 @@
 //! Each mistake of a user gives one clear line, and leaves the cluster and its data as they were.
 
-use std::collections::BTreeMap;
 use std::net::UdpSocket;
-use std::path::{Path, PathBuf};
 
 use fernhollow::wire::{ReplyError, decode_reply, encode_transfers};
 use fernhollow::{LedgerError, MAX_BATCH_SIZE, Refusal, Transfer, generate_transfer_id};
-use vsrlog::{Checksum, Config, Execution};
+use vsrlog::{Config, Execution};
 
-use crate::fixture::{TestCluster, build_command_for, create_command, expect_error};
+use crate::fixture::{
+    TestCluster, build_command_for, compute_checksums, create_command, expect_error,
+};
 
 const TRANSFER: &str = "transfer --from 1 --to 2 --amount 1 --timeout-ms 120000";
-
-/// Returns the checksum of each file in `directory`.
-fn compute_checksums(directory: &Path) -> BTreeMap<PathBuf, Checksum> {
-    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| (path.clone(), Checksum::compute(&std::fs::read(path).unwrap()))).collect()
-}
 
 /// Creates a stopped cluster of one replica in which account 2 has a balance of 100.
 fn create_used_cluster() -> TestCluster {
@@ -30,7 +24,7 @@ fn create_used_cluster() -> TestCluster {
 async fn oversized_and_malformed_requests_change_nothing() {
     let cluster = create_used_cluster();
     let _processes = cluster.start_replicas();
-    let client = cluster.connect_client().await;
+    let client = cluster.connect_ledger().await;
     let summary_before = client.get_summary().await.unwrap().summary;
     let transfer = Transfer {
         id: generate_transfer_id(),
@@ -84,7 +78,10 @@ fn wrong_cluster_id_is_refused_by_storage_and_by_the_network() {
 
     let _processes = cluster.start_replicas();
     expect_error(&mut cluster.build_misconfigured_command(TRANSFER, change_id), &expected);
-    expect_error(&mut cluster.build_misconfigured_command("status", change_id), &expected);
+    expect_error(
+        &mut cluster.build_misconfigured_command("status --timeout-ms 120000", change_id),
+        &expected,
+    );
     assert_eq!(cluster.get_balance("2"), 100);
 }
 
@@ -138,7 +135,7 @@ fn bad_configuration_file_is_reported_with_its_path_and_cause() {
         (format!("[[replicas\n{valid}"), "line 1"),
         (valid.replace("zone =", "zoen ="), "zoen"),
         (valid.replace(&cluster.config.replicas[0].address, "127.0.0.1"), "replicas[0].address"),
-        (valid.replace("segment_size_mib = 4", "segment_size_mib = 0"), "segment_size_mib is 0"),
+        (valid.replace("segment_size_mib = 2", "segment_size_mib = 0"), "segment_size_mib is 0"),
     ] {
         std::fs::write(&path, text).unwrap();
         for arguments in ["start --replica 0", "cluster", "status", "balance 1"] {

@@ -37,7 +37,7 @@ async fn check_all_replicas(client: &LedgerClient, transfer_count: usize) {
 async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
     let cluster = TestCluster::create(6);
     let processes = cluster.start_replicas();
-    let client = cluster.connect_client().await;
+    let client = cluster.connect_ledger().await;
     let accounts = [1, 2].map(|id| Account { id, ..Account::default() });
     assert_eq!(client.create_accounts(&accounts).await.unwrap().results, [AccountResult::Ok; 2]);
     let first_batch = build_batch(MAX_BATCH_SIZE);
@@ -68,7 +68,7 @@ async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
 
     (0..6).for_each(|replica| processes.kill_replica(replica));
     (0..6).for_each(|replica| processes.start_replica(replica).unwrap());
-    let other_client = cluster.connect_client().await;
+    let other_client = cluster.connect_ledger().await;
     let reply = other_client.create_transfers(&first_batch).await.unwrap();
     assert_eq!(reply.results, [TransferResult::Exists; MAX_BATCH_SIZE]);
     let states = other_client.lookup_transfers(&[first_batch[7].id]).await.unwrap().results;
@@ -83,14 +83,12 @@ async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() {
     let mut cluster = TestCluster::create(6);
-    cluster.config.storage.checkpoint_interval_mib = Some(1);
-    cluster.config.storage.log_retention_mib = 0;
-    cluster.config.save(cluster.get_directory().join("cluster.toml")).unwrap();
+    cluster.trim_log_early();
     let processes = cluster.start_replicas();
     let backup = (cluster.wait_until_ready(&processes, 6) + 1) % 6;
     processes.kill_replica(backup);
 
-    let client = cluster.connect_client().await;
+    let client = cluster.connect_ledger().await;
     let accounts = [1, 2].map(|id| Account { id, ..Account::default() });
     client.create_accounts(&accounts).await.unwrap();
     let mut old_batch = build_batch(MAX_BATCH_SIZE);
@@ -111,9 +109,11 @@ async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() 
     let reader = client.with_read_replica(Some(ReplicaId(backup as u8)));
     let states = reader.lookup_transfers(&[old_batch[7].id]).await.unwrap().results;
     assert_eq!(states, [TransferState::Found { op, item_index: 7, result: TransferResult::Ok }]);
-    let status = &cluster.get_status()["replicas"][backup]["status"];
-    assert!(status["transfer_count"].as_u64() > Some(0), "{status}");
-    let table = cluster.run_client("status");
+    wait_until("the replica reports its state transfer", || {
+        let status = &cluster.get_status()["replicas"][backup]["status"];
+        (status["transfer_count"].as_u64() > Some(0)).then_some(())
+    });
+    let table = cluster.run_client("status --wait-s 120");
     let checkpoint_op = table.lines().nth(1 + backup).and_then(|row| row.split(' ').next_back());
     assert!(checkpoint_op.unwrap().parse::<u64>().unwrap() >= op.0, "{table}");
 

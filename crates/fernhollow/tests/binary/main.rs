@@ -1,6 +1,11 @@
 //! Tests of the `fernhollow` binary and the typed client, with real processes on loopback.
 
+mod backup;
 mod commands;
 mod errors;
 mod failover;
+#[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
 mod fixture;
+mod ledger_fixture;
+
+const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

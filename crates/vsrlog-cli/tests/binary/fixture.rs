@@ -1,22 +1,23 @@
-//! A cluster that `fernhollow init` creates in a temporary directory, on free loopback ports.
+//! A cluster that `init` creates in a temporary directory, on free loopback ports. The tests of
+//! `fernhollow` include this file too.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use fernhollow::LedgerClient;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use vsrlog::{ClientOptions, Config, Connector};
+use vsrlog::{Checksum, Client, ClientOptions, Config, Connector};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 /// Long enough for a loaded machine. No passing test waits for it.
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) fn create_command() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_fernhollow"));
-    command.env_remove("RUST_LOG");
+    let mut command = Command::new(crate::PROGRAM_PATH);
+    command.env_remove("RUST_LOG").env_remove("VSRLOG_CONFIG");
     command
 }
 
@@ -54,6 +55,12 @@ pub(crate) fn send_signal(process_id: u32, signal: Signal) {
     kill_process(Pid::from_raw(process_id.cast_signed()).unwrap(), signal).unwrap();
 }
 
+/// Returns the checksum of each file in `directory`.
+pub(crate) fn compute_checksums(directory: &Path) -> BTreeMap<PathBuf, Checksum> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), Checksum::compute(&std::fs::read(path).unwrap()))).collect()
+}
+
 pub(crate) struct TestCluster {
     pub(crate) config: Config,
     config_path: PathBuf,
@@ -61,23 +68,48 @@ pub(crate) struct TestCluster {
 }
 
 impl TestCluster {
-    /// Creates a cluster with two replicas per zone, and starts nothing.
+    /// Creates a cluster in up to three zones, and starts nothing.
     pub(crate) fn create(replica_count: usize) -> Self {
+        let mut cluster = Self::create_with(replica_count, create_command().arg("init"));
+        cluster.edit_config(|config| {
+            config.storage.segment_size_mib = 2;
+            config.storage.spare_segment_count = 1;
+        });
+        cluster
+    }
+
+    /// Creates a cluster with `command`, which takes a directory and a layout as `init` does.
+    pub(crate) fn create_with(replica_count: usize, command: &mut Command) -> Self {
         // The space checks that paths are passed as single arguments.
-        let directory = tempfile::Builder::new().prefix("fernhollow test").tempdir().unwrap();
-        let mut command = create_command();
-        command.arg("init").arg(directory.path());
+        let directory = tempfile::Builder::new().prefix("cluster test").tempdir().unwrap();
+        command.arg(directory.path());
         for index in 0..replica_count {
             let address = vsrlog::testing::find_free_address().unwrap();
-            command.arg(format!("--replica={address},zone={}", index / 2));
+            command.arg(format!("--replica={address},zone={}", index * 3 / replica_count));
         }
-        expect_success(&mut command);
+        expect_success(command);
         let config_path = directory.path().join("cluster.toml");
-        let mut config = Config::load(&config_path).unwrap();
-        config.storage.segment_size_mib = 4;
-        config.storage.spare_segment_count = 1;
-        config.save(&config_path).unwrap();
-        Self { config, config_path, directory }
+        Self { config: Config::load(&config_path).unwrap(), config_path, directory }
+    }
+
+    pub(crate) fn edit_config(&mut self, edit: impl FnOnce(&mut Config)) {
+        edit(&mut self.config);
+        self.config.save(&self.config_path).unwrap();
+    }
+
+    /// Makes the replicas take a checkpoint after each MiB of requests, and keep no log before it.
+    pub(crate) fn trim_log_early(&mut self) {
+        self.edit_config(|config| {
+            config.storage.checkpoint_interval_mib = Some(1);
+            config.storage.log_retention_mib = 0;
+        });
+    }
+
+    /// Builds a command that adds the state of `replica` to the backups in `directory`.
+    pub(crate) fn build_backup_command(&self, replica: usize, directory: &Path) -> Command {
+        let mut command = self.build_client_command(&format!("backup create --replica {replica}"));
+        command.arg(directory);
+        command
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -149,23 +181,10 @@ impl TestCluster {
         expect_success(&mut self.build_client_command(arguments))
     }
 
-    /// Creates the accounts 1 and 2, and moves 100 from the first to the second.
-    pub(crate) fn create_initial_balance(&self) {
-        self.run_client("create-account 1");
-        self.run_client("create-account 2 --no-overdraft");
-        self.run_client("transfer --from 1 --to 2 --amount 100");
-    }
-
-    /// Returns the balance that `fernhollow balance` prints.
-    pub(crate) fn get_balance(&self, arguments: &str) -> i128 {
-        let table = self.run_client(&format!("balance {arguments}"));
-        table.split_whitespace().next_back().unwrap().parse().unwrap()
-    }
-
-    pub(crate) async fn connect_client(&self) -> LedgerClient {
+    pub(crate) async fn connect_client(&self) -> Client {
         let options =
             ClientOptions { timeout: TIMEOUT, connect_timeout: TIMEOUT, ..Default::default() };
-        LedgerClient::new(Connector::new(&self.config, options).unwrap().connect().await.unwrap())
+        Connector::new(&self.config, options).unwrap().connect().await.unwrap()
     }
 }
 

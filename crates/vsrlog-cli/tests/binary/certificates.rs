@@ -1,0 +1,195 @@
+//! `certificate`: expiry, renewal, and the rotation of the authority under a running cluster.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rcgen::{BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
+use vsrlog::certificates::Certificate;
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::fixture::{TestCluster, build_command_for, expect_error, expect_success, wait_until};
+use crate::monitoring::wait_for_response;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// The operator's own authority.
+struct ExternalAuthority(Issuer<'static, KeyPair>);
+
+impl ExternalAuthority {
+    /// Replaces the authority's files of `cluster`.
+    fn install(cluster: &TestCluster) -> Self {
+        let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.not_after = (SystemTime::now() + 1_000 * DAY).into();
+        let config = &cluster.config;
+        fs::write(&config.authority_certificate, parameters.self_signed(&key).unwrap().pem())
+            .unwrap();
+        fs::write(&config.authority_key, key.serialize_pem()).unwrap();
+        Self(Issuer::new(parameters, key))
+    }
+
+    /// Replaces the certificate of replica 0 with a valid one that `edit` has changed.
+    fn issue_for_replica(&self, cluster: &TestCluster, edit: impl FnOnce(&mut CertificateParams)) {
+        let names = ["0.replica.vsrlog.internal", "vsrlog.internal"].map(str::to_owned);
+        let (mut parameters, key) =
+            (CertificateParams::new(names).unwrap(), KeyPair::generate().unwrap());
+        edit(&mut parameters);
+        let replica = &cluster.config.replicas[0];
+        fs::write(&replica.certificate, parameters.signed_by(&key, &self.0).unwrap().pem())
+            .unwrap();
+        fs::write(&replica.key, key.serialize_pem()).unwrap();
+    }
+}
+
+fn run_command(cluster: &TestCluster, arguments: &str) -> String {
+    expect_success(&mut cluster.build_command(arguments))
+}
+
+#[test]
+fn expiry_is_announced_everywhere_and_a_renewal_needs_no_restart() {
+    let cluster = TestCluster::create(1);
+    let authority = ExternalAuthority::install(&cluster);
+    cluster.run_client("certificate renew");
+    let certificate = Certificate::load_all(&cluster.config.client_certificate).unwrap().remove(0);
+    assert!(
+        certificate.expiry_time <= SystemTime::now() + 1_000 * DAY,
+        "it outlives its authority"
+    );
+    run_command(&cluster, "certificate list");
+
+    let expiry_time = SystemTime::now() + 80 * DAY;
+    authority.issue_for_replica(&cluster, |parameters| parameters.not_after = expiry_time.into());
+    expect_error(
+        &mut cluster.build_command("certificate list"),
+        "replica-0.pem is due for renewal",
+    );
+    let processes = cluster.start_replicas();
+    assert!(processes.read_log_tail(0).contains("replica-0.pem expires at"));
+    assert!(cluster.run_client("status").contains("warning: its certificate expires at"));
+    let expiry_s = expiry_time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+    let metric = format!("vsrlog_certificate_expiry_time_seconds {expiry_s}\n");
+    wait_for_response(&cluster.config.replicas[0].address, "/metrics", 200, &metric);
+
+    // A short lifetime is not due from its start.
+    cluster.run_client("certificate renew --valid-days 30");
+    run_command(&cluster, "certificate list");
+    wait_until("the warning ends", || {
+        (!cluster.run_client("status").contains("warning")).then_some(())
+    });
+}
+
+#[test]
+fn unusable_certificate_is_explained_at_the_start() {
+    let cluster = TestCluster::create(1);
+    let authority = ExternalAuthority::install(&cluster);
+    let cases: [(fn(&mut CertificateParams), _); _] = [
+        (|it| it.not_after = (SystemTime::now() - DAY).into(), "this machine's clock shows"),
+        (|it| drop(it.subject_alt_names.pop()), "needs the DNS name vsrlog.internal"),
+        (|it| it.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth], "serverAuth"),
+        (|it| it.subject_alt_names.clear(), "has no DNS name of the form"),
+    ];
+    for (edit, expected) in cases {
+        authority.issue_for_replica(&cluster, edit);
+        expect_error(&mut cluster.build_command("start --replica 0"), expected);
+    }
+}
+
+#[test]
+fn issued_certificate_connects_and_nothing_is_overwritten() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    run_command(&cluster, "certificate issue --client billing");
+    assert!(run_command(&cluster, "certificate list").contains("client \"billing\""));
+    expect_success(&mut cluster.build_misconfigured_command(
+        "append a --timeout-ms 120000",
+        |config| {
+            config.client_certificate.set_file_name("client-billing.pem");
+            config.client_key.set_file_name("client-billing.key");
+        },
+    ));
+    for (arguments, expected) in [
+        ("--client billing", "exists"),
+        ("--replica 0", "exists"),
+        ("--operator ../root", "is not a valid identity"),
+    ] {
+        expect_error(
+            &mut cluster.build_command(&format!("certificate issue {arguments}")),
+            expected,
+        );
+    }
+}
+
+/// Copies the files of `cluster` that its replicas and clients need to `directory`, and returns the path
+/// of the configuration there.
+fn distribute_files(cluster: &TestCluster, directory: &Path) -> PathBuf {
+    fs::create_dir_all(directory.join("certificates")).unwrap();
+    for entry in fs::read_dir(cluster.get_directory().join("certificates")).unwrap() {
+        let entry = entry.unwrap();
+        fs::copy(entry.path(), directory.join("certificates").join(entry.file_name())).unwrap();
+    }
+    let mut config = cluster.config.clone();
+    let relocate = |path: &mut PathBuf| {
+        *path = directory.join(path.strip_prefix(cluster.get_directory()).unwrap());
+    };
+    relocate(&mut config.authority_certificate);
+    relocate(&mut config.client_certificate);
+    relocate(&mut config.client_key);
+    for replica in &mut config.replicas {
+        relocate(&mut replica.certificate);
+        relocate(&mut replica.key);
+    }
+    config.save(directory.join("cluster.toml")).unwrap();
+    directory.join("cluster.toml")
+}
+
+#[test]
+fn authority_rotates_without_a_restart_and_refuses_a_premature_step() {
+    let cluster = TestCluster::create(3);
+    let [deployed, stale] = ["deployed", "stale"].map(|name| cluster.get_directory().join(name));
+    let config_path = distribute_files(&cluster, &deployed);
+    let build_start =
+        |replica| build_command_for(&config_path, &format!("start --replica {replica}"));
+    let processes =
+        ReplicaProcesses::start_all((0..3).map(build_start).collect(), &deployed).unwrap();
+    cluster.wait_until_ready(&processes, 3);
+    let stale_config_path = distribute_files(&cluster, &stale);
+    let expect_refusal = |step: &str, expected: &str| {
+        wait_until("a replica answers the probe", || {
+            let mut command =
+                cluster.build_command(&format!("certificate {step} --timeout-ms 500"));
+            expect_error(&mut command, "first, or pass --force").contains(expected).then_some(())
+        });
+    };
+
+    run_command(&cluster, "certificate add-authority");
+    expect_error(&mut cluster.build_command("certificate add-authority"), "previous rotation");
+    expect_refusal("renew", "rejected the local certificate");
+    distribute_files(&cluster, &deployed);
+    expect_error(
+        &mut cluster.build_command("certificate remove-old-authority"),
+        "from an old authority",
+    );
+    cluster.run_client("certificate renew");
+    cluster.append_record("a");
+    expect_refusal("remove-old-authority", "not valid under the configured certificate authority");
+    distribute_files(&cluster, &deployed);
+    cluster.run_client("certificate remove-old-authority");
+
+    // This client trusts the new authority, and keeps its certificate from the old one.
+    fs::copy(deployed.join("certificates/authority.pem"), stale.join("certificates/authority.pem"))
+        .unwrap();
+    let mut stale_command = build_command_for(&stale_config_path, "status --timeout-ms 120000");
+    wait_until("the old certificate is accepted", || {
+        stale_command.output().unwrap().status.success().then_some(())
+    });
+    distribute_files(&cluster, &deployed);
+    wait_until("every replica rejects the old certificate", || {
+        let output = String::from_utf8(stale_command.output().unwrap().stdout).unwrap();
+        (output.matches("unreachable").count() == 3).then_some(())
+    });
+    processes.kill_replica(1);
+    processes.start_replica(1).unwrap();
+    cluster.wait_until_ready(&processes, 3);
+    assert_eq!(cluster.run_client("tail --replica 1"), "a\n");
+}

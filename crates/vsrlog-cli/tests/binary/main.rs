@@ -1,0 +1,11 @@
+//! Tests of the `vsrlog` binary, and with it of the operator commands, with real processes on loopback.
+
+mod backup;
+mod certificates;
+mod fixture;
+mod log_fixture;
+mod monitoring;
+mod records;
+mod verify;
+
+const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_vsrlog");

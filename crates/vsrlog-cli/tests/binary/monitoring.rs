@@ -1,0 +1,122 @@
+//! `status`, `handover`, the HTTP endpoint, and what a healthy replica logs.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::fixture::{TestCluster, expect_error, wait_until};
+use crate::log_fixture::terminate_replica;
+
+/// Returns the status code and the body, unless the request fails.
+fn fetch_path(address: &str, path: &str) -> Option<(u16, String)> {
+    let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").as_bytes()).ok()?;
+    stream.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
+}
+
+pub(crate) fn wait_for_response(address: &str, path: &str, code: u16, expected: &str) -> String {
+    wait_until(&format!("{path} of {address} has {expected:?}"), || {
+        fetch_path(address, path)
+            .filter(|it| it.0 == code && it.1.contains(expected))
+            .map(|it| it.1)
+    })
+}
+
+#[test]
+fn status_and_endpoints_follow_the_loss_of_a_quorum() {
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    let op = cluster.append_record("a");
+    for (id, replica) in cluster.config.replicas.iter().enumerate() {
+        wait_for_response(&replica.address, "/ready", 200, "ready");
+        let metrics =
+            wait_for_response(&replica.address, "/metrics", 200, "vsrlog_linked_replicas 2\n");
+        assert!(metrics.contains(&format!("vsrlog_replica_info{{replica=\"{id}\"")), "{metrics}");
+        wait_for_response(&replica.address, "/other", 404, "/metrics");
+    }
+    let address = &cluster.config.replicas[0].address;
+    wait_until("the metrics show the commit", || {
+        let metrics = fetch_path(address, "/metrics")?.1;
+        let value = metrics.lines().find_map(|line| line.strip_prefix("vsrlog_applied_op "))?;
+        (value.parse::<u64>().unwrap() >= op).then_some(())
+    });
+    wait_until("the table shows no lag and all links", || {
+        let table = cluster.run_client("status --wait-s 120");
+        let is_current = |row: &&str| row.split_whitespace().skip(8).take(2).eq(["0", "2/2"]);
+        (table.lines().filter(is_current).count() == 3).then_some(())
+    });
+
+    (1..3).for_each(|replica| processes.kill_replica(replica));
+    wait_for_response(address, "/ready", 503, "start or reconnect more replicas");
+    wait_for_response(address, "/health", 200, "running");
+    wait_for_response(address, "/metrics", 200, "vsrlog_ready 0\n");
+    wait_until("status says why the cluster does not commit", || {
+        let explanation = cluster.get_status()["explanation"].to_string();
+        (explanation.contains("not committing") && explanation.contains("reachable")).then_some(())
+    });
+    expect_error(&mut cluster.build_command("status --wait-s 0 --timeout-ms 100"), "after 0 s");
+}
+
+#[test]
+fn occupied_http_port_stops_a_replica_only_if_it_was_requested() {
+    let cluster = TestCluster::create(1);
+    let address = &cluster.config.replicas[0].address;
+    let _listener = TcpListener::bind(address).unwrap();
+    let start = format!("start --replica 0 --http-address {address}");
+    expect_error(&mut cluster.build_command(&start), "cannot serve HTTP");
+    let processes = cluster.start_replicas();
+    wait_until("the warning is logged", || {
+        processes.read_log_tail(0).contains("--no-http").then_some(())
+    });
+    drop(processes);
+
+    let other_address = vsrlog::testing::find_free_address().unwrap().to_string();
+    let command =
+        cluster.build_command(&format!("start --replica 0 --http-address {other_address}"));
+    let _processes = ReplicaProcesses::start_all(vec![command], cluster.get_directory()).unwrap();
+    wait_for_response(&other_address, "/ready", 200, "ready");
+}
+
+#[test]
+fn healthy_replica_logs_nothing_about_requests_and_checkpoints() {
+    let mut cluster = TestCluster::create(1);
+    cluster.trim_log_early();
+    let processes = cluster.start_replicas();
+    let op = cluster.append_record("a");
+    cluster.append_lines("", 4_000);
+    cluster.wait_for_checkpoint(op);
+    terminate_replica(&processes, 0);
+    // A machine may be slow to start the replica, or may limit socket buffers.
+    let expected = ["starting", "serving", "view or role", "standing changed", "sysctl"];
+    let log = std::fs::read_to_string(processes.get_log_path(0)).unwrap();
+    assert!(log.lines().all(|line| expected.iter().any(|text| line.contains(text))), "{log}");
+}
+
+#[test]
+fn primary_hands_over_by_command_and_on_sigterm() {
+    let mut cluster = TestCluster::create(3);
+    // Within the test's timeout, only a handover can replace the primary.
+    cluster.edit_config(|config| {
+        config.protocol.suspicion_timeout_ms = 600_000;
+        config.protocol.lag_timeout_ms = 600_000;
+    });
+    let processes = cluster.start_replicas();
+    let successor = (cluster.wait_until_ready(&processes, 3) + 2) % 3;
+    let output = cluster.run_client(&format!("handover --to {successor}"));
+    assert_eq!(output, format!("Replica {successor} is the primary\n"));
+    expect_error(&mut cluster.build_client_command("handover --to 7"), "7");
+    let mut command =
+        cluster.build_misconfigured_command("handover --timeout-ms 120000", |config| {
+            config.operator_certificate = config.client_certificate.clone();
+            config.operator_key = config.client_key.clone();
+        });
+    expect_error(&mut command, "operator");
+
+    assert_eq!(cluster.wait_until_ready(&processes, 3), successor);
+    terminate_replica(&processes, successor);
+    assert!(processes.check_for_exit().unwrap_err().status.success());
+    cluster.append_record("a");
+}
