@@ -34,7 +34,11 @@ impl StateMachine for LocalValue {
 async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
     let directory = create_directory();
     let path = directory.path().join("log.txt");
-    tracing_subscriber::fmt().with_ansi(false).with_writer(File::create(&path).unwrap()).init();
+    tracing_subscriber::fmt()
+        .with_env_filter("vsrlog=debug,vsrlog_transport=info")
+        .with_ansi(false)
+        .with_writer(File::create(&path).unwrap())
+        .init();
     let count_lines = |parts: &[&str]| {
         let log = fs::read_to_string(&path).unwrap();
         log.lines().filter(|line| parts.iter().all(|part| line.contains(part))).count()
@@ -53,12 +57,12 @@ async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
         client.submit(vec![0; 256 << 10]).await.unwrap();
     }
     assert_eq!(count_errors(), 1);
-    assert!(count_lines(&["INFO", "wrote a checkpoint", "replica=0", "written_bytes="]) > 0);
-    wait_until("the checkpoint is logged", || count_lines(&["INFO", "saved a checkpoint"]) > 0)
+    assert!(count_lines(&["DEBUG", "wrote a checkpoint", "replica=0", "written_bytes="]) > 0);
+    wait_until("the checkpoint is logged", || count_lines(&["DEBUG", "saved a checkpoint"]) > 0)
         .await;
 
     cluster.start_machines(|id| LocalValue(id.0));
     for message in ["began a state transfer", "saved a checkpoint"] {
-        wait_until(message, || count_lines(&["INFO", message, "replica=2"]) > 0).await;
+        wait_until(message, || count_lines(&[message, "replica=2"]) > 0).await;
     }
 }

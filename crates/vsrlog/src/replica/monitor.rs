@@ -136,7 +136,7 @@ fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     }
     if checkpoint != previous.checkpoint {
         let (op, manifest) = (checkpoint.head.op.0, checkpoint.manifest);
-        tracing::info!(replica, op, %manifest, "saved a checkpoint");
+        tracing::debug!(replica, op, %manifest, "saved a checkpoint");
     }
     if damaged_chunk_count > 0 && previous.damaged_chunk_count == 0 {
         tracing::warn!(

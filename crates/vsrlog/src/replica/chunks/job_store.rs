@@ -43,7 +43,7 @@ impl JobStore {
     fn log_progress(&self, written_bytes: u64, message: &str) {
         let (replica, op) = (self.inner.context.lifecycle.replica.0, self.op.0);
         let elapsed_ms = self.start_time.elapsed().as_millis() as u64;
-        tracing::info!(replica, op, written_bytes, elapsed_ms, "{message}");
+        tracing::debug!(replica, op, written_bytes, elapsed_ms, "{message}");
     }
 }
 
