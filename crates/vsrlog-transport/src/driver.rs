@@ -41,6 +41,8 @@ const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
 /// leave ACKs in the socket, and spend its time on the probes and retransmissions that this causes.
 const MAX_TURN_CONNECTION_COUNT: usize = 64;
 const MAX_TURN_PACKET_COUNT: usize = 256;
+/// A large request is forwarded once per turn, so this is the size of its parts.
+const MAX_TURN_PACKET_BYTES: usize = 60 << 10;
 const MAX_TURN_RECEIVE_COUNT: usize = 16;
 /// The lowest valid `udp_payload_size`.
 const MIN_FULL_PACKET_BYTES: usize = 1200;
@@ -114,8 +116,10 @@ pub(crate) struct Driver {
     queued_bytes: usize,
     small_packet_count: usize,
     is_stopped: bool,
+    is_inside_burst: bool,
+    /// Received packets that wait for a turn.
+    packets: VecDeque<Packet>,
     /// Allocations that are reused between turns.
-    packets: Vec<Packet>,
     commands: Vec<Command>,
     send_buffer: Vec<u8>,
 }
@@ -158,6 +162,7 @@ impl Driver {
                 reassembly_budget: create_budget(MAX_CLIENT_REASSEMBLY_BYTES),
                 body_pool,
                 awaiting_connection_count: 0,
+                forwards_requests: options.forwards_requests && profile == Profile::ClientAcceptor,
             },
             mailbox,
             acceptor,
@@ -174,7 +179,8 @@ impl Driver {
             queued_bytes: 0,
             small_packet_count: 0,
             is_stopped: false,
-            packets: Vec::new(),
+            is_inside_burst: false,
+            packets: VecDeque::new(),
             commands: Vec::new(),
             send_buffer: Vec::new(),
         }
@@ -190,23 +196,30 @@ impl Driver {
         mem::take(&mut self.small_packet_count)
     }
 
+    /// Returns whether a turn since the last call ended inside a large message.
+    pub(crate) fn take_is_inside_burst(&mut self) -> bool {
+        mem::take(&mut self.is_inside_burst)
+    }
+
     pub(crate) fn run_turn(&mut self) -> NextStep {
         self.socket.retry_blocked_batch();
         // Packets come before timers, so that a stall of this thread does not look like silence.
-        let mut packets = mem::take(&mut self.packets);
-        let mut may_have_packets = true;
-        for _ in 0..MAX_TURN_RECEIVE_COUNT {
-            may_have_packets = self.socket.receive_packets(&mut packets);
-            if !may_have_packets || packets.len() >= MAX_TURN_PACKET_COUNT {
+        let (mut may_have_packets, mut packet_count, mut packet_bytes) = (true, 0, 0);
+        let (mut receive_count, mut now) = (0, Instant::now());
+        while packet_count < MAX_TURN_PACKET_COUNT && packet_bytes < MAX_TURN_PACKET_BYTES {
+            if let Some(packet) = self.packets.pop_front() {
+                packet_count += 1;
+                packet_bytes += packet.bytes.len();
+                self.small_packet_count += usize::from(packet.bytes.len() < MIN_FULL_PACKET_BYTES);
+                self.handle_packet(now, packet);
+            } else if may_have_packets && receive_count < MAX_TURN_RECEIVE_COUNT {
+                may_have_packets = self.socket.receive_packets(&mut self.packets);
+                (receive_count, now) = (receive_count + 1, Instant::now());
+            } else {
                 break;
             }
         }
-        let now = Instant::now();
-        self.small_packet_count +=
-            packets.iter().filter(|packet| packet.bytes.len() < MIN_FULL_PACKET_BYTES).count();
-        packets.drain(..).for_each(|packet| self.handle_packet(now, packet));
-        self.packets = packets;
-        self.finish_turn(now, may_have_packets)
+        self.finish_turn(now, may_have_packets || !self.packets.is_empty())
     }
 
     /// Runs a turn for a thread that only lends its time to send what it has queued.
@@ -406,6 +419,7 @@ impl Driver {
             }
         }
         let may_send = connection.poll_send(now, &mut self.socket, &mut self.send_buffer);
+        self.is_inside_burst |= connection.poll_burst();
         let queued_bytes = connection.get_queued_bytes();
         self.queued_bytes += queued_bytes;
         self.queued_bytes -= mem::replace(&mut slot.queued_bytes, queued_bytes);

@@ -36,11 +36,14 @@ pub struct NetworkOptions {
     pub udp_payload_size: u16,
     /// The size requested for each socket's send and receive buffer. The default is 4 MiB.
     pub socket_buffer_size: usize,
+    /// Whether a replica also delivers a large `Request` in `RequestPart`s while it arrives, for its
+    /// sink to send to the backups. Off by default, because only a sink that runs the protocol does.
+    pub forwards_requests: bool,
 }
 
 impl Default for NetworkOptions {
     fn default() -> Self {
-        Self { udp_payload_size: 1452, socket_buffer_size: 4 * MIB }
+        Self { udp_payload_size: 1452, socket_buffer_size: 4 * MIB, forwards_requests: false }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A non-blocking UDP socket with segmentation offload in both directions.
 
+use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Once;
@@ -81,7 +82,7 @@ impl PacketSocket {
     }
 
     /// Appends received packets to `packets`. Returns whether more may be waiting.
-    pub(crate) fn receive_packets(&mut self, packets: &mut Vec<Packet>) -> bool {
+    pub(crate) fn receive_packets(&mut self, packets: &mut VecDeque<Packet>) -> bool {
         let mut chunks = self.receive_buffer.chunks_mut(1 << 16);
         let mut buffers: [_; RECEIVE_BATCH_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("sized in bind")));
@@ -100,7 +101,7 @@ impl PacketSocket {
             let mut remainder = BytesMut::from(&buffer[..batch.len]);
             while !remainder.is_empty() {
                 let bytes = remainder.split_to(batch.stride.clamp(1, remainder.len()));
-                packets.push(Packet { source: batch.addr, local_ip: batch.dst_ip, bytes });
+                packets.push_back(Packet { source: batch.addr, local_ip: batch.dst_ip, bytes });
             }
         }
         batch_count == RECEIVE_BATCH_COUNT.min(quinn_udp::BATCH_SIZE)

@@ -29,6 +29,11 @@ const MODERATION_INTERVAL: Duration = Duration::from_micros(200);
 /// Encrypting this many bytes takes about as long as a wake-up, after which threads work in parallel.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
+/// Inside a large message, a thread polls this long for the next batch before it sleeps, if the
+/// machine has cores for the threads of all connections that carry the message.
+const BURST_POLL_TIME: Duration = Duration::from_micros(250);
+const MIN_POLLING_CORE_COUNT: usize = 8;
+
 /// Called by a worker's thread after each turn, while it holds no lock.
 pub(crate) type TurnCallback = OnceLock<Box<dyn Fn() + Send + Sync>>;
 
@@ -101,6 +106,10 @@ impl SharedDriver {
 
     fn run_until_stopped(&self, socket: &OwnedFd, callback: &TurnCallback) {
         let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
+        let can_poll = thread::available_parallelism()
+            .is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT)
+            && std::env::var_os("X_NOSPIN").is_none();
+        let mut poll_until = None;
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");
             let state = guard.as_mut().expect("only this thread removes the driver");
@@ -114,20 +123,29 @@ impl SharedDriver {
             };
             moderator.record_events(state.driver.take_small_packet_count());
             let is_send_blocked = state.driver.get_socket().is_send_blocked();
+            if state.driver.take_is_inside_burst() && can_poll {
+                poll_until = Some(Instant::now() + BURST_POLL_TIME);
+            }
             drop(guard);
             if let Some(callback) = callback.get() {
                 callback();
             }
             if is_idle {
                 moderator.pause_if_active();
-                if let Err(error) = self.wait_for_event(socket, is_send_blocked) {
+                if let Err(error) = self.wait_for_event(socket, is_send_blocked, poll_until.take())
+                {
                     tracing::debug!(%error, "the wait for network events ended early");
                 }
             }
         }
     }
 
-    fn wait_for_event(&self, socket: &OwnedFd, is_send_blocked: bool) -> io::Result<()> {
+    fn wait_for_event(
+        &self,
+        socket: &OwnedFd,
+        is_send_blocked: bool,
+        poll_until: Option<Instant>,
+    ) -> io::Result<()> {
         let mut interest = PollFlags::IN;
         interest.set(PollFlags::OUT, is_send_blocked);
         let mut descriptors = [
@@ -135,7 +153,13 @@ impl SharedDriver {
             PollFd::new(&self.timer, PollFlags::IN),
             PollFd::new(socket, interest),
         ];
-        poll(&mut descriptors, None)?;
+        loop {
+            let timeout =
+                poll_until.filter(|&time| Instant::now() < time).map(|_| Timespec::default());
+            if poll(&mut descriptors, timeout.as_ref())? > 0 {
+                break;
+            }
+        }
         if !descriptors[0].revents().is_empty() {
             rustix::io::read(&self.wake_event, &mut [0; 8])?;
         }

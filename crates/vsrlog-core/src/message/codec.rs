@@ -121,6 +121,7 @@ impl Message {
                     entries.compute_encoded_size()
                 }
                 Payload::Chunk(_, body)
+                | Payload::RequestPart(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
                 | Payload::Request(_, body)
@@ -131,6 +132,13 @@ impl Message {
                 | Payload::StatusReply(_, body) => body.get_bytes().len(),
                 _ => 0,
             }
+    }
+}
+
+impl Header {
+    /// Returns the checksum of the body if this is the header of a `Request`.
+    pub fn find_request_checksum(&self) -> Option<Checksum> {
+        (self.command == OpaqueCommand::Request as u8).then_some(self.body_checksum)
     }
 }
 
@@ -152,6 +160,10 @@ macro_rules! define_commands {
         pub(super) fn is_header_only(command: u8) -> bool {
             matches!(command, $($plain_command)|*)
         }
+
+        /// The numbers of the commands whose body is not interpreted.
+        #[expect(dead_code, reason = "only some commands are recognized before their body arrives")]
+        enum OpaqueCommand { $($opaque = $opaque_command,)* }
 
         fn split_payload(payload: &Payload) -> (u8, &[u8], BodySource<'_>) {
             let concatenate = |parts: &[&[u8]]| BodySource::Owned(Body::new(parts.concat()));
@@ -225,6 +237,8 @@ define_commands! {
     }
     with_body {
         Chunk = 17,
+        RequestPart = 24,
+        ForwardedPrepare = 25,
         Request = 65,
         Read = 67,
         StaleRead = 70,

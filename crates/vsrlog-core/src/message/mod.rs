@@ -43,6 +43,8 @@ pub enum Payload {
     // Between replicas.
     Heartbeat(Box<Heartbeat>),
     Prepare(Prepare, EntryRange),
+    RequestPart(RequestPart, Body),
+    ForwardedPrepare(ForwardedPrepare, Body),
     PrepareOk(PrepareOk),
     DoViewChange(Box<DoViewChange>, ViewHistory),
     ConfirmVote(VoteConfirmation),
@@ -109,6 +111,7 @@ impl Payload {
             {
                 Lane::Replication
             }
+            Self::RequestPart(..) | Self::ForwardedPrepare(..) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)

@@ -7,7 +7,7 @@ use super::define_wire_struct;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
+use crate::types::{BootId, Checksum, Instant, OpNumber, ReplicaSet, Timestamp, View};
 
 /// How far a replica's state can be relied on.
 #[derive(
@@ -127,6 +127,32 @@ define_wire_struct! {
         commit: OpNumber,
         /// The [`RequestRange::transfer_id`] that this answers, or zero for new entries.
         transfer_id: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Bytes of a large request that the primary is still receiving. The protocol only passes these
+    /// on: the transport creates them, and joins them to a [`ForwardedPrepare`].
+    RequestPart {
+        /// Identifies one arrival of the request at the primary.
+        id: u64,
+        /// The checksum of the whole request.
+        checksum: Checksum,
+        /// The size of the whole request in bytes.
+        size: u32,
+        /// Where in the request this part starts.
+        offset: u32,
+    }
+}
+
+define_wire_struct! {
+    /// The transport's encoding of a [`Prepare`] of one new entry whose body it has already sent in
+    /// [`RequestPart`]s. Its body is the entry's header.
+    ForwardedPrepare {
+        /// See [`Prepare::commit`].
+        commit: OpNumber,
+        /// See [`RequestPart::id`].
+        id: u64,
     }
 }
 

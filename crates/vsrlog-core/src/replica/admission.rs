@@ -24,6 +24,8 @@ use crate::types::{
 
 /// The number of scans for idle sessions per session timeout.
 const EXPIRY_SCAN_COUNT: u32 = 8;
+/// What may accumulate between two admissions while the pipeline has room.
+const MAX_UNDELAYED_QUEUE_BYTES: usize = 1 << 20;
 
 /// A client message that may become an entry.
 #[derive(Clone, Debug)]
@@ -91,6 +93,11 @@ pub(super) struct Admission {
 }
 
 impl Admission {
+    /// Returns whether a request that arrives now would wait behind others.
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.queued_bytes > MAX_UNDELAYED_QUEUE_BYTES
+    }
+
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
     pub(super) fn forget_session_request(&mut self) {
         self.has_requested_sessions = self.sessions.is_some();

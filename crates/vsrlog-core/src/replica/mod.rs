@@ -299,6 +299,7 @@ impl Replica {
                 self.queue_submission(client, Submission::Request(request, body))
             }
             Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
+            Payload::RequestPart(part, body) => self.forward_request_part(part, body),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::OperatorRequest(query, command) => {
                 self.handle_operator_request(client, query, &command)

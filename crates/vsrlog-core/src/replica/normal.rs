@@ -10,9 +10,9 @@
 use super::admission::Admission;
 use super::target::{TargetLog, find_authentic_prefix};
 use super::{Phase, Replica, ResendTimer};
-use crate::entry::EntryRange;
+use crate::entry::{Body, EntryRange};
 use crate::history::ViewHistory;
-use crate::message::{Payload, Prepare, PrepareOk, Standing, StartView};
+use crate::message::{Payload, Prepare, PrepareOk, RequestPart, Standing, StartView};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId, View};
 
@@ -64,6 +64,15 @@ impl Replica {
         let prepare = Prepare { commit: self.log.get_commit(), transfer_id: 0 };
         for backup in self.peers.get_heard().iter() {
             self.send_to_replica(backup, Payload::Prepare(prepare, entries.clone()));
+        }
+    }
+
+    /// Sends the backups a part of a request that is still arriving, unless the request will wait.
+    pub(super) fn forward_request_part(&mut self, part: RequestPart, body: Body) {
+        if matches!(&self.phase, Phase::Primary(primary) if !primary.admission.is_backlogged()) {
+            for backup in self.peers.get_heard().iter() {
+                self.send_to_replica(backup, Payload::RequestPart(part, body.clone()));
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, La
 use vsrlog_core::types::ClusterId;
 
 use super::Context;
+use super::forwarding::{ReceivedBodies, RequestSplitter, SentBodies};
 use super::reassembly::{PartialMessage, STALL_TIMEOUT};
 use crate::profile::get_lane_limits;
 
@@ -50,12 +51,13 @@ pub(super) struct StreamWriter {
     /// The size of `encoder` and `chunks`; that of `encoder` is an estimate.
     encoder_bytes: usize,
     chunk_bytes: usize,
+    sent_bodies: SentBodies,
 }
 
 impl StreamWriter {
     pub(super) fn new(lane: Lane) -> Self {
-        let (encoder, chunks) = Default::default();
-        Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0 }
+        let (encoder, chunks, sent_bodies) = Default::default();
+        Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0, sent_bodies }
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
@@ -66,8 +68,10 @@ impl StreamWriter {
     pub(super) fn push_message(&mut self, message: &Message, cluster_id: ClusterId) -> bool {
         let has_room = self.get_queued_bytes() < get_lane_limits(self.lane).outbound_bytes;
         if has_room {
-            self.encoder_bytes += message.estimate_size();
-            self.encoder.push_message(message, cluster_id);
+            self.sent_bodies.elide_bodies(message, |message| {
+                self.encoder_bytes += message.estimate_size();
+                self.encoder.push_message(message, cluster_id);
+            });
         }
         has_room
     }
@@ -100,6 +104,7 @@ impl StreamWriter {
             // The queue may start in the middle of a message.
             self.chunks.clear();
             self.chunk_bytes = 0;
+            self.sent_bodies = SentBodies::default();
         }
     }
 
@@ -120,11 +125,21 @@ pub(super) struct StreamDecoder {
     header_bytes: [u8; HEADER_SIZE],
     header_size: usize,
     pub(super) partial_message: Option<PartialMessage>,
+    /// Present while `partial_message` is a request that is forwarded.
+    splitter: Option<RequestSplitter>,
+    received_bodies: ReceivedBodies,
 }
 
 impl StreamDecoder {
     pub(super) fn new() -> Self {
-        Self { lane: None, header_bytes: [0; HEADER_SIZE], header_size: 0, partial_message: None }
+        Self {
+            lane: None,
+            header_bytes: [0; HEADER_SIZE],
+            header_size: 0,
+            partial_message: None,
+            splitter: None,
+            received_bodies: ReceivedBodies::default(),
+        }
     }
 
     pub(super) fn get_lane(&self) -> Option<Lane> {
@@ -133,6 +148,16 @@ impl StreamDecoder {
 
     pub(super) fn has_partial_message(&self) -> bool {
         self.partial_message.is_some() || self.header_size > 0
+    }
+
+    /// Returns whether the remainder of a message or of a forwarded request is expected.
+    pub(super) fn is_awaiting_remainder(&self) -> bool {
+        self.has_partial_message() || self.received_bodies.is_awaiting_part()
+    }
+
+    /// Returns the next part of a large request that is arriving.
+    pub(super) fn split_request_part(&mut self) -> Option<Message> {
+        self.splitter.as_mut()?.split_part(&self.partial_message.as_ref()?.body)
     }
 
     /// Consumes `bytes`, and appends the messages that they complete to `messages`. Returns the
@@ -166,6 +191,9 @@ impl StreamDecoder {
                     }
                     self.header_size = 0;
                     let header = Header::decode(&self.header_bytes, cluster_id)?;
+                    if context.forwards_requests {
+                        self.splitter = RequestSplitter::new(&header);
+                    }
                     self.partial_message.insert(PartialMessage::new(header, context))
                 }
             };
@@ -174,10 +202,15 @@ impl StreamDecoder {
             if body.len() < header.get_body_size() {
                 return Ok(());
             }
-            let message = Message::decode_body(header, mem::take(body).into())?;
-            messages.push(require_lane(message, lane)?);
-            *message_bytes += HEADER_SIZE + header.get_body_size();
+            let body = Bytes::from(mem::take(body));
+            let last_part = self.splitter.take().and_then(|splitter| splitter.finish(&body));
+            let message = require_lane(Message::decode_body(header, body)?, lane)?;
+            let wire_size = HEADER_SIZE + header.get_body_size();
             self.partial_message = None;
+            if let Some(message) = self.received_bodies.restore_bodies(message, context)? {
+                *message_bytes += wire_size.max(message.estimate_size());
+                messages.extend(last_part.into_iter().chain([message]));
+            }
         }
     }
 }

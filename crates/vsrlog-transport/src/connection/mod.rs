@@ -5,6 +5,7 @@
 //! heartbeats, which are datagrams. The driver calls the `poll_*` methods after every event.
 
 mod credit;
+mod forwarding;
 mod framing;
 mod greeting;
 mod prober;
@@ -23,7 +24,7 @@ use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 use rustls::pki_types::CertificateDer;
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Lane, Message, Payload};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
@@ -56,6 +57,16 @@ pub(crate) struct Context {
     pub(crate) body_pool: Option<BodyPool>,
     /// The number of connections for which [`Connection::is_awaiting_ack`] holds.
     pub(crate) awaiting_connection_count: u32,
+    pub(crate) forwards_requests: bool,
+}
+
+impl Context {
+    /// Returns an empty buffer with room for `size` bytes.
+    fn allocate_body(&self, size: usize) -> Vec<u8> {
+        self.body_pool
+            .as_ref()
+            .map_or_else(|| Vec::with_capacity(size), |it| it.allocate_buffer(size))
+    }
 }
 
 enum Phase {
@@ -93,6 +104,8 @@ pub(crate) struct Connection {
     /// Whether the last quantum of sending did not suffice.
     is_sending: bool,
     deferred_ack_at: Option<Instant>,
+    /// Whether a part of a request was queued since the last quantum.
+    has_queued_part: bool,
 }
 
 impl Connection {
@@ -115,6 +128,7 @@ impl Connection {
             is_next_packet_urgent: false,
             is_sending: false,
             deferred_ack_at: None,
+            has_queued_part: false,
         }
     }
 
@@ -136,6 +150,11 @@ impl Connection {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
+    }
+
+    /// Returns whether more of a large message is about to arrive or to be forwarded.
+    pub(crate) fn poll_burst(&mut self) -> bool {
+        self.receiver.is_inside_burst || mem::take(&mut self.has_queued_part)
     }
 
     pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {
@@ -163,6 +182,7 @@ impl Connection {
             self.is_next_packet_urgent = true;
             return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
         }
+        self.has_queued_part = matches!(message.payload, Payload::RequestPart(..));
         let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
             self.writers.push(StreamWriter::new(lane));
             self.writers.len() - 1

@@ -66,10 +66,7 @@ impl PartialMessage {
             }
             _ => return self.is_allocated(),
         };
-        let mut body = match &context.body_pool {
-            Some(pool) => pool.allocate_buffer(size),
-            None => Vec::with_capacity(size),
-        };
+        let mut body = context.allocate_body(size);
         body.extend_from_slice(&self.body);
         self.body = body;
         true
