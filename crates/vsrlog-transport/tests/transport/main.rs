@@ -4,6 +4,7 @@ mod authentication;
 mod certificates;
 mod damage;
 mod delivery;
+mod forwarding;
 mod limits;
 mod raw_client;
 mod recovery;

@@ -181,8 +181,11 @@ fn stock_socket_buffers_and_a_small_mtu_deliver_everything() {
     let cluster = Cluster::new();
     let start_replica = |id, addresses: &[_], udp_payload_size| {
         let mut config = cluster.configure_replica(id, addresses);
-        config.network =
-            vsrlog_transport::NetworkOptions { udp_payload_size, socket_buffer_size: 208 << 10, ..Default::default() };
+        config.network = vsrlog_transport::NetworkOptions {
+            udp_payload_size,
+            socket_buffer_size: 208 << 10,
+            ..Default::default()
+        };
         Replica::start(config)
     };
     let acceptor = start_replica(1, &[], 1200);
