@@ -4,7 +4,8 @@
 //! that shares it. `journal/checkpoint-pacing.md` has the measurements.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use vsrlog_storage::{BLOCK_SIZE, Block, Disk};
 
@@ -17,27 +18,25 @@ const MAX_READ_BLOCK_COUNT: usize = (256 << 10) / BLOCK_SIZE;
 pub(super) struct PacedDisk {
     inner: Arc<dyn Disk>,
     lifecycle: Arc<Lifecycle>,
-    pacer: Mutex<Option<Pacer>>,
+    pacer: Mutex<Pacer>,
+ is_paced: AtomicBool,
 }
 
 impl PacedDisk {
     pub(super) fn new(inner: Arc<dyn Disk>, lifecycle: &Arc<Lifecycle>, pacer: Pacer) -> Self {
-        Self { inner, lifecycle: Arc::clone(lifecycle), pacer: Mutex::new(Some(pacer)) }
+        Self { inner, lifecycle: Arc::clone(lifecycle), pacer: Mutex::new(pacer), is_paced: AtomicBool::new(true) }
     }
 
     /// Passes all further reads through unchanged.
     pub(super) fn stop_pacing(&self) {
-        *self.lock_pacer() = None;
-    }
-
-    fn lock_pacer(&self) -> MutexGuard<'_, Option<Pacer>> {
-        self.pacer.lock().unwrap_or_else(PoisonError::into_inner)
+        self.is_paced.store(false, Ordering::Relaxed);
     }
 }
 
 impl Disk for PacedDisk {
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
-        if let Some(pacer) = &mut *self.lock_pacer() {
+        if self.is_paced.load(Ordering::Relaxed) {
+let mut pacer = self.pacer.lock().unwrap_or_else(PoisonError::into_inner);
             let first_blocks = (first_block..).step_by(MAX_READ_BLOCK_COUNT);
             for (first_block, piece) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
                 pacer.wait_for_budget(&self.lifecycle, piece.len() * BLOCK_SIZE);

@@ -16,13 +16,13 @@ use super::protocol_runner::ProtocolRunner;
 
 /// The time without commands after which the log is sealed.
 const IDLE_DELAY: Duration = Duration::from_millis(10);
+/// How often the writer of a sealed log checks for rewrites and free space.
+const SEALED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Leaves the device to the writer between two zero-filling writes.
-const PREPARER_STEP_INTERVAL: Duration = Duration::from_millis(1);
 /// The base rate of zero-filling, and the size of one step.
 const PREPARER_RATE_MIB_S: u64 = 8;
 const PREPARER_STEP_BYTES: usize = 256 << 10;
-const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(10);
+const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const SCRUBBER_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Group commit: each write takes whatever has accumulated during the previous one.
@@ -34,7 +34,7 @@ pub(super) fn run_writer(
     disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     let mut queue = VecDeque::new();
-    let mut has_space = true;
+    let (mut has_space, mut is_sealed) = (true, false);
     let mut trimmed_op = writer.get_trimmed_op();
     let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
@@ -58,7 +58,7 @@ pub(super) fn run_writer(
         }
         let counted_command_count = queue.len();
         if queue.is_empty() {
-            match commands.recv_timeout(IDLE_DELAY) {
+            match commands.recv_timeout(if is_sealed { SEALED_POLL_INTERVAL } else { IDLE_DELAY }) {
                 Ok(command) => queue.push_back(command),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
@@ -69,8 +69,9 @@ pub(super) fn run_writer(
         if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
             disk_load.set_log_rate(bytes_per_s);
         }
+        is_sealed = false;
         let result = if queue.is_empty() {
-            writer.run_idle_step().map(|_| None)
+            writer.run_idle_step().inspect(|has_written| is_sealed = !has_written).map(|_| None)
         } else {
             writer.write_batch(&mut queue)
         };
@@ -135,20 +136,18 @@ pub(super) fn run_maintenance(
 ) -> Result<(), StorageError> {
     let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
-    loop {
+    while !lifecycle.is_stopping() {
         if Instant::now() >= scrub_time {
             if let Some(ops) = scrubber.run_step()? {
                 tracing::warn!(replica = lifecycle.replica.0, ?ops, "found damaged ops");
             }
             scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
         }
-        let has_worked = preparer.run_step()?;
-        if has_worked {
+        if preparer.run_step()? {
             pacer.wait_for_budget(lifecycle, PREPARER_STEP_BYTES);
-        }
-        let interval = if has_worked { PREPARER_STEP_INTERVAL } else { PREPARER_IDLE_INTERVAL };
-        if !lifecycle.sleep_while_running(interval) {
-            return Ok(());
+        } else {
+            lifecycle.sleep_while_running(PREPARER_IDLE_INTERVAL);
         }
     }
+    Ok(())
 }
