@@ -116,6 +116,8 @@ fn entry_with_a_wrong_part_is_rejected() {
     *bytes = Body::new(vec![0; bytes.get_bytes().len()]);
     replicas.send_to_backup(parts.into_iter().chain([create_chain(&[body])]));
     wait_until(|| replicas.backup.transport.get_statistics().rejected_message_count == 1);
-    assert!(!(replicas.backup.events.try_iter())
-        .any(|event| matches!(event, vsrlog_transport::ReplicaEvent::ReplicaMessages(..))));
+    assert!(
+        !(replicas.backup.events.try_iter())
+            .any(|event| matches!(event, vsrlog_transport::ReplicaEvent::ReplicaMessages(..)))
+    );
 }

@@ -19,12 +19,17 @@ pub(super) struct PacedDisk {
     inner: Arc<dyn Disk>,
     lifecycle: Arc<Lifecycle>,
     pacer: Mutex<Pacer>,
- is_paced: AtomicBool,
+    is_paced: AtomicBool,
 }
 
 impl PacedDisk {
     pub(super) fn new(inner: Arc<dyn Disk>, lifecycle: &Arc<Lifecycle>, pacer: Pacer) -> Self {
-        Self { inner, lifecycle: Arc::clone(lifecycle), pacer: Mutex::new(pacer), is_paced: AtomicBool::new(true) }
+        Self {
+            inner,
+            lifecycle: Arc::clone(lifecycle),
+            pacer: Mutex::new(pacer),
+            is_paced: AtomicBool::new(true),
+        }
     }
 
     /// Passes all further reads through unchanged.
@@ -36,7 +41,7 @@ impl PacedDisk {
 impl Disk for PacedDisk {
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         if self.is_paced.load(Ordering::Relaxed) {
-let mut pacer = self.pacer.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut pacer = self.pacer.lock().unwrap_or_else(PoisonError::into_inner);
             let first_blocks = (first_block..).step_by(MAX_READ_BLOCK_COUNT);
             for (first_block, piece) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
                 pacer.wait_for_budget(&self.lifecycle, piece.len() * BLOCK_SIZE);
