@@ -107,8 +107,7 @@ impl SharedDriver {
     fn run_until_stopped(&self, socket: &OwnedFd, callback: &TurnCallback) {
         let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
         let can_poll = thread::available_parallelism()
-            .is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT)
-            && std::env::var_os("X_NOSPIN").is_none();
+            .is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT);
         let mut poll_until = None;
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");

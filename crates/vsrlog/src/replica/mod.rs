@@ -272,7 +272,7 @@ fn start_transport(
         credentials,
     );
     config.network.apply_to(&mut transport_config.network);
-    transport_config.network.forwards_requests = std::env::var_os("X_NOFWD").is_none();
+    transport_config.network.forwards_requests = true;
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
     }
