@@ -111,6 +111,11 @@ fn create_samples() -> Vec<Message> {
         Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
         Payload::RequestChunk(ChunkRequest { id }),
         Payload::Chunk(ChunkRequest { id }, body.clone()),
+        Payload::RequestPart(
+            RequestPart { id: 1, checksum: body.get_checksum(), size: 2, offset: 3 },
+            body.clone(),
+        ),
+        Payload::ForwardedPrepare(ForwardedPrepare { commit: OpNumber(1), id: 2 }, body.clone()),
         Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::Register(Register { nonce }),
         Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),

@@ -106,8 +106,8 @@ impl SharedDriver {
 
     fn run_until_stopped(&self, socket: &OwnedFd, callback: &TurnCallback) {
         let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
-        let can_poll = thread::available_parallelism()
-            .is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT);
+        let can_poll =
+            thread::available_parallelism().is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT);
         let mut poll_until = None;
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");
