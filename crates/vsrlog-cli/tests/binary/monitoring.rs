@@ -98,11 +98,8 @@ fn healthy_replica_logs_nothing_about_requests_and_checkpoints() {
 #[test]
 fn primary_hands_over_by_command_and_on_sigterm() {
     let mut cluster = TestCluster::create(3);
-    // Within the test's timeout, only a handover can replace the primary.
-    cluster.edit_config(|config| {
-        config.protocol.suspicion_timeout_ms = 600_000;
-        config.protocol.lag_timeout_ms = 600_000;
-    });
+    // A stopping primary waits for its successor for a multiple of this timeout.
+    cluster.edit_config(|config| config.protocol.suspicion_timeout_ms = 2_000);
     let processes = cluster.start_replicas();
     let successor = (cluster.wait_until_ready(&processes, 3) + 2) % 3;
     let output = cluster.run_client(&format!("handover --to {successor}"));
@@ -115,8 +112,14 @@ fn primary_hands_over_by_command_and_on_sigterm() {
         });
     expect_error(&mut command, "operator");
 
-    assert_eq!(cluster.wait_until_ready(&processes, 3), successor);
-    terminate_replica(&processes, successor);
+    let (primary, view) = wait_until("the primary reports its view", || {
+        let primary = cluster.wait_until_ready(&processes, 3);
+        let status = &cluster.get_status()["replicas"][primary]["status"];
+        Some((primary, status["view"].as_u64().filter(|_| status["role"] == "primary")?))
+    });
+    terminate_replica(&processes, primary);
     assert!(processes.check_for_exit().unwrap_err().status.success());
+    let log = vsrlog::read_log(&cluster.config.replicas[primary].data_directory).unwrap();
+    assert!(u64::from(log.get_view().0) > view, "the primary did not vote for its successor");
     cluster.append_record("a");
 }

@@ -181,6 +181,17 @@ impl Driver {
         }
     }
 
+    /// Completes once every replica that could answer a call of this kind is incompatible.
+    pub(super) async fn wait_for_incompatibility(&self, kind: CallKind) -> ClientError {
+        loop {
+            let link_change = self.link_signal.notified();
+            if let Some(error) = self.find_incompatibility(&self.lock_state().links, kind) {
+                return error;
+            }
+            link_change.await;
+        }
+    }
+
     pub(super) async fn wait_until_connected(&self, timeout: Duration) -> Result<(), ClientError> {
         let mut deadline = self.clock.read_monotonic() + timeout;
         loop {

@@ -183,8 +183,14 @@ impl Client {
         replica: ReplicaId,
     ) -> impl Future<Output = Result<ReplicaStatus, ClientError>> + Send + use<> {
         let call = self.start_call(CallKind::Status(replica), Bytes::new());
+        let driver = Arc::clone(&self.owner.driver);
         async move {
-            serde_json::from_slice(&call.await?.body)
+            let reply = tokio::select! {
+                biased;
+                reply = call => reply?,
+                error = driver.wait_for_incompatibility(CallKind::Status(replica)) => return Err(error),
+            };
+            serde_json::from_slice(&reply.body)
                 .map_err(|error| ClientError::InvalidStatus { replica, message: error.to_string() })
         }
     }
