@@ -83,7 +83,7 @@ async fn backup_under_load_restores_balances_and_answers_for_repeated_ids() {
     let mut cluster = TestCluster::create(3);
     cluster.edit_config(|config| {
         config.storage.checkpoint_interval_mib = Some(1);
-        config.storage.log_retention_mib = 2;
+        config.storage.log_retention_mib = 8;
     });
     let processes = cluster.start_replicas();
     let client = cluster.connect_ledger().await;
@@ -95,10 +95,13 @@ async fn backup_under_load_restores_balances_and_answers_for_repeated_ids() {
     let load = tokio::spawn(run_load(client, Arc::clone(&stop), sender));
 
     let directory = cluster.get_directory().join("backup");
-    let mut backup_ops = Vec::new();
+    let mut backup_ops: Vec<OpNumber> = Vec::new();
     for round in 1..=3 {
         let batch_count = progress.borrow().0 + if round < 3 { 30 } else { 2 };
         let acknowledged_op = progress.wait_for(|it| it.0 >= batch_count).await.unwrap().1;
+        if round == 2 {
+            cluster.wait_for_checkpoint(backup_ops[0].0);
+        }
         // Alternates between the two backups.
         let replica = (cluster.wait_until_ready(&processes, 3) + 1 + round % 2) % 3;
         expect_success(&mut cluster.build_backup_command(replica, &directory));

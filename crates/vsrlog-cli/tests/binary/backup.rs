@@ -8,7 +8,7 @@ use vsrlog::backup::Repository;
 use vsrlog::{Config, read_log};
 
 use crate::fixture::{
-    TestCluster, compute_checksums, create_command, expect_error, expect_success,
+    TestCluster, compute_checksums, create_command, expect_error, expect_success, wait_until,
 };
 use crate::log_fixture::terminate_replica;
 use crate::verify::{damage_entry, flip_bit};
@@ -139,8 +139,11 @@ fn new_cluster_after_a_lost_quorum_is_guarded_and_keeps_the_best_log() {
         command
     };
     let new_directory = cluster.get_directory().join("new");
-    cluster.append_record("a");
-    cluster.run_client("tail --replica 0");
+    let op = cluster.append_record("a");
+    wait_until("replica 0 has synced the record", || {
+        (cluster.get_status()["replicas"][0]["status"]["synced_op"].as_u64() >= Some(op))
+            .then_some(())
+    });
     let error = expect_error(build_command("--timeout-ms=120000", &[0]).arg(&new_directory), "");
     assert!(error.contains("is not needed") || error.contains("are running"), "{error}");
     terminate_replica(&processes, 0);

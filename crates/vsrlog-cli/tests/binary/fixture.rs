@@ -163,6 +163,17 @@ impl TestCluster {
         })
     }
 
+    /// Waits until each replica has a checkpoint after `op`.
+    pub(crate) fn wait_for_checkpoint(&self, op: u64) {
+        wait_until("each replica has a checkpoint", || {
+            let status = self.get_status();
+            let mut replicas = status["replicas"].as_array()?.iter();
+            replicas
+                .all(|it| it["status"]["checkpoint"]["head"]["op"].as_u64() > Some(op))
+                .then_some(())
+        });
+    }
+
     pub(crate) fn get_status(&self) -> Value {
         let output = self.build_command("status --json --timeout-ms 1000").output().unwrap();
         let status: Value = serde_json::from_slice(&output.stdout).unwrap();

@@ -39,17 +39,6 @@ impl TestCluster {
         expect_success(&mut self.build_input_command("append", lines.as_bytes()));
         lines
     }
-
-    /// Waits until each replica has a checkpoint after `op`.
-    pub(crate) fn wait_for_checkpoint(&self, op: u64) {
-        wait_until("each replica has a checkpoint", || {
-            let status = self.get_status();
-            let mut replicas = status["replicas"].as_array()?.iter();
-            replicas
-                .all(|it| it["status"]["checkpoint"]["head"]["op"].as_u64() > Some(op))
-                .then_some(())
-        });
-    }
 }
 
 /// Sends SIGTERM to `replica`, and waits until it has exited.
