@@ -109,7 +109,8 @@ define_integer! {
     SessionId(u64)
 }
 define_integer! {
-    /// A client connection, as numbered by the transport. Never reused within one boot.
+    /// A client connection, as numbered by the transport. Never reused within one boot, and
+    /// below 2^56; higher ids stand for connections that a backup relays.
     ConnectionId(u64)
 }
 define_integer! {

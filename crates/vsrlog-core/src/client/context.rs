@@ -89,6 +89,7 @@ impl Context {
 
     pub(super) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
         self.awaited = None;
+        self.primary.handle_connection(replica, is_connected);
         let is_in_set =
             |&other: &_| if other == replica { is_connected } else { self.is_connected(other) };
         self.connected = self.primary.get_membership().iter_replicas().filter(is_in_set).collect();
@@ -106,17 +107,33 @@ impl Context {
             .find(|&replica| self.is_connected(replica))
     }
 
+    /// Returns a random connected backup that is not the current relay.
+    pub(super) fn draw_relay(&mut self) -> Option<ReplicaId> {
+        let excluded = [self.primary.get_replica(), self.primary.get_next_hop()];
+        let backups: Vec<_> = self.connected.iter().filter(|id| !excluded.contains(id)).collect();
+        self.rng.choice(backups)
+    }
+
     pub(super) fn send(&mut self, receiver: ReplicaId, payload: Payload) {
-        if self.is_connected(receiver) {
+        self.send_through(receiver, receiver, payload);
+    }
+
+    pub(super) fn send_through(
+        &mut self,
+        next_hop: ReplicaId,
+        receiver: ReplicaId,
+        payload: Payload,
+    ) {
+        if self.is_connected(next_hop) {
             let epoch = self.primary.get_membership().get_epoch();
             let view = self.primary.get_view();
             let message = Message { epoch, view, sender: CLIENT, receiver, payload };
-            self.actions.push_back(ClientAction::Send(receiver, message));
+            self.actions.push_back(ClientAction::Send(next_hop, message));
         }
     }
 
     pub(super) fn send_to_primary(&mut self, payload: Payload) {
-        self.send(self.primary.get_replica(), payload);
+        self.send_through(self.primary.get_next_hop(), self.primary.get_replica(), payload);
     }
 
     /// Asks every replica to answer the large requests of `session`, unless that was done recently.

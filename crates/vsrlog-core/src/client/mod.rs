@@ -339,7 +339,7 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
         self.context.set_connected(replica, true);
-        if replica == self.get_primary() {
+        if replica == self.context.primary.get_next_hop() {
             self.requests.rewind_all();
             self.requests.restart_sending(&mut self.context);
         }

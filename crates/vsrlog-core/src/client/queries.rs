@@ -36,7 +36,7 @@ impl Query {
         self.receiver = match target {
             ReadTarget::Replica(replica) => Some(replica),
             ReadTarget::Primary => {
-                let primary_index = context.primary.get_replica().to_index();
+                let primary_index = context.primary.get_next_hop().to_index();
                 context.find_connected_replica(primary_index + self.retry_count as usize)
             }
         };

@@ -162,10 +162,12 @@ impl RequestPipeline {
         }
         if self.retry_time.take_if(|time| *time <= context.now).is_some() {
             self.retry_count = self.retry_count.saturating_add(1);
+            let is_unreachable = !context.primary.has_primary_answered()
+                || !context.is_connected(context.primary.get_next_hop());
             if context.primary.handle_timeout() {
                 self.rewind_all();
             } else {
-                self.probe_replicas(context);
+                self.probe_replicas(context, is_unreachable);
                 self.retry_requests(context);
             }
         }
@@ -322,13 +324,20 @@ impl RequestPipeline {
     }
 
     /// Repeats the registration to every replica. It is small and idempotent, and each replica
-    /// answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`.
-    fn probe_replicas(&self, context: &mut Context) {
+    /// answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`. If the primary
+    /// `is_unreachable`, one more copy tries a backup as a relay.
+    fn probe_replicas(&self, context: &mut Context, is_unreachable: bool) {
         if let Session::Registering(nonce)
         | Session::Active { registered: Registered { nonce, .. }, .. } = self.session
         {
             for replica in context.primary.get_membership().iter_replicas() {
                 context.send(replica, Payload::Register(Register { nonce }));
+            }
+            let (primary, next_hop) =
+                (context.primary.get_replica(), context.primary.get_next_hop());
+            let new_relay = is_unreachable.then(|| context.draw_relay()).flatten();
+            for relay in (next_hop != primary).then_some(next_hop).into_iter().chain(new_relay) {
+                context.send_through(relay, primary, Payload::Register(Register { nonce }));
             }
         }
     }
@@ -364,7 +373,7 @@ impl RequestPipeline {
         // Without a connection, requests stay unnumbered, so that their outcome stays certain.
         if let Session::Active { registered, .. } = self.session
             && self.resume_time.is_none()
-            && context.is_connected(context.primary.get_replica())
+            && context.is_connected(context.primary.get_next_hop())
         {
             let window_bytes =
                 context.config.max_in_flight_bytes.saturating_sub(self.window_reduction_bytes);

@@ -219,7 +219,8 @@ fn c3_registration_keeps_its_nonce_and_finds_the_primary() {
     fixture.sent.clear();
     fixture.advance_to_deadline();
     assert_eq!(fixture.get_last_nonce(), nonce);
-    assert_eq!(fixture.take_receivers(), [0, 1, 2]);
+    // The last copy tries a backup as a relay.
+    assert!(matches!(fixture.take_receivers()[..], [0, 1, 2, 1 | 2]));
     fixture.deliver_from_primary(3, create_registered(nonce, SESSION));
     assert_eq!(fixture.take_requests().last(), Some(&(2, 1)));
 }

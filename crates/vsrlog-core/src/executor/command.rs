@@ -20,6 +20,8 @@ pub enum ExecutorCommand {
     LoadSessions { view: View },
     /// Sends the replies of `session` to `connection` until a view after `view` starts.
     RouteReplies { view: View, session: SessionId, connection: ConnectionId },
+    /// The same before the primary knows the sessions. Does nothing unless `client` owns `session`.
+    RouteEarlyReplies { view: View, session: SessionId, client: ClientAddress },
     /// Repeats the reply to a request, or to the registration if `number` is zero. Does nothing if
     /// it has not been applied yet.
     RepeatReply { session: SessionId, number: RequestNumber },
@@ -50,6 +52,8 @@ pub enum ExecutorEvent {
     SessionsLoaded { view: View, sessions: Vec<SessionSummary> },
     /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
     ReadAnswered { query_bytes: usize },
+    /// This message is for a client that is connected through a backup.
+    RelayedReply(ConnectionId, Box<Message>),
     /// A command that names a session was performed.
     SessionCommandDone,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.

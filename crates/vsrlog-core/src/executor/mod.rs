@@ -137,6 +137,7 @@ impl<S: StateMachine> Executor<S> {
                     );
                 }
                 ExecutorCommand::RouteReplies { .. }
+                | ExecutorCommand::RouteEarlyReplies { .. }
                 | ExecutorCommand::RepeatReply { .. }
                 | ExecutorCommand::AwaitReply { .. } => {
                     self.blocked_commands.push_back(command);
@@ -168,6 +169,12 @@ impl<S: StateMachine> Executor<S> {
             }
             ExecutorCommand::RouteReplies { view, session, connection } => {
                 self.routes.insert_route(view, session, connection);
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            }
+            ExecutorCommand::RouteEarlyReplies { view, session, client } => {
+                if self.is_session_owner(session, client) {
+                    self.routes.insert_route(view, session, client.connection);
+                }
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
             ExecutorCommand::RepeatReply { session, number } => {

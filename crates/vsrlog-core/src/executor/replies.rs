@@ -56,13 +56,12 @@ impl Routes {
 }
 
 impl<S> Executor<S> {
+    pub(super) fn is_session_owner(&self, session: SessionId, client: ClientAddress) -> bool {
+        self.state.sessions.find_registration(session).is_some_and(|it| it.owner == client.identity)
+    }
+
     pub(super) fn await_replies(&mut self, session: SessionId, client: ClientAddress) {
-        if self
-            .state
-            .sessions
-            .find_registration(session)
-            .is_some_and(|it| it.owner == client.identity)
-        {
+        if self.is_session_owner(session, client) {
             self.routes.awaited.insert(session, client.connection);
         }
     }
@@ -162,6 +161,11 @@ impl<S> Executor<S> {
     fn address_payload(&self, connection: ConnectionId, payload: Payload) -> ExecutorOutput {
         let LogHead { epoch, view, .. } = self.state.applied;
         let message = Message { epoch, view, sender: self.replica, receiver: CLIENT, payload };
-        ExecutorOutput::SendToClient(connection, message)
+        match connection.find_relay() {
+            None => ExecutorOutput::SendToClient(connection, message),
+            Some(_) => {
+                ExecutorOutput::Event(ExecutorEvent::RelayedReply(connection, Box::new(message)))
+            }
+        }
     }
 }

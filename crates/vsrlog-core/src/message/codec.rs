@@ -123,6 +123,7 @@ impl Message {
                 Payload::Chunk(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
+                | Payload::Relay(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -225,6 +226,7 @@ define_commands! {
     }
     with_body {
         Chunk = 17,
+        Relay = 19,
         Request = 65,
         Read = 67,
         StaleRead = 70,

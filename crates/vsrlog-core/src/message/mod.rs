@@ -59,6 +59,7 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    Relay(Relay, Body),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -89,7 +90,7 @@ pub enum Lane {
     Heartbeat,
     /// Small messages between replicas on which latency depends.
     Control,
-    /// New entries from the primary, and requested ones that have not committed.
+    /// New entries from the primary, requested ones that have not committed, and relayed clients.
     Replication,
     /// Committed entries and chunks for a replica that is catching up.
     Bulk,
@@ -109,6 +110,7 @@ impl Payload {
             {
                 Lane::Replication
             }
+            Self::Relay(..) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)

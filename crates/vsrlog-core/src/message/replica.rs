@@ -7,7 +7,7 @@ use super::define_wire_struct;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
+use crate::types::{BootId, ClientIdentity, Instant, OpNumber, ReplicaSet, Timestamp, View};
 
 /// How far a replica's state can be relied on.
 #[derive(
@@ -220,9 +220,22 @@ define_wire_struct! {
 
 define_wire_struct! {
     /// Asks a backup whether it is still in the view (`ConfirmView`), or says so (`ConfirmViewOk`).
+    #[derive(Default)]
     ViewConfirmation {
         /// Increases within a view.
         round: u64,
+        /// In the answer, the last op of the view's log that the sender holds. Otherwise zero.
+        held_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Carries an encoded message between a client and the primary, on the hop to or from a backup.
+    Relay {
+        /// Stands for the client's connection to the backup.
+        token: u64,
+        /// Towards the primary, the identity that the backup has authenticated. Otherwise zero.
+        identity: ClientIdentity,
     }
 }
 

@@ -67,6 +67,12 @@ define_trace_events! {
     Complained,
     /// The primary began to offer its resignation.
     OfferedResignation,
+    /// The primary named a successor because it lags or lacks space.
+    YieldedForImpairment,
+    /// The primary named a successor because it was often paused or cut off.
+    YieldedForFlapping,
+    /// The primary named a successor that is nearer to a quorum.
+    YieldedForDistance,
     /// The replica entered the view that the primary had offered to it.
     AcceptedHandover,
     /// A suspected primary was heard again, so the timeout grew unless that took very long.
@@ -111,6 +117,8 @@ define_trace_events! {
     RepairedDamage,
     /// A message of another replica was relayed.
     RelayedMessage,
+    /// A client's message was relayed to the primary.
+    RelayedClientMessage,
     /// A repeated request or registration was recognized.
     DeduplicatedRequest,
     /// A request was refused because the primary's queue was full.

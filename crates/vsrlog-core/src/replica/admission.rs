@@ -4,9 +4,10 @@
 //! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
 //! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
 //! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
-//! log never contains it twice.
+//! log never contains it twice. A client that resends its requests meanwhile gets the replies to those
+//! in the backlog as they are applied.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -16,7 +17,7 @@ use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::executor::ExecutorCommand;
-use crate::message::{CloseSession, HEADER_SIZE, Register, RejectionReason, Request};
+use crate::message::{CloseSession, HEADER_SIZE, Payload, Register, RejectionReason, Request};
 use crate::session::{Registration, SessionSummary};
 use crate::types::{
     ClientAddress, ConnectionId, Instant, OpNumber, RequestNumber, SessionId, Timestamp, View,
@@ -27,7 +28,7 @@ const EXPIRY_SCAN_COUNT: u32 = 8;
 
 /// A client message that may become an entry.
 #[derive(Clone, Debug)]
-pub(super) enum Submission {
+enum Submission {
     Register(Register),
     Request(Request, Body),
     Close(CloseSession),
@@ -83,6 +84,8 @@ impl Sessions {
 pub(super) struct Admission {
     has_requested_sessions: bool,
     sessions: Option<Sessions>,
+    /// Until then, the sessions whose replies are routed already.
+    early_sessions: BTreeSet<SessionId>,
     queue: VecDeque<(ClientAddress, Submission)>,
     queued_bytes: usize,
     /// The entries that are not yet both synced and applied here.
@@ -106,7 +109,13 @@ struct Batch {
 }
 
 impl Replica {
-    pub(super) fn queue_submission(&mut self, client: ClientAddress, submission: Submission) {
+    pub(super) fn handle_submission(&mut self, client: ClientAddress, payload: Payload) {
+        let submission = match payload {
+            Payload::Register(register) => Submission::Register(register),
+            Payload::Request(request, body) => Submission::Request(request, body),
+            Payload::CloseSession(close) => Submission::Close(close),
+            _ => return,
+        };
         let Phase::Primary(primary) = &mut self.phase else {
             return self.send_view_notice(client.connection);
         };
@@ -115,8 +124,22 @@ impl Replica {
             self.trace_event(TraceEvent::RejectedOverload);
             return self.reject_submission(client, &submission, RejectionReason::Overloaded);
         }
+        let early_session = match submission {
+            Submission::Request(Request { session, .. }, _)
+                if admission.sessions.is_none()
+                    && self.apply_feed.get_session_command_count()
+                        < self.config.max_pipeline_ops =>
+            {
+                admission.early_sessions.insert(session).then_some(session)
+            }
+            _ => None,
+        };
         admission.queued_bytes += submission.get_size();
         admission.queue.push_back((client, submission));
+        if let Some(session) = early_session {
+            let view = self.view;
+            self.send_session_command(ExecutorCommand::RouteEarlyReplies { view, session, client });
+        }
     }
 
     pub(super) fn handle_sessions_loaded(&mut self, view: View, summaries: Vec<SessionSummary>) {
@@ -124,6 +147,7 @@ impl Replica {
         if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
             && primary.admission.sessions.is_none()
         {
+            primary.admission.early_sessions.clear();
             let sessions = primary.admission.sessions.insert(Sessions::default());
             summaries.into_iter().for_each(|summary| sessions.insert_session(summary, now));
         }

@@ -63,6 +63,9 @@ impl Replica {
             }
             ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
             ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
+            ExecutorEvent::RelayedReply(connection, message) => {
+                self.route_to_client(connection, *message)
+            }
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::Applied { latest, periodic } => {

@@ -85,23 +85,26 @@ impl Replica {
             return self.handover.outranked_since = None;
         };
         let (now, started_at) = (self.get_now(), primary.started_at);
-        let successor = if self.is_shutting_down() {
-            self.handover.has_led_during_shutdown = true;
-            self.find_best_successor(|_| true)
-        } else {
-            let successor = self.find_better_primary();
-            let since = successor.map(|_| self.handover.outranked_since.unwrap_or(now));
-            self.handover.outranked_since = since;
+        self.handover.has_led_during_shutdown = self.is_shutting_down();
+        if self.find_offer().is_some() {
+            return;
+        }
+        if self.is_shutting_down() {
+            if let Some(successor) = self.find_best_successor(|_| true) {
+                self.offer_view(successor, false);
+            }
+        } else if let Some((successor, reason)) = self.find_better_primary() {
             // Only a primary that delays commits hurries.
-            let is_impaired = self.is_lagging() || !self.has_space;
-            let interval = self.get_handover_interval();
+            let (interval, is_impaired) =
+                (self.get_handover_interval(), reason == TraceEvent::YieldedForImpairment);
             let delay = if is_impaired { self.peers.get_timeout() * 2 } else { interval };
-            successor.filter(|_| {
-                since.is_some_and(|time| now - time >= delay) && now - started_at >= interval
-            })
-        };
-        if let Some(successor) = successor.filter(|_| self.find_offer().is_none()) {
-            self.offer_view(successor, false);
+            let outranked_since = *self.handover.outranked_since.get_or_insert(now);
+            if now - outranked_since >= delay && now - started_at >= interval {
+                self.trace_event(reason);
+                self.offer_view(successor, false);
+            }
+        } else {
+            self.handover.outranked_since = None;
         }
     }
 

@@ -3,7 +3,8 @@
 //!
 //! A heartbeat leaves at each tick at which it has news, and otherwise only once per idle interval.
 //! That is too rare to tell loss from a crash, so a replica that misses one makes its own heartbeats
-//! *urgent* for a while: they leave at every tick, and each peer then answers at every tick.
+//! *urgent* for a while: they leave at every tick, and each peer then answers at every tick. A primary
+//! with recent requests uses every tick too, so that the whole timeout is available for its delays.
 
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use super::Replica;
 use crate::message::{Heartbeat, Payload, Role};
 use crate::types::{BootId, Instant, ReplicaId, Timestamp, View};
 
-/// Heartbeats stay urgent for this many suspicion timeouts after one was overdue.
+/// Heartbeats stay urgent for this many suspicion timeouts after one was overdue. A primary counts as
+/// active for as long after its last entry.
 const URGENCY_TIMEOUTS: u32 = 16;
 
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,7 @@ pub(super) struct HeartbeatSchedule {
     /// The last description that went to all peers, its view, and when it is due again.
     announced: Option<(Box<Heartbeat>, View, Instant)>,
     urgent_until: Instant,
+    active_until: Instant,
 }
 
 impl Replica {
@@ -71,12 +74,18 @@ impl Replica {
             return;
         }
         let now = self.get_now();
+        let period_end = now + self.peers.get_timeout() * URGENCY_TIMEOUTS;
         if self.peers.find_overdue(now).count_replicas() > 0 {
-            self.heartbeats.urgent_until = now + self.peers.get_timeout() * URGENCY_TIMEOUTS;
+            self.heartbeats.urgent_until = period_end;
         }
         let description = self.describe_self();
         self.compare_results(self.id, &description);
+        let announced_op = self.heartbeats.announced.as_ref().map(|(it, ..)| it.head_op);
+        if description.role == Role::Primary && announced_op != Some(description.head_op) {
+            self.heartbeats.active_until = period_end;
+        }
         let is_for_all = description.is_urgent
+            || now < self.heartbeats.active_until
             || self.heartbeats.announced.as_ref().is_none_or(|(announced, view, due_at)| {
                 **announced != description || *view != self.view || now >= *due_at
             });

@@ -7,7 +7,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
-//! | `admission` | Sessions and backpressure at the primary |
+//! | `admission`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
@@ -39,6 +39,7 @@ mod placement;
 mod range_server;
 mod reads;
 mod recovery;
+mod relay;
 mod repair;
 mod salvage;
 mod scrubber;
@@ -57,7 +58,6 @@ pub use state_transfer::TransferProgress;
 pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 
 use self::action::Actions;
-use self::admission::Submission;
 use self::apply::ApplyFeed;
 use self::checkpoints::Checkpoints;
 use self::chunks::ChunkFetcher;
@@ -283,6 +283,7 @@ impl Replica {
                 self.handle_confirm_view_ok(sender, confirmation)
             }
             Payload::RequestReadIndex(request) => self.handle_request_read_index(sender, request),
+            Payload::Relay(relay, body) => self.handle_relay(sender, relay, &body),
             Payload::ReadIndex(index) => self.handle_read_index(index),
             _ => {}
         }
@@ -292,13 +293,13 @@ impl Replica {
     pub fn handle_client_message(&mut self, client: ClientAddress, message: Message) {
         self.has_new_events = true;
         match message.payload {
-            Payload::Register(register) => {
-                self.queue_submission(client, Submission::Register(register))
+            Payload::Register(_) | Payload::Request(..) | Payload::CloseSession(_) => {
+                if message.receiver == self.id {
+                    self.handle_submission(client, message.payload)
+                } else {
+                    self.relay_to_primary(client, &message)
+                }
             }
-            Payload::Request(request, body) => {
-                self.queue_submission(client, Submission::Request(request, body))
-            }
-            Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::OperatorRequest(query, command) => {
                 self.handle_operator_request(client, query, &command)
@@ -435,8 +436,7 @@ impl Replica {
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, payload: Payload) {
-        self.actions
-            .push_back(Action::SendToClient(connection, self.create_message(CLIENT, payload)));
+        self.route_to_client(connection, self.create_message(CLIENT, payload));
     }
 
     fn send_rejection(

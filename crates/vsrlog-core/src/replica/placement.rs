@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::message::{Heartbeat, Role, Standing};
 use crate::quorum::MAX_REPLICA_COUNT;
@@ -209,19 +210,27 @@ impl Replica {
         best.map(|(replica, _)| replica)
     }
 
-    /// Returns a backup that would do clearly better than this primary.
-    pub(super) fn find_better_primary(&self) -> Option<ReplicaId> {
+    /// Returns a backup that would do clearly better than this primary, and the reason.
+    pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, TraceEvent)> {
         let own_heartbeat = self.describe_self();
-        let own_impairments = Penalty::new(&own_heartbeat, u32::MAX).get_impairments();
-        let (is_flapping, is_pinned) = (self.exceeds_score(FLAPPING_SCORE), self.is_view_pinned());
-        let link_count = own_heartbeat.linked.count_replicas();
-        self.find_best_successor(|heartbeat| {
-            let penalty = Penalty::new(heartbeat, u32::MAX);
+        let rate = |heartbeat: &Heartbeat| Penalty::new(heartbeat, u32::MAX);
+        let own_impairments = rate(&own_heartbeat).get_impairments();
+        let is_flawless = |heartbeat: &Heartbeat| rate(heartbeat) == Penalty::default();
+        let (successor, reason) = if own_impairments != Penalty::default() {
+            let is_better = |it: &Heartbeat| rate(it).get_impairments() < own_impairments;
+            (self.find_best_successor(is_better), TraceEvent::YieldedForImpairment)
+        } else if self.exceeds_score(FLAPPING_SCORE) {
+            (self.find_best_successor(is_flawless), TraceEvent::YieldedForFlapping)
+        } else {
             // A replica with fewer links omits a peer from its distance.
-            let is_nearer = is_clearly_nearer(heartbeat.distance_us, own_heartbeat.distance_us)
-                && heartbeat.linked.count_replicas() >= link_count;
-            penalty.get_impairments() < own_impairments
-                || penalty == Penalty::default() && (is_flapping || is_nearer && !is_pinned)
-        })
+            let is_nearer = |it: &Heartbeat| {
+                is_clearly_nearer(it.distance_us, own_heartbeat.distance_us)
+                    && it.linked.count_replicas() >= own_heartbeat.linked.count_replicas()
+            };
+            let is_better =
+                |it: &Heartbeat| is_flawless(it) && is_nearer(it) && !self.is_view_pinned();
+            (self.find_best_successor(is_better), TraceEvent::YieldedForDistance)
+        };
+        Some((successor?, reason))
     }
 }

@@ -4,6 +4,9 @@
 //! replicas confirm that they are still in its view, so no later view had committed anything when
 //! the round began. In a round of a backup, the primary includes the backup's question in a round
 //! of its own. The reads are answered once the round's op is applied.
+//!
+//! That op is at most the primary's head when the round began. It is lower if the confirmations show
+//! that too few replicas held the head, so reads do not wait for requests that cannot commit.
 
 use std::collections::VecDeque;
 
@@ -15,6 +18,7 @@ use crate::entry::Body;
 use crate::executor::ExecutorCommand;
 use crate::message::{HEADER_SIZE, Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
 use crate::message::{Standing, ViewConfirmation};
+use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
 #[derive(Clone, Debug)]
@@ -38,8 +42,10 @@ pub(super) struct Reads {
     round: Option<Round>,
     /// The number of the current or last round. Never reused within a boot.
     round_number: u64,
-    /// Reads of finished rounds, with the op that each waits for.
-    confirmed: VecDeque<(OpNumber, Vec<PendingRead>)>,
+    /// Reads of finished rounds, with the round's number and op.
+    confirmed: VecDeque<(u64, OpNumber, Vec<PendingRead>)>,
+    /// At the primary: the latest confirmation of each backup.
+    confirmations: [ViewConfirmation; MAX_REPLICA_COUNT],
     /// The size of the reads here and at the executor.
     total_bytes: usize,
 }
@@ -58,7 +64,7 @@ impl Reads {
 
     fn finish_round(&mut self, op: OpNumber) {
         if let Some(round) = self.round.take() {
-            self.confirmed.push_back((op, round.reads));
+            self.confirmed.push_back((self.round_number, op, round.reads));
         }
     }
 }
@@ -113,6 +119,7 @@ impl Replica {
         confirmation: ViewConfirmation,
     ) {
         if self.standing == Standing::Verified {
+            let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
     }
@@ -122,6 +129,10 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
+        let latest = &mut self.reads.confirmations[sender.to_index()];
+        if confirmation.round > latest.round {
+            *latest = confirmation;
+        }
         if let Some(round) = &mut self.reads.round
             && confirmation.round == self.reads.round_number
         {
@@ -142,7 +153,7 @@ impl Replica {
     /// state is being replaced.
     pub(super) fn reject_reads(&mut self) {
         let Reads { waiting, round, confirmed, .. } = &mut self.reads;
-        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(_, reads)| reads))
+        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
             .chain(round.take().into_iter().flat_map(|round| round.reads))
             .chain(waiting.drain(..))
             .collect();
@@ -169,9 +180,23 @@ impl Replica {
         self.finish_confirmed_round();
         self.send_round();
         let sent_op = self.apply_feed.get_sent_op();
-        while let Some((op, reads)) = self.reads.confirmed.pop_front_if(|(op, _)| *op <= sent_op) {
+        while let Some(&(round, op, _)) = self.reads.confirmed.front()
+            && let op = self.lower_read_index(round, op)
+            && let Some((.., reads)) = self.reads.confirmed.pop_front_if(|_| op <= sent_op)
+        {
             reads.into_iter().for_each(|read| self.answer_read(read, op));
         }
+    }
+
+    /// Returns the highest op that may have been committed when `round` began with `head_op`. R
+    /// replicas had acknowledged it, and each of them that has confirmed since holds it.
+    fn lower_read_index(&self, round: u64, head_op: OpNumber) -> OpNumber {
+        let Phase::Primary(primary) = &self.phase else { return head_op };
+        let held_ops = self.membership.iter_replicas().map(|replica| {
+            let confirmation = self.reads.confirmations[replica.to_index()];
+            if confirmation.round >= round { confirmation.held_op.min(head_op) } else { head_op }
+        });
+        self.membership.find_replicated_value(held_ops).max(primary.start.view_start_op)
     }
 
     fn begin_round(&mut self) {
@@ -210,7 +235,8 @@ impl Replica {
             for replica in
                 self.iter_other_replicas().filter(|&replica| !confirmed.contains(replica))
             {
-                self.send_to_replica(replica, Payload::ConfirmView(ViewConfirmation { round }));
+                let question = ViewConfirmation { round, held_op: OpNumber(0) };
+                self.send_to_replica(replica, Payload::ConfirmView(question));
             }
         } else {
             let request = RequestReadIndex { boot_id: self.boot_id, round };

@@ -64,6 +64,7 @@ impl QueueSizes {
             }
             Action::Execute(
                 ExecutorCommand::RouteReplies { .. }
+                | ExecutorCommand::RouteEarlyReplies { .. }
                 | ExecutorCommand::RepeatReply { .. }
                 | ExecutorCommand::AwaitReply { .. },
             ) => {
@@ -97,6 +98,7 @@ impl QueueSizes {
             ExecutorCommand::Restore(_) => drop(self.superseded_apply_bytes.pop_front()),
             ExecutorCommand::Read { query, .. } => self.query_bytes -= HEADER_SIZE + query.len(),
             ExecutorCommand::RouteReplies { .. }
+            | ExecutorCommand::RouteEarlyReplies { .. }
             | ExecutorCommand::RepeatReply { .. }
             | ExecutorCommand::AwaitReply { .. } => {
                 self.session_command_count -= 1;

@@ -46,8 +46,8 @@ fn register_sessions(cluster: &mut Cluster, client: ClientId, op_count: usize) -
 
 /// A prepares `op_count` requests and crashes. B has synced them, E and F sync them only in the next
 /// view, and C and D have not received them. C becomes the primary.
-fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
-    let mut options = ClusterOptions::default();
+fn run_view_change(op_count: usize, request_size: usize, protocol: ProtocolConfig) -> RepairCost {
+    let mut options = ClusterOptions { protocol, ..Default::default() };
     options.storage.segment_size = 4 << 20;
     let host_delay = Duration::from_micros(10)..=Duration::from_micros(10);
     (options.delays.batch, options.delays.write) = (host_delay.clone(), host_delay);
@@ -65,7 +65,12 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
         let session = sessions[index % sessions.len()];
         let number = RequestNumber((index / sessions.len()) as u64 + 1);
         let request = Request { session, number, acknowledged: RequestNumber(0) };
-        cluster.inject_request(client, A, request, request_size)
+        let call = cluster.inject_request(client, A, request, request_size);
+        // The primary's queue holds less than a large backlog.
+        if request_size > MIN_PAYLOAD_SIZE {
+            cluster.run_for(Duration::from_micros(20));
+        }
+        call
     };
     let calls: Vec<CallId> = (0..op_count).map(inject_request).collect();
     cluster.wait_until(|cluster| cluster.get_status(B).synced_op == last_op);
@@ -118,7 +123,7 @@ fn run_view_change(op_count: usize, request_size: usize) -> RepairCost {
 /// A transfer is one request, whatever its length, and the whole backlog fits into its window.
 fn check_backlog(op_count: usize) {
     let total_bytes = op_count * (ENTRY_HEADER_SIZE + MIN_PAYLOAD_SIZE);
-    let cost = run_view_change(op_count, MIN_PAYLOAD_SIZE);
+    let cost = run_view_change(op_count, MIN_PAYLOAD_SIZE, ProtocolConfig::default());
     println!("{total_bytes} bytes in {op_count} ops: {cost:?}");
 
     let range_count = total_bytes.div_ceil(ProtocolConfig::default().max_range_bytes);
@@ -144,4 +149,35 @@ fn backlog_of_50_000_ops_survives_a_view_change() {
 #[test]
 fn backlog_at_the_pipeline_limit_survives_a_view_change() {
     check_backlog(ProtocolConfig::default().max_pipeline_ops);
+}
+
+/// The backlog has four times `max_queue_bytes`, and sixteen times the window of committed entries.
+#[test]
+fn backlog_beyond_the_uncommitted_window_takes_one_round_trip_per_window() {
+    const WINDOW_BYTES: usize = 256 << 10;
+    let protocol = ProtocolConfig {
+        max_queue_bytes: WINDOW_BYTES,
+        repair_window_bytes: WINDOW_BYTES / 4,
+        max_range_bytes: WINDOW_BYTES / 8,
+        ..Default::default()
+    };
+
+    let cost = run_view_change(1_024, 1_024 - ENTRY_HEADER_SIZE, protocol);
+
+    assert_eq!((cost.transfer_count, cost.primary_round_trip_count), (2, 2 + 4), "{cost:?}");
+}
+
+#[test]
+fn backlog_is_answered_while_the_new_primary_applies_it() {
+    let (mut cluster, client) = start_with_protocol(configure_single_entry_ranges());
+    let (calls, last_entry) = cluster.prepare_on(&[A, C], client, 100);
+    cluster.crash_replica(A);
+    cluster.drop_packets(match_packets!(Payload::RequestRange(_), |p| p.message.view == View(1)));
+    cluster.slow_stage(C, Stage::Apply, 100);
+
+    cluster.elect_primary(C, &[D, E, F]);
+    cluster.wait_for_answer(calls[0]);
+
+    assert!(cluster.get_status(C).applied_op < last_entry.op - 50, "{cluster}");
+    assert!(calls.into_iter().map(|call| cluster.wait_for_answer(call).state.version).eq(2..=101));
 }

@@ -1,11 +1,17 @@
 //! Schedules that execute a request twice, out of order or never, or that leave a session stuck.
 
+use std::time::Duration;
+
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Payload, RejectionReason, Role, ViewNotice};
-use vsrlog_core::types::{SessionId, View};
+use vsrlog_core::message::{
+    AwaitReply, CloseSession, Payload, RejectionReason, Request, Role, ViewNotice,
+};
+use vsrlog_core::types::{RequestNumber, SessionId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, LinkState};
+use vsrlog_sim::{
+    A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F, LinkState, MIN_PAYLOAD_SIZE, Node,
+};
 
 use crate::script::*;
 
@@ -95,10 +101,10 @@ fn c04_session_that_expires_while_idle_is_renewed_without_an_error() {
 #[test]
 fn c04_session_that_expires_with_requests_in_flight_reports_unknown_outcomes() {
     let (mut cluster, client) = start_with_protocol(configure_short_sessions());
-    cluster.set_link(A, client, LinkState::Cut);
+    ALL.into_iter().for_each(|replica| cluster.set_link(replica, client, LinkState::Cut));
     let executed = cluster.submit_request(client);
     cluster.wait_until(|cluster| cluster.find_executed_op(executed).is_some());
-    cluster.set_link(client, A, LinkState::Cut);
+    ALL.into_iter().for_each(|replica| cluster.set_link(client, replica, LinkState::Cut));
     let lost = cluster.submit_request(client);
     wait_for_expiry(&mut cluster);
 
@@ -199,4 +205,98 @@ fn c07_duplicates_from_an_expired_session_execute_nothing() {
     assert_eq!(cluster.get_matched_packets(rejections).len(), 2);
     assert_eq!(cluster.count_committed_entries(EntryKind::Request), 1);
     cluster.assert_state(client, answer);
+}
+
+#[test]
+fn client_without_a_link_to_the_primary_is_served_through_a_backup() {
+    for (can_send, can_receive, has_session) in
+        [(false, false, true), (true, false, true), (false, true, true), (false, false, false)]
+    {
+        let (mut cluster, first_client) = start_cluster();
+        let client = if has_session { first_client } else { cluster.add_client() };
+        let to_state = |is_up| if is_up { LinkState::Up } else { LinkState::Cut };
+        cluster.set_link(client, A, to_state(can_send));
+        cluster.set_link(A, client, to_state(can_receive));
+        let relayed = cluster.copy_packets(match_packets!(Payload::Relay(..), |p| p.source != A));
+        cluster.commit_request(client);
+
+        let max_latency = run_load(&mut cluster, client, Duration::from_millis(100));
+        assert!(max_latency <= 2 * compute_latency_bound(&cluster), "{max_latency:?}");
+
+        let relay = cluster.get_matched_packets(relayed).last().unwrap().message.sender;
+        cluster.crash_replica(relay);
+        let answer = cluster.commit_request(client);
+        assert_eq!(
+            cluster.count_committed_entries(EntryKind::Request) as u64,
+            answer.state.version
+        );
+        assert_eq!(cluster.count_started_views(), 1);
+
+        cluster.heal_links();
+        cluster.reset_connection(client, A);
+        cluster.run_for_timeouts(1);
+        let relayed_count = cluster.count_event(TraceEvent::RelayedClientMessage);
+        cluster.commit_requests(client, 10);
+        assert_eq!(cluster.count_event(TraceEvent::RelayedClientMessage), relayed_count);
+    }
+}
+
+#[test]
+fn client_cannot_use_the_session_of_another_identity() {
+    let protocol = ProtocolConfig { large_request_bytes: 1, ..Default::default() };
+    let (mut cluster, owner) = start_with_protocol(protocol);
+    let other = cluster.add_client();
+    let session = cluster.get_client(owner).get_session().unwrap();
+    let received = cluster.copy_packets(move |packet| packet.destination == other);
+    let forged = cluster.copy_packets(move |packet| packet.source == owner);
+    cluster.commit_request(owner);
+    cluster.remove_rule(forged);
+    let create_request =
+        |number| Request { session, number: RequestNumber(number), acknowledged: RequestNumber(0) };
+
+    // An executed request would reveal its reply, and the next one would execute.
+    let calls = [2, 3].map(|number| cluster.inject_request(other, A, create_request(number), 64));
+    cluster.inject_client_message(other, A, Payload::CloseSession(CloseSession { session }));
+    cluster.inject_client_message(other, B, Payload::AwaitReply(AwaitReply { session }));
+    let mut through_backup = cluster.get_matched_packets(forged)[0].clone();
+    (through_backup.source, through_backup.destination) = (other.into(), B.into());
+    cluster.inject_packets([through_backup]);
+    let large = CallOptions { request_size: 16 * MIN_PAYLOAD_SIZE, ..Default::default() };
+    let call = cluster.submit_request_with(owner, large);
+
+    assert_eq!(cluster.wait_for_answer(call).state.version, 3);
+    cluster.run_for_timeouts(1);
+    assert_eq!(calls.map(|call| cluster.find_executed_op(call)), [None; 2]);
+    let answers = cluster.get_matched_packets(received).iter().filter_map(|packet| {
+        match packet.message.payload {
+            Payload::ViewNotice(_) => None,
+            Payload::Rejection(rejection) => Some((packet.source, rejection.reason)),
+            ref payload => panic!("the other client received {payload:?}"),
+        }
+    });
+    assert!(answers.eq([A, A, B].map(|id| (Node::from(id), RejectionReason::SessionExpired))));
+}
+
+#[test]
+fn clients_do_not_stampede_during_an_outage_or_after_it() {
+    let (mut cluster, _) = start_cluster();
+    let clients = [(); 8].map(|()| cluster.add_client());
+    clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    cluster.partition_replicas(&[]);
+    let options = CallOptions { request_size: 2_000, ..Default::default() };
+    let calls: Vec<_> =
+        (0..800).map(|i| cluster.submit_request_with(clients[i % 8], options)).collect();
+    cluster.run_for(Duration::from_millis(10));
+
+    let retries = cluster.copy_packets(match_packets!(Payload::Request(..)));
+    cluster.run_for(Duration::from_secs(10));
+    cluster.remove_rule(retries);
+    let resent = cluster.copy_packets(match_packets!(Payload::Request(..)));
+    cluster.crash_replica(A);
+    cluster.heal_links();
+    calls.iter().for_each(|&call| _ = cluster.wait_for_answer(call));
+
+    // About one request per client and second, and then each request once.
+    assert!((8..=8 * 11).contains(&cluster.get_matched_packets(retries).len()));
+    assert!(cluster.get_matched_packets(resent).len() <= calls.len() + clients.len());
 }

@@ -11,6 +11,8 @@ mod agreement;
 mod backlog;
 mod checkpoints;
 mod clients;
+mod detection;
+mod placement;
 mod progress;
 mod script;
 mod sizes;

@@ -435,3 +435,44 @@ fn p18_restarted_backup_recovers_through_peers() {
         assert_no_view_change(&cluster);
     }
 }
+
+/// Backups with full logs take no entries either.
+#[test]
+fn read_does_not_wait_for_a_request_that_too_few_replicas_hold() {
+    let (mut cluster, client) = start_cluster();
+    let entries = cluster.drop_entries_to(&[C, D, E, F]);
+    let call = cluster.submit_request(client);
+    cluster.wait_until(|cluster| cluster.get_status(B).synced_op > cluster.get_commit());
+
+    for replica in ALL {
+        let read = cluster.start_read(client, replica);
+        assert_eq!(cluster.wait_for_answer(read).state.version, 1);
+    }
+
+    cluster.remove_rule(entries);
+    assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+}
+
+/// F follows through its peers, and each transfer completes in one step while the next is needed.
+#[test]
+fn repair_backoff_ends_with_a_completed_transfer() {
+    let (mut cluster, client) = start_cluster();
+    cluster.set_link(A, F, LinkState::Cut);
+    let outage = cluster.drop_entries_to(&[F]);
+    cluster.commit_request(client);
+    cluster.run_for_timeouts(40);
+    cluster.remove_rule(outage);
+    let delayed =
+        cluster.hold_packets(match_packets!(Payload::Prepare(..), |p| p.destination == F));
+    cluster.wait_for_packet(delayed);
+    cluster.commit_request(client);
+    cluster.run_for(Duration::from_millis(10));
+
+    cluster.remove_rule(delayed);
+    let lost = cluster.drop_entries_to(&[F]);
+    cluster.wait_for_packet(lost);
+    cluster.remove_rule(lost);
+
+    let timeout = cluster.get_suspicion_timeout() * 2;
+    assert!(cluster.run_until(timeout, |cluster| cluster.has_converged(&[F])), "{cluster}");
+}

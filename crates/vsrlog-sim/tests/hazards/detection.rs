@@ -1,0 +1,141 @@
+//! The failure detector: what it costs, how soon it acts, and what does not mislead it.
+
+use std::time::Duration;
+
+use vsrlog_core::TraceEvent;
+use vsrlog_core::message::Payload;
+use vsrlog_core::types::View;
+use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
+
+use crate::script::*;
+
+/// Starts six replicas in zones that are 2 ms apart.
+fn start_with_seed(seed: u64) -> (Cluster, ClientId) {
+    let mut options = ClusterOptions { seed, ..Default::default() };
+    options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
+    start_with_options(options)
+}
+
+/// Crashes the primary, and returns the time until the next view has committed.
+fn measure_failover(cluster: &mut Cluster) -> Duration {
+    let (start, primary) = (cluster.get_time(), cluster.find_primary().unwrap());
+    let view = cluster.get_status(primary).view;
+    cluster.crash_replica(primary);
+    cluster.wait_until(|cluster| cluster.get_committed_log().last().unwrap().view > view);
+    cluster.get_time() - start
+}
+
+/// Returns the heartbeats that arrive on one link in a second, on average.
+fn measure_heartbeat_rate(cluster: &mut Cluster) -> usize {
+    let heartbeats = cluster.copy_packets(match_packets!(Payload::Heartbeat(_)));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.remove_rule(heartbeats);
+    cluster.get_matched_packets(heartbeats).len() / 30
+}
+
+#[test]
+fn idle_heartbeats_are_rare_unless_some_are_lost() {
+    let (mut cluster, _) = start_with_seed(1);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(measure_heartbeat_rate(&mut cluster) <= 55);
+
+    cluster.get_network_options_mut().loss_probability = 0.3;
+    assert!(measure_heartbeat_rate(&mut cluster) >= 120);
+
+    cluster.get_network_options_mut().loss_probability = 0.0;
+    cluster.crash_replica(F);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(measure_heartbeat_rate(&mut cluster) <= 55);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn failover_takes_one_timeout_and_a_few_round_trips_also_for_a_zone() {
+    for seed in 0..20 {
+        let (mut cluster, client) = start_with_seed(seed);
+        match seed % 2 {
+            0 => cluster.run_for(Duration::from_millis(2_000 + seed)),
+            _ => _ = run_load(&mut cluster, client, Duration::from_millis(100)),
+        }
+        if seed >= 10 {
+            cluster.crash_replica(B);
+        }
+
+        let duration = measure_failover(&mut cluster);
+
+        assert!(duration < Duration::from_millis(75), "seed {seed} took {duration:?}");
+    }
+}
+
+/// Each pause is longer than the last, and the later ones exceed the configured timeout.
+#[test]
+fn timeout_grows_with_the_pauses_of_a_starved_primary_and_decays_afterwards() {
+    let (mut cluster, client) = start_with_seed(1);
+
+    for pause_ms in [50, 60, 80, 110, 160] {
+        run_load(&mut cluster, client, Duration::from_millis(50));
+        cluster.pause_replica(A);
+        cluster.run_for(Duration::from_millis(pause_ms));
+        cluster.resume_replica(A);
+    }
+    assert_eq!(cluster.count_event(TraceEvent::ProposedView), 1);
+
+    cluster.run_for(Duration::from_secs(30));
+    assert!(measure_failover(&mut cluster) < Duration::from_millis(80));
+}
+
+#[test]
+fn primary_that_commits_does_not_resign_for_late_heartbeats() {
+    let (mut cluster, client) = start_with_seed(1);
+    cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |p| p.destination == A));
+    let start = cluster.get_time();
+
+    while cluster.get_time() - start < cluster.get_suspicion_timeout() * 3 / 2 {
+        cluster.submit_request(client);
+        cluster.run_for(Duration::from_millis(1));
+    }
+
+    assert!(cluster.get_status(A).linked_replicas.is_empty());
+    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 0);
+}
+
+/// Whole messages are lost here, which is harsher than the loss of packets below QUIC.
+#[test]
+fn loss_of_30_percent_stops_no_progress_and_costs_one_view_change_per_crash() {
+    for seed in 0..20 {
+        let (mut cluster, client) = start_with_seed(seed);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.get_network_options_mut().loss_probability = 0.3;
+        cluster.commit_requests(client, 10);
+        assert_eq!(cluster.count_event(TraceEvent::ProposedView), 1, "seed {seed}");
+
+        let duration = measure_failover(&mut cluster);
+        cluster.restart_replica(A);
+        cluster.commit_requests(client, 10);
+        cluster.wait_for_convergence();
+
+        assert!(duration < Duration::from_millis(400), "seed {seed} took {duration:?}");
+        assert!(cluster.count_started_views() <= 3, "seed {seed}\n{cluster}");
+    }
+}
+
+#[test]
+fn view_number_stays_while_no_group_is_a_quorum() {
+    let (mut cluster, client) = start_with_seed(1);
+    cluster.crash_replica(A);
+
+    for index in 0..30 {
+        let mut replicas = [B, C, D, E, F];
+        replicas.rotate_left(index % 5);
+        // The pause lets the links of the previous groups expire.
+        cluster.partition_replicas(&[]);
+        cluster.run_for_timeouts(20);
+        cluster.partition_replicas(&[&replicas[..3], &replicas[3..]]);
+        cluster.run_for_timeouts(5);
+    }
+    assert_eq!([B, C, D, E, F].map(|replica| cluster.get_status(replica).view), [View(1); 5]);
+
+    cluster.heal_links();
+    cluster.commit_request(client);
+    assert_eq!(cluster.count_started_views(), 2);
+}
