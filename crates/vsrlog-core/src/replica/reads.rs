@@ -152,7 +152,9 @@ impl Replica {
     /// Refuses every read that has not reached the executor, because its view has ended or the
     /// state is being replaced.
     pub(super) fn reject_reads(&mut self) {
-        let Reads { waiting, round, confirmed, .. } = &mut self.reads;
+        let Reads { waiting, round, confirmed, confirmations, .. } = &mut self.reads;
+        // In its stored view, a replica may have received answers to the rounds of an earlier boot.
+        *confirmations = Default::default();
         let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
             .chain(round.take().into_iter().flat_map(|round| round.reads))
             .chain(waiting.drain(..))
