@@ -337,3 +337,71 @@ fn incomplete_log_is_not_reset_towards_a_checkpoint_that_has_lost_a_chunk() {
 
     cluster.wait_until(|cluster| cluster.get_status(D).applied_op >= third_op);
 }
+
+#[test]
+fn read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index() {
+    let mut cluster = start_three_replicas(ProtocolConfig::default());
+    let client = cluster.add_client();
+    let confirmations =
+        cluster.copy_packets(|packet| matches!(packet.message.payload, Payload::ConfirmViewOk(_)));
+    for _ in 0..3 {
+        let read = cluster.start_read(client, A);
+        cluster.wait_for_answer(read);
+    }
+    cluster.remove_rule(confirmations);
+    cluster.cut_links(&[B, C], &[B, C]);
+    cluster.run_for(cluster.get_suspicion_timeout() * 2);
+    cluster.restart_replica(A);
+    cluster.replay_packets(confirmations);
+    cluster.wait_until(|cluster| cluster.find_primary() == Some(A));
+    cluster.heal_links();
+    cluster.commit_request(client);
+
+    // B and C commit a request without the knowledge of A, and B shows it to a client.
+    let acknowledgements = cluster.hold_packets(|packet| {
+        let payload = &packet.message.payload;
+        packet.destination == A && matches!(payload, Payload::PrepareOk(_) | Payload::Heartbeat(_))
+    });
+    let call = cluster.submit_request(client);
+    cluster.wait_until(|cluster| cluster.find_executed_op(call).is_some());
+    let read = cluster.start_read(client, A);
+    cluster.run_for(cluster.get_suspicion_timeout() / 4);
+    cluster.remove_rule(acknowledgements);
+
+    assert_eq!(cluster.wait_for_answer(read).state.version, 2);
+}
+
+#[test]
+fn late_collection_does_not_report_damage_of_a_superseded_checkpoint() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let mut cluster = Cluster::start(options.with_checkpoints());
+    let client = cluster.add_client();
+    cluster.stall_stage(C, Stage::Checkpoint);
+    let old_op = cluster.commit_checkpoint(client, &[A, B]);
+    cluster.wait_until(|cluster| cluster.get_status(C).applied_op >= old_op);
+    cluster.isolate_replicas(&[C]);
+    let new_op = [(); 3].map(|()| cluster.commit_checkpoint(client, &[A, B]))[2];
+    cluster.heal_links();
+
+    // The end of its own checkpoint lets C queue a collection behind the last step of its transfer.
+    cluster.wait_until(|cluster| {
+        cluster
+            .get_status(C)
+            .transfer
+            .is_some_and(|it| it.total_bytes > 0 && it.remaining_bytes == 0)
+    });
+    cluster.stall_stage(C, Stage::Chunk);
+    cluster.resume_stage(C, Stage::Checkpoint);
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op == old_op);
+    cluster.run_for(Duration::from_millis(10));
+    assert!(cluster.corrupt_chunk(C, cluster.get_status(C).checkpoint.manifest));
+    cluster.resume_stage(C, Stage::Chunk);
+    cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_none());
+    cluster.stall_stage(C, Stage::Chunk);
+    cluster.wait_until(|cluster| cluster.get_status(C).applied_op >= new_op);
+    cluster.resume_stage(C, Stage::Chunk);
+    cluster.run_for(cluster.get_suspicion_timeout());
+
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::FoundDamagedChunk), 0);
+    cluster.wait_for_convergence();
+}

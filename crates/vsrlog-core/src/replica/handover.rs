@@ -4,6 +4,8 @@
 //! view at once, without a timeout or a count of complaints, and an ordinary view change follows. If
 //! it does not, the offer still makes the backups complain. Nothing here affects safety.
 
+use std::time::Duration;
+
 use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::entry::Body;
@@ -94,10 +96,13 @@ impl Replica {
                 self.offer_view(successor, false);
             }
         } else if let Some((successor, reason)) = self.find_better_primary() {
-            // Only a primary that delays commits hurries.
-            let (interval, is_impaired) =
-                (self.get_handover_interval(), reason == TraceEvent::YieldedForImpairment);
-            let delay = if is_impaired { self.peers.get_timeout() * 2 } else { interval };
+            let interval = self.get_handover_interval();
+            let delay = match reason {
+                // The score of interruptions has taken its time, and the next one would end a delay.
+                TraceEvent::YieldedForFlapping => Duration::ZERO,
+                TraceEvent::YieldedForImpairment => self.peers.get_timeout() * 2,
+                _ => interval,
+            };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
                 self.trace_event(reason);

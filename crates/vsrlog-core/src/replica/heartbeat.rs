@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::round_trips::RoundTrips;
 use crate::message::{Heartbeat, Payload, Role};
 use crate::types::{BootId, Instant, ReplicaId, Timestamp, View};
 
@@ -29,7 +30,7 @@ impl Replica {
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.log.get_head();
-        let distance = self.peers.find_distance(self.membership.get_replication_quorum() - 1);
+        let peer_count = self.membership.get_replication_quorum() - 1;
         let offer = self.find_offer();
         Heartbeat {
             boot_id: self.boot_id,
@@ -49,9 +50,9 @@ impl Replica {
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
-            distance_us: distance
-                .and_then(|time| time.as_micros().try_into().ok())
-                .unwrap_or(u32::MAX),
+            distance_us: self
+                .peers
+                .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),
             standing: self.standing,
             role: self.get_role(),
             is_complaining: self.election.is_complaining(),

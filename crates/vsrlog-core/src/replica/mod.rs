@@ -41,6 +41,7 @@ mod reads;
 mod recovery;
 mod relay;
 mod repair;
+mod round_trips;
 mod salvage;
 mod scrubber;
 mod state_transfer;

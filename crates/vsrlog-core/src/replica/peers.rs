@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::clock::Clock;
+use super::round_trips::RoundTrips;
 use crate::message::Heartbeat;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
@@ -31,27 +32,9 @@ struct Peer {
     arrived_at: Instant,
     /// An upper bound of the time for which `heartbeat` was in transit.
     max_delay: Duration,
-    round_trips: MinimumWindow,
+    round_trips: RoundTrips,
     /// The same over [`DISTANCE_PERIOD_COUNT`] periods.
-    path_round_trips: MinimumWindow,
-}
-
-/// The minimum of the samples in the current and the previous period.
-#[derive(Clone, Copy, Debug, Default)]
-struct MinimumWindow([Option<Duration>; 2]);
-
-impl MinimumWindow {
-    fn add_sample(&mut self, sample: Duration) {
-        self.0[0] = Some(self.0[0].map_or(sample, |minimum| minimum.min(sample)));
-    }
-
-    fn begin_period(&mut self) {
-        self.0 = [None, self.0[0]];
-    }
-
-    fn find_minimum(self) -> Option<Duration> {
-        self.0.into_iter().flatten().min()
-    }
+    path_round_trips: RoundTrips,
 }
 
 #[derive(Clone, Debug)]
@@ -195,9 +178,9 @@ impl Peers {
     }
 
     /// Returns the round trips to this replica and the linked ones, in ascending order.
-    fn list_round_trips(&self, select_window: impl Fn(&Peer) -> MinimumWindow) -> Vec<Duration> {
+    fn list_round_trips(&self, estimate: impl Fn(&Peer) -> Option<Duration>) -> Vec<Duration> {
         let mut round_trips: Vec<Duration> = (self.linked.iter())
-            .filter_map(|replica| select_window(self.find_peer(replica)?).find_minimum())
+            .filter_map(|replica| estimate(self.find_peer(replica)?))
             .chain([Duration::ZERO])
             .collect();
         round_trips.sort_unstable();
@@ -207,9 +190,15 @@ impl Peers {
     /// Returns how unsuitable this replica's location is for a primary. Every request waits for the
     /// round trip to `peer_count` peers, which therefore counts twice. The slowest requests also
     /// come from beside the farthest peer.
-    pub(super) fn find_distance(&self, peer_count: usize) -> Option<Duration> {
-        let round_trips = self.list_round_trips(|peer| peer.path_round_trips);
-        Some(*round_trips.get(peer_count)? * 2 + *round_trips.last()?)
+    pub(super) fn compute_distance_us(
+        &self,
+        peer_count: usize,
+        estimate: fn(&RoundTrips) -> Option<Duration>,
+    ) -> u32 {
+        let round_trips = self.list_round_trips(|peer| estimate(&peer.path_round_trips));
+        let farthest = round_trips[round_trips.len() - 1];
+        let distance = round_trips.get(peer_count).map(|&time| time * 2 + farthest);
+        distance.and_then(|time| time.as_micros().try_into().ok()).unwrap_or(u32::MAX)
     }
 
     /// Returns the replica through which a message reaches `receiver`.
@@ -283,7 +272,7 @@ impl Peers {
             }
         }
         self.update_links(now);
-        let round_trips = self.list_round_trips(|peer| peer.round_trips);
+        let round_trips = self.list_round_trips(|peer| peer.round_trips.find_minimum());
         let median_index = self.linked.count_replicas().div_ceil(2);
         self.round_trip = round_trips.get(median_index).copied().unwrap_or(self.round_trip);
     }

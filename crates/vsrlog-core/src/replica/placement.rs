@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::action::TraceEvent;
+use super::round_trips::RoundTrips;
 use super::{Phase, Replica};
 use crate::message::{Heartbeat, Role, Standing};
 use crate::quorum::MAX_REPLICA_COUNT;
@@ -222,9 +223,13 @@ impl Replica {
         } else if self.exceeds_score(FLAPPING_SCORE) {
             (self.find_best_successor(is_flawless), TraceEvent::YieldedForFlapping)
         } else {
+            // Peers announce upper estimates, so noise in the samples never causes a handover.
+            let peer_count = self.membership.get_replication_quorum() - 1;
+            let distance_us =
+                self.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
             // A replica with fewer links omits a peer from its distance.
             let is_nearer = |it: &Heartbeat| {
-                is_clearly_nearer(it.distance_us, own_heartbeat.distance_us)
+                is_clearly_nearer(it.distance_us, distance_us)
                     && it.linked.count_replicas() >= own_heartbeat.linked.count_replicas()
             };
             let is_better =

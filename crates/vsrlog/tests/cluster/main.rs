@@ -7,6 +7,7 @@ mod creation;
 mod determinism;
 mod fatal_errors;
 mod fixture;
+mod handover;
 mod local_reads;
 mod plain_log;
 mod replication;
