@@ -266,8 +266,23 @@ Test: `s5_repair_survives_the_removal_of_its_view_from_the_history` in `vsrlog-s
 
 ## 19. A late collection reported damage to a superseded checkpoint
 
-Seed 92,105; no convergence. This one has no script yet.
+Seed 92,105; no convergence.
 
 A collection that began during a state transfer found the old checkpoint's manifest damaged, and reported that after
 the new checkpoint had been adopted. The replica served correctly, but asked its peers for that chunk until the next
 checkpoint, and they had freed it. Such a report now counts only while the same checkpoint is the saved one.
+
+Test: `late_collection_does_not_report_damage_of_a_superseded_checkpoint`.
+
+## 20. A confirmation for an earlier boot lowered a read index
+
+Seeds 2,489, 3,615, 4,279, 4,768 and 5,221; a stale read. The change that caused it had not been merged.
+
+To let reads pass a request that cannot commit, the primary keeps each backup's latest confirmation, with its
+round number and the op that the backup holds. The argument was that round numbers never repeat within a boot, and
+that a view has one boot of its primary. But a restarted primary is still in its stored view, where it accepted
+late confirmations of its previous boot. Their high round numbers then counted for the first rounds of its next view.
+
+Fix: the confirmations are dropped with the reads when a view ends.
+
+Test: `read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index`.

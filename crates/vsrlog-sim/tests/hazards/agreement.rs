@@ -356,8 +356,9 @@ fn a12_empty_replica_does_not_recover_from_a_view_that_has_not_started() {
         [D, E, F].map(|id| cluster.get_role(id)) == [(Role::Voter, View(5)); 3]
     });
 
-    // C learns of view 1 from A, receives no entry, and probes.
+    // C learns of view 1 from A, receives no entry, and probes. Its last heartbeats are lost first.
     cluster.erase_disk(C);
+    cluster.run_for(cluster.get_options().network.max_delay);
     cluster.partition_replicas(&[&[A, B, C], &[D, E, F]]);
     cluster.set_links(&[C], &[D, E, F], LinkState::Up);
 
