@@ -43,6 +43,8 @@ pub enum Payload {
     // Between replicas.
     Heartbeat(Box<Heartbeat>),
     Prepare(Prepare, EntryRange),
+    RequestPart(RequestPart, Body),
+    ForwardedPrepare(ForwardedPrepare, Body),
     PrepareOk(PrepareOk),
     DoViewChange(Box<DoViewChange>, ViewHistory),
     ConfirmVote(VoteConfirmation),
@@ -110,7 +112,9 @@ impl Payload {
             {
                 Lane::Replication
             }
-            Self::Relay(..) => Lane::Replication,
+            Self::Relay(..) | Self::RequestPart(..) | Self::ForwardedPrepare(..) => {
+                Lane::Replication
+            }
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)

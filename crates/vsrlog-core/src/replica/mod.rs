@@ -301,6 +301,7 @@ impl Replica {
                     self.relay_to_primary(client, &message)
                 }
             }
+            Payload::RequestPart(part, body) => self.forward_request_part(part, body),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::OperatorRequest(query, command) => {
                 self.handle_operator_request(client, query, &command)
