@@ -12,10 +12,10 @@ const ONE_DAY_MS: u64 = 86_400_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
-    /// The period of heartbeats, and the resolution of every other timer.
+    /// The shortest period of heartbeats, and the resolution of every other timer.
     pub heartbeat_interval_ms: u64,
     /// The silence after which a replica is suspected. The effective timeout grows with round-trip
-    /// times and after false suspicions.
+    /// times and after long silences. Idle replicas send a heartbeat every third of it.
     pub suspicion_timeout_ms: u64,
     /// How long a replica's disk or state machine may stay behind its peers' before the replica
     /// avoids being the primary.
