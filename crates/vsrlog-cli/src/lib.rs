@@ -34,9 +34,13 @@
 //! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones.
 
 mod arguments;
+mod backup;
 mod certificate;
 mod cluster;
+mod handover;
 mod init;
+mod inspect;
+mod lost_quorum;
 mod output;
 mod process;
 mod start;
@@ -48,8 +52,11 @@ use clap::Parser;
 use vsrlog::StateMachine;
 
 pub use self::arguments::{ClientArguments, ConfigArguments};
-pub use self::output::format_table;
-pub use self::process::{Interrupted, install_logger, report_error};
+pub use self::output::{format_table, format_timestamp};
+pub use self::process::{
+    Interrupted, exit_when_output_closes, install_logger, report_error, report_outage,
+    watch_stop_signals,
+};
 pub use self::start::run_replica;
 
 /// Runs the operator command on this process's command line, and returns its exit code.
@@ -81,9 +88,22 @@ pub enum OperatorCommand {
     Cluster(cluster::Arguments),
     /// Show the state of each replica. Fails, with the reason, if the cluster is not committing.
     Status(status::Arguments),
+    /// Make another replica the primary.
+    Handover(handover::Arguments),
     /// List, issue and renew certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
+    /// Show what the data directory of a stopped replica holds. Changes nothing.
+    Inspect(inspect::InspectArguments),
+    /// Check every entry and chunk in the data directory of a stopped replica. Changes nothing.
+    Verify(inspect::DirectoryArguments),
+    /// Create, list, verify and prune backups.
+    #[command(subcommand)]
+    Backup(backup::Command),
+    /// Create a new cluster from a backup.
+    Restore(backup::RestoreArguments),
+    /// After the permanent loss of a quorum, create a new cluster from the surviving data directories.
+    ForceNewCluster(lost_quorum::Arguments),
 }
 
 impl OperatorCommand {
@@ -98,7 +118,13 @@ impl OperatorCommand {
             Self::Start(arguments) => start::run_command(arguments, create_state_machine),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
+            Self::Handover(arguments) => handover::run_command(&arguments),
             Self::Certificate(command) => certificate::run_command(command),
+            Self::Inspect(arguments) => inspect::run_inspect(&arguments),
+            Self::Verify(arguments) => inspect::run_verify(&arguments),
+            Self::Backup(command) => backup::run_command(command),
+            Self::Restore(arguments) => backup::run_restore(&arguments),
+            Self::ForceNewCluster(arguments) => lost_quorum::run_command(&arguments),
         }
     }
 }

@@ -43,6 +43,8 @@ pub enum Payload {
     // Between replicas.
     Heartbeat(Box<Heartbeat>),
     Prepare(Prepare, EntryRange),
+    RequestPart(RequestPart, Body),
+    ForwardedPrepare(ForwardedPrepare, Body),
     PrepareOk(PrepareOk),
     DoViewChange(Box<DoViewChange>, ViewHistory),
     ConfirmVote(VoteConfirmation),
@@ -59,6 +61,7 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    Relay(Relay, Body),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -89,7 +92,7 @@ pub enum Lane {
     Heartbeat,
     /// Small messages between replicas on which latency depends.
     Control,
-    /// New entries from the primary, and requested ones that have not committed.
+    /// New entries from the primary, requested ones that have not committed, and relayed clients.
     Replication,
     /// Committed entries and chunks for a replica that is catching up.
     Bulk,
@@ -107,6 +110,9 @@ impl Payload {
             Self::Prepare(prepare, entries)
                 if prepare.transfer_id == 0 || entries.get_first_op() > prepare.commit =>
             {
+                Lane::Replication
+            }
+            Self::Relay(..) | Self::RequestPart(..) | Self::ForwardedPrepare(..) => {
                 Lane::Replication
             }
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,

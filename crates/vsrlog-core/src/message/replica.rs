@@ -7,7 +7,9 @@ use super::define_wire_struct;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
+use crate::types::{
+    BootId, Checksum, ClientIdentity, Instant, OpNumber, ReplicaSet, Timestamp, View,
+};
 
 /// How far a replica's state can be relied on.
 #[derive(
@@ -131,6 +133,32 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
+    /// Bytes of a large request that the primary is still receiving. The protocol only passes these
+    /// on: the transport creates them, and joins them to a [`ForwardedPrepare`].
+    RequestPart {
+        /// Identifies one arrival of the request at the primary.
+        id: u64,
+        /// The checksum of the whole request.
+        checksum: Checksum,
+        /// The size of the whole request in bytes.
+        size: u32,
+        /// Where in the request this part starts.
+        offset: u32,
+    }
+}
+
+define_wire_struct! {
+    /// The transport's encoding of a [`Prepare`] of one new entry whose body it has already sent in
+    /// [`RequestPart`]s. Its body is the entry's header.
+    ForwardedPrepare {
+        /// See [`Prepare::commit`].
+        commit: OpNumber,
+        /// See [`RequestPart::id`].
+        id: u64,
+    }
+}
+
+define_wire_struct! {
     /// A cumulative acknowledgement, for the primary or, after a large request, for every replica.
     PrepareOk {
         /// The sender has synced the log of its view up to this op.
@@ -220,9 +248,22 @@ define_wire_struct! {
 
 define_wire_struct! {
     /// Asks a backup whether it is still in the view (`ConfirmView`), or says so (`ConfirmViewOk`).
+    #[derive(Default)]
     ViewConfirmation {
         /// Increases within a view.
         round: u64,
+        /// In the answer, the last op of the view's log that the sender holds. Otherwise zero.
+        held_op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Carries an encoded message between a client and the primary, on the hop to or from a backup.
+    Relay {
+        /// Stands for the client's connection to the backup.
+        token: u64,
+        /// Towards the primary, the identity that the backup has authenticated. Otherwise zero.
+        identity: ClientIdentity,
     }
 }
 
