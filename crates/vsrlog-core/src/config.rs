@@ -33,6 +33,9 @@ pub struct ProtocolConfig {
     /// The size from which a request is worth extra messages and work that shorten its latency: every
     /// replica counts its acknowledgements, previews it and answers it.
     pub large_request_bytes: usize,
+    /// The rate below which every replica counts the acknowledgements of small requests and answers
+    /// them too. Zero leaves small requests to the primary.
+    pub light_load_ops_per_s: u64,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -79,7 +82,8 @@ impl Default for ProtocolConfig {
             max_clock_offset_ms: 500,
             rollback_tolerance: 1,
             max_request_bytes: MIB,
-            large_request_bytes: 32 * KIB,
+            large_request_bytes: 16 * KIB,
+            light_load_ops_per_s: 2_000,
             max_sessions: 65_536,
             max_requests_in_flight: 256,
             max_retained_reply_bytes: 256 * MIB,

@@ -14,6 +14,7 @@ pub mod config;
 pub mod entry;
 pub mod executor;
 pub mod history;
+mod load;
 pub mod message;
 pub mod operator;
 pub mod quorum;

@@ -117,3 +117,20 @@ fn acknowledgement_of_an_earlier_view_does_not_count() {
     assert!(commit < old_op);
     assert_eq!(cluster.get_status(A).commit, commit);
 }
+
+#[test]
+fn backup_answers_a_small_request_only_under_a_light_load() {
+    for (light_load_ops_per_s, is_answered) in [(2_000, true), (1, false)] {
+        let mut options = ClusterOptions::default();
+        options.protocol.light_load_ops_per_s = light_load_ops_per_s;
+        let mut cluster = Cluster::start(options);
+        let client = cluster.add_client();
+        cluster.commit_request(client);
+        let replies = cluster.copy_packets(|packet| {
+            packet.message.sender == C && matches!(packet.message.payload, Payload::Reply(..))
+        });
+        cluster.commit_request(client);
+        cluster.wait_for_convergence();
+        assert_eq!(!cluster.get_matched_packets(replies).is_empty(), is_answered);
+    }
+}

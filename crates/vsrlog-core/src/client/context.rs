@@ -10,8 +10,10 @@ use crate::message::{AwaitReply, CLIENT, HEADER_SIZE, Message, Payload};
 use crate::quorum::Membership;
 use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet, SessionId};
 
-/// A replica that is catching up ignores `AwaitReply`, so the client repeats it.
-const AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// A replica that lacks the session or is catching up ignores `AwaitReply`, so the client repeats it,
+/// at intervals that double between these bounds.
+const MIN_AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An accepted call. It counts against `max_pending_bytes` until it is released.
 #[derive(Clone, Debug)]
@@ -37,8 +39,8 @@ pub(super) struct Context {
     pub(super) pending_count: usize,
     pending_bytes: usize,
     connected: ReplicaSet,
-    /// The session for which `AwaitReply` was last sent, and when to send it again.
-    awaited: Option<(SessionId, Instant)>,
+    /// The session for which `AwaitReply` was last sent, when it was first sent, and when to send it again.
+    awaited: Option<(SessionId, Instant, Instant)>,
     seed: u128,
 }
 
@@ -119,12 +121,14 @@ impl Context {
         self.send(self.primary.get_replica(), payload);
     }
 
-    /// Asks every replica to answer the large requests of `session`, unless that was done recently.
+    /// Asks every replica to answer the requests of `session`, unless that was done recently.
     pub(super) fn await_backup_replies(&mut self, session: SessionId) {
-        if self.awaited.is_none_or(|(awaited_session, renew_at)| {
-            awaited_session != session || self.now >= renew_at
-        }) {
-            self.awaited = Some((session, self.now + AWAIT_RENEWAL_INTERVAL));
+        let (_, first_sent_at, renew_at) = (self.awaited.filter(|awaited| awaited.0 == session))
+            .unwrap_or((session, self.now, self.now));
+        if self.now >= renew_at {
+            let interval = (self.now - first_sent_at)
+                .clamp(MIN_AWAIT_RENEWAL_INTERVAL, MAX_AWAIT_RENEWAL_INTERVAL);
+            self.awaited = Some((session, first_sent_at, self.now + interval));
             for replica in self.connected.iter() {
                 self.send(replica, Payload::AwaitReply(AwaitReply { session }));
             }

@@ -199,6 +199,12 @@ impl RequestPipeline {
         }
     }
 
+    pub(super) fn set_min_awaited_bytes(&mut self, size: u64) {
+        if let Session::Active { registered, .. } = &mut self.session {
+            registered.min_awaited_bytes = size.try_into().unwrap_or(u32::MAX);
+        }
+    }
+
     /// Handles the news that a request has executed.
     pub(super) fn handle_result(
         &mut self,
@@ -414,7 +420,7 @@ impl RequestPipeline {
             let number = acknowledged + (index as u64 + 1);
             let request = Request { session, number, acknowledged };
             context.send_to_primary(Payload::Request(request, call.body.clone()));
-            if call.body.get_bytes().len() >= registered.large_request_bytes as usize {
+            if call.body.get_bytes().len() >= registered.min_awaited_bytes as usize {
                 context.await_backup_replies(session);
             }
         }

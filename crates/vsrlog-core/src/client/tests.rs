@@ -133,14 +133,17 @@ fn create_registered(nonce: RegistrationNonce, session: SessionId) -> Payload {
         session,
         session_timeout_ms: SESSION_TIMEOUT.as_millis() as u64,
         max_request_bytes: MAX_REQUEST_BYTES as u32,
-        large_request_bytes: u32::MAX,
+        min_awaited_bytes: u32::MAX,
         max_requests_in_flight: WINDOW.into(),
     })
 }
 
 fn create_reply(number: u64) -> Payload {
     let (number, op) = (RequestNumber(number), OpNumber(100 + number));
-    Payload::Reply(message::Reply { session: SESSION, number, op }, Body::new("reply"))
+    Payload::Reply(
+        message::Reply { session: SESSION, number, op, min_awaited_bytes: u64::MAX },
+        Body::new("reply"),
+    )
 }
 
 #[test]

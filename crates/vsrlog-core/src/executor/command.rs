@@ -23,7 +23,7 @@ pub enum ExecutorCommand {
     /// Repeats the reply to a request, or to the registration if `number` is zero. Does nothing if
     /// it has not been applied yet.
     RepeatReply { session: SessionId, number: RequestNumber },
-    /// Sends the replies to the large requests of `session` to `client` too.
+    /// Sends the replies of `session` to `client` too, where that is worth the traffic.
     AwaitReply { session: SessionId, client: ClientAddress },
     /// Shows the state machine a request that has not committed yet.
     Preview(Bytes),

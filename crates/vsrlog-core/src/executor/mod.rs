@@ -22,6 +22,7 @@ use crate::checkpoint::{
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest, Section};
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::load::LoadMeter;
 use crate::message::{Payload, ReadReply, RejectionReason, ReplyMark};
 use crate::session::{Registration, SessionTable, ViewParameters};
 use crate::state_machine::{ApplyContext, StateMachine};
@@ -62,6 +63,7 @@ pub struct Executor<S> {
     state: ExecutorState,
     checkpoint: Checkpoint,
     routes: Routes,
+    load: LoadMeter,
     /// A failed command, and those after it.
     blocked_commands: VecDeque<ExecutorCommand>,
 }
@@ -81,6 +83,7 @@ impl<S: StateMachine> Executor<S> {
             state: ExecutorState::default(),
             checkpoint: Checkpoint::new(store),
             routes: Routes::default(),
+            load: LoadMeter::default(),
             blocked_commands: VecDeque::new(),
         }
     }
@@ -242,6 +245,7 @@ impl<S: StateMachine> Executor<S> {
             EntryKind::Checkpoint => {}
         }
         self.state.applied = header.to_head();
+        self.load.record_head(&self.state.applied);
         if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
             self.state.periodic_mark = self.state.get_latest_mark();
         }

@@ -10,8 +10,10 @@ use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionR
 use crate::session::{RequestState, SessionTable};
 use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
-/// A backup sends a reply only if the request is this many times larger, which bounds the traffic.
+/// A backup answers a large request only if that is this many times larger than its reply, and under
+/// a light load any request whose reply fits into one packet. Both bound the additional traffic.
 const MIN_REQUEST_TO_REPLY_RATIO: usize = 16;
+const MAX_SMALL_REPLY_BYTES: usize = 1024;
 
 /// The connections to which replies go. They are not replicated.
 #[derive(Debug, Default)]
@@ -20,7 +22,7 @@ pub(super) struct Routes {
     view: View,
     /// At the primary: the connection of each session.
     connections: BTreeMap<SessionId, ConnectionId>,
-    /// At a backup: the live sessions that await replies to their large requests.
+    /// At a backup: the live sessions that await replies from it.
     awaited: BTreeMap<SessionId, ConnectionId>,
 }
 
@@ -74,13 +76,16 @@ impl<S> Executor<S> {
         body: Option<&Bytes>,
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
-        let reply = Reply { session: header.session, number: header.request_number, op: header.op };
+        let reply = self.create_reply(header.session, header.request_number, header.op);
         let request_size = header.body_size as usize;
-        if request_size >= self.config.large_request_bytes
+        let is_worthwhile = |body: &&Bytes| {
+            let is_large = request_size >= self.config.large_request_bytes;
+            is_large && body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO
+                || body.len() <= MAX_SMALL_REPLY_BYTES && reply.min_awaited_bytes == 0
+        };
+        if let Some(body) = body.filter(is_worthwhile)
             && !self.routes.connections.contains_key(&reply.session)
             && let Some(&connection) = self.routes.awaited.get(&reply.session)
-            && let Some(body) =
-                body.filter(|body| body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO)
         {
             emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
         }
@@ -99,10 +104,10 @@ impl<S> Executor<S> {
         match self.state.sessions.find_request(session, number) {
             RequestState::NotExecuted => {}
             RequestState::Executed(op, reply) => {
-                self.send_reply(Reply { session, number, op }, Some(reply), emit)
+                self.send_reply(self.create_reply(session, number, op), Some(reply), emit)
             }
             RequestState::ReplyDropped => {
-                self.send_reply(Reply { session, number, op: OpNumber(0) }, None, emit)
+                self.send_reply(self.create_reply(session, number, OpNumber(0)), None, emit)
             }
         }
     }
@@ -120,11 +125,20 @@ impl<S> Executor<S> {
                 session,
                 session_timeout_ms: self.config.session_timeout_ms,
                 max_request_bytes: self.config.max_request_bytes as u32,
-                large_request_bytes: self.config.large_request_bytes as u32,
+                min_awaited_bytes: self.get_min_awaited_bytes(),
                 max_requests_in_flight: self.config.max_requests_in_flight.into(),
             };
             emit(self.address_payload(connection, Payload::Registered(registered)));
         }
+    }
+
+    fn get_min_awaited_bytes(&self) -> u32 {
+        let is_light = self.load.is_light(self.config.light_load_ops_per_s);
+        if is_light { 0 } else { self.config.large_request_bytes as u32 }
+    }
+
+    fn create_reply(&self, session: SessionId, number: RequestNumber, op: OpNumber) -> Reply {
+        Reply { session, number, op, min_awaited_bytes: self.get_min_awaited_bytes().into() }
     }
 
     fn send_reply(

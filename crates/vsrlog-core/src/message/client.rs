@@ -25,7 +25,7 @@ define_wire_struct! {
         /// The largest request that the primary admits, in bytes.
         max_request_bytes: u32,
         /// The size from which [`AwaitReply`] applies to a request.
-        large_request_bytes: u32,
+        min_awaited_bytes: u32,
         /// The largest allowed value of `number - acknowledged` in a [`Request`].
         max_requests_in_flight: u64,
     }
@@ -53,11 +53,13 @@ define_wire_struct! {
         number: RequestNumber,
         /// The request's position in the log.
         op: OpNumber,
+        /// Replaces [`Registered::min_awaited_bytes`], which depends on the load.
+        min_awaited_bytes: u64,
     }
 }
 
 define_wire_struct! {
-    /// Asks a backup to answer large requests too, if the [`Reply`] is much smaller. A backup in
+    /// Asks a backup to send a [`Reply`] too, for large requests or under a light load. A backup in
     /// the client's zone learns of the commit a round trip before the primary's reply can arrive.
     AwaitReply {
         /// The session.

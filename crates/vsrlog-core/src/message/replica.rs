@@ -157,7 +157,7 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// A cumulative acknowledgement, for the primary or, after a large request, for every replica.
+    /// A cumulative acknowledgement, for the primary or for every replica.
     PrepareOk {
         /// The sender has synced the log of its view up to this op.
         op: OpNumber,

@@ -14,6 +14,7 @@ use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
 use crate::entry::{Entry, EntryRange, LogHead};
 use crate::history::ViewHistory;
+use crate::load::LoadMeter;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{OpNumber, ReplicaId, View};
@@ -69,6 +70,7 @@ pub(super) struct Log {
     synced_view: View,
     unsynced_bytes: usize,
     cache: EntryCache,
+    load: LoadMeter,
 
     /// The ops that cannot be read from disk.
     damaged_ops: RangeInclusiveSet<u64>,
@@ -104,6 +106,7 @@ impl Log {
             synced_op: stored.head.op,
             synced_view: stored.durable_state.view,
             unsynced_bytes: 0,
+            load: LoadMeter::default(),
             cache: EntryCache::new(config.large_request_bytes),
             missing_ops: damaged_ops.clone(),
             damaged_ops,
@@ -162,6 +165,10 @@ impl Log {
     /// Returns the first large request after `op` that is still in memory.
     pub(super) fn find_large_request_after(&self, op: OpNumber) -> Option<&Entry> {
         self.cache.find_large_request_after(op)
+    }
+
+    pub(super) fn get_load(&self) -> &LoadMeter {
+        &self.load
     }
 
     pub(super) fn get_synced_op(&self) -> OpNumber {
@@ -279,6 +286,7 @@ impl Log {
         }
         let bytes = entries.compute_encoded_size();
         self.head = entries.get_head();
+        self.load.record_head(&self.head);
         self.history.record_append(&entries);
         self.advance_commit(commit.min(self.head.op));
         self.unsynced_bytes += bytes;

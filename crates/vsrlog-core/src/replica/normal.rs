@@ -4,8 +4,10 @@
 //! retransmission: a backup that finds a gap fetches it (see `repair`). Backups acknowledge
 //! cumulatively what they have synced.
 //!
-//! After a large request, acknowledgements go to every replica, and each applies the commit rule by
-//! itself. A backup in the client's zone then answers a round trip earlier than the primary could.
+//! After a large request, and under a light load, acknowledgements also go to the backups in other
+//! zones than the primary's, and each applies the commit rule by itself.
+//! A backup in the client's zone then answers a round trip earlier than the
+//! primary could.
 
 use super::admission::Admission;
 use super::target::{TargetLog, find_authentic_prefix};
@@ -14,7 +16,7 @@ use crate::entry::{Body, EntryRange};
 use crate::history::ViewHistory;
 use crate::message::{Payload, Prepare, PrepareOk, RequestPart, Standing, StartView};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{Instant, OpNumber, ReplicaId, View};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 #[derive(Clone, Debug)]
 pub(super) struct Primary {
@@ -180,18 +182,21 @@ impl Replica {
         let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
         let previous_op = self.acknowledgements.ops[self.id.to_index()];
         self.handle_prepare_ok(self.id, op);
-        let is_for_all = (self.log.find_large_request_after(previous_op))
-            .is_some_and(|entry| entry.get_header().op <= op);
+        let is_for_all = self.log.get_load().is_light(self.config.light_load_ops_per_s)
+            || (self.log.find_large_request_after(previous_op))
+                .is_some_and(|entry| entry.get_header().op <= op);
         // Heartbeats repeat the acknowledgement, but they are not relayed.
         let needs_resend = op > self.known_commit
             && !self.peers.get_linked().contains(primary)
             && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
         if op > previous_op || needs_resend {
-            let linked = self.peers.get_linked();
-            for replica in self
-                .iter_other_replicas()
-                .filter(|&it| it == primary || is_for_all && linked.contains(it))
-            {
+            // A backup beside the primary could answer no earlier than the primary does.
+            let (linked, zones) = (self.peers.get_linked(), self.membership.get_zones());
+            let is_remote = |it: ReplicaId| zones[it.to_index()] != zones[primary.to_index()];
+            let receivers: ReplicaSet = (self.iter_other_replicas())
+                .filter(|&it| it == primary || is_for_all && linked.contains(it) && is_remote(it))
+                .collect();
+            for replica in receivers.iter() {
                 self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op }));
             }
         }
