@@ -124,6 +124,7 @@ impl Message {
                 | Payload::RequestPart(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
+                | Payload::Relay(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -237,6 +238,7 @@ define_commands! {
     }
     with_body {
         Chunk = 17,
+        Relay = 19,
         RequestPart = 24,
         ForwardedPrepare = 25,
         Request = 65,

@@ -61,6 +61,7 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    Relay(Relay, Body),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -91,7 +92,7 @@ pub enum Lane {
     Heartbeat,
     /// Small messages between replicas on which latency depends.
     Control,
-    /// New entries from the primary, and requested ones that have not committed.
+    /// New entries from the primary, requested ones that have not committed, and relayed clients.
     Replication,
     /// Committed entries and chunks for a replica that is catching up.
     Bulk,
@@ -111,7 +112,9 @@ impl Payload {
             {
                 Lane::Replication
             }
-            Self::RequestPart(..) | Self::ForwardedPrepare(..) => Lane::Replication,
+            Self::Relay(..) | Self::RequestPart(..) | Self::ForwardedPrepare(..) => {
+                Lane::Replication
+            }
             Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)

@@ -40,6 +40,7 @@ use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::paced_disk::PacedDisk;
+pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use crate::clock::Clock;
