@@ -16,7 +16,7 @@ use vsrlog_sim::{
 use crate::script::*;
 
 fn configure_short_sessions() -> ProtocolConfig {
-    ProtocolConfig { session_timeout_ms: 1_000, ..Default::default() }
+    ProtocolConfig { session_timeout_ms: 1_000, ..ClusterOptions::default().protocol }
 }
 
 fn wait_for_expiry(cluster: &mut Cluster) {

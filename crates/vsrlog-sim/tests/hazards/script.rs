@@ -48,7 +48,7 @@ pub(crate) fn start_with_options(options: ClusterOptions) -> (Cluster, ClientId)
 
 /// Returns a configuration in which each `Prepare` has one entry, so that a rule can drop any entry.
 pub(crate) fn configure_single_entry_ranges() -> ProtocolConfig {
-    ProtocolConfig { max_range_bytes: 1, ..Default::default() }
+    ProtocolConfig { max_range_bytes: 1, ..ClusterOptions::default().protocol }
 }
 
 /// Returns the entries of `packet` if it is a `Prepare`.
