@@ -64,6 +64,23 @@ impl<'a> PackedColumn<'a> {
         })
     }
 
+    /// Passes each of `items` and the value with its index to `set_value`. This is faster than
+    /// [`PackedColumn::get_value`], because all but the last few values need no bounds check.
+    #[inline(always)]
+    pub(super) fn unpack_values<T>(self, items: &mut [T], set_value: impl Fn(&mut T, u64)) {
+        if self.width == 0 {
+            return items.iter_mut().for_each(|item| set_value(item, self.shared_bits));
+        }
+        let (mut bytes, mut index) = (self.low_bytes, 0);
+        while let (Some(item), Some(&word)) = (items.get_mut(index), bytes.first_chunk()) {
+            set_value(item, self.shared_bits | u64::from_le_bytes(word) & self.low_mask);
+            (bytes, index) = (&bytes[self.width.min(8)..], index + 1);
+        }
+        for (index, item) in items.iter_mut().enumerate().skip(index) {
+            set_value(item, self.get_value(index));
+        }
+    }
+
     /// Returns the value at `index`, which is below the column's `value_count`.
     #[inline(always)]
     pub(super) fn get_value(&self, index: usize) -> u64 {

@@ -110,24 +110,6 @@ impl TransferItem {
     }
 }
 
-#[inline(always)]
-fn join_halves([low, high]: [PackedColumn; 2], count: usize) -> impl Iterator<Item = u128> {
-    (0..count).map(move |index| {
-        u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
-    })
-}
-
-/// Passes each of `items` and its value in `column` to `set_field`. One column at a time keeps the
-/// decoder's state in registers.
-#[inline(always)]
-fn unpack_column(
-    column: PackedColumn,
-    items: &mut [TransferItem],
-    set_field: impl Fn(&mut TransferItem, u64),
-) {
-    items.iter_mut().enumerate().for_each(|(index, item)| set_field(item, column.get_value(index)));
-}
-
 impl<'a> PackedTransfers<'a> {
     /// Returns `None` unless `items` is exactly `transfer_count` transfers.
     pub(super) fn decode(mut items: &'a [u8], transfer_count: usize) -> Option<Self> {
@@ -163,24 +145,30 @@ impl<'a> PackedTransfers<'a> {
     }
 
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = u128> + use<'a> {
-        join_halves(self.ids, self.transfer_count)
+        let [low, high] = self.ids;
+        (0..self.transfer_count).map(move |index| {
+            u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
+        })
     }
 
     /// Replaces `list` with the list of account ids.
     pub(crate) fn unpack_account_ids(&self, list: &mut Vec<u128>) {
         let account_count = SIDES_PER_TRANSFER * self.transfer_count - self.references.len();
-        list.clear();
-        list.extend(join_halves(self.account_ids, account_count));
+        list.resize(account_count, 0);
+        self.account_ids[0].unpack_values(list, |id, low| *id = low.into());
+        self.account_ids[1].unpack_values(list, |id, high| *id |= u128::from(high) << 64);
     }
 
     /// Replaces `items` with the transfers.
     pub(crate) fn unpack_items(&self, items: &mut Vec<TransferItem>) {
         items.resize(self.transfer_count, TransferItem::default());
-        items.iter_mut().zip(self.iter_ids()).for_each(|(item, id)| item.id = id);
-        unpack_column(self.amounts, items, |item, amount| item.amount = amount);
-        unpack_column(self.ledgers, items, |item, ledger| item.ledger = ledger as u32);
-        unpack_column(self.codes, items, |item, code| item.code = code as u16);
-        unpack_column(self.flags, items, |item, flags| item.flags = flags as u16);
+        // One column at a time keeps the decoder's state in registers.
+        self.ids[0].unpack_values(items, |item, low| item.id = low.into());
+        self.ids[1].unpack_values(items, |item, high| item.id |= u128::from(high) << 64);
+        self.amounts.unpack_values(items, |item, amount| item.amount = amount);
+        self.ledgers.unpack_values(items, |item, ledger| item.ledger = ledger as u32);
+        self.codes.unpack_values(items, |item, code| item.code = code as u16);
+        self.flags.unpack_values(items, |item, flags| item.flags = flags as u16);
 
         let Self { repeats, references, .. } = *self;
         let mut repeat_count = 0;

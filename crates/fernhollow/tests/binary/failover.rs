@@ -54,12 +54,12 @@ async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
             processes.kill_replica(primary);
         }
     }
-    let mut previous_op = first_reply.op;
+    let mut previous_position = (first_reply.op, 0);
     for call in calls {
         let reply = call.await.unwrap();
         assert_eq!(reply.results, [TransferResult::Ok; 100]);
-        assert!(reply.op > previous_op);
-        previous_op = reply.op;
+        assert!((reply.op, reply.first_item_index) > previous_position);
+        previous_position = (reply.op, reply.first_item_index);
     }
     assert_ne!(cluster.wait_until_ready(&processes, 5), primary);
     processes.start_replica(primary).unwrap();

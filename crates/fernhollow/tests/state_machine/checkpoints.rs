@@ -317,9 +317,10 @@ fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
         ledger.now_ms += PERIOD_MS;
         ledger.create_transfers(&generate_transfers(rng, ledger.now_ms, account_count, 1_000));
         ledger.take_checkpoint();
-        let written_bytes = ledger.store.take_counters().written_bytes;
-        assert!(written_bytes < 200 << 10, "{written_bytes} bytes");
     }
+    // A merge rewrites the ids of several of these checkpoints, so the bound is on their sum.
+    let written_bytes = ledger.store.take_counters().written_bytes;
+    assert!(written_bytes < 20 * (128 << 10), "{written_bytes} bytes");
 }
 
 #[test]
