@@ -109,7 +109,8 @@ fn run_scaled_scenario(name: &str, duration_s: u32, fault_count: usize) -> Value
 
 /// Runs a scaled scenario as `run_scaled_scenario` does, and checks that its log was trimmed.
 fn run_with_checkpoints(name: &str, duration_s: u32, fault_count: usize) -> Value {
-    let report = run_with_arguments(name, duration_s, fault_count, &CHECKPOINT_ARGUMENTS);
+    let arguments = [&CHECKPOINT_ARGUMENTS[..], &["--wait-for-trimming"]].concat();
+    let report = run_with_arguments(name, duration_s, fault_count, &arguments);
     assert!(get_count(&report, "/coverage/trimmed_op") > 0);
     report
 }
@@ -124,7 +125,7 @@ fn run_with_arguments(
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     let mut command = fixture.create_bench_command(&path);
     command.args(["--answers-only", "--max-accounts=5000", "--max-transfers-per-s=4000"]);
-    command.arg("--max-clients=12").args(arguments);
+    command.args(["--max-clients=12", "--complete-faults"]).args(arguments);
     let text = fixture.run_to_exit(command.arg(format!("--max-duration-s={duration_s}")), 0);
     assert!(text.trim_end().ends_with("scaled down; answers only"), "{text}");
 
@@ -213,6 +214,7 @@ fn backup_behind_the_trimmed_log_fetches_a_checkpoint() {
         "--cluster=log_retention_mib=0",
         "--cluster=checkpoint_interval_mib=1",
         "--max-backlog-ops=20000",
+        "--wait-for-trimming",
     ];
     let report = run_with_arguments("far_behind", 10, 1, &arguments);
     assert!(get_count(&report, "/checkpoint_transfers") > 0);
@@ -221,8 +223,7 @@ fn backup_behind_the_trimmed_log_fetches_a_checkpoint() {
 
 #[test]
 fn id_history_survives_checkpoints() {
-    // The first checkpoint writes the whole id history, which takes much longer than later ones.
-    let report = run_with_checkpoints("soak", 30, 0);
+    let report = run_with_checkpoints("soak", 6, 0);
     assert!(report["checkpoints"].is_u64() && report["checkpoints_during_transfer"].is_u64());
 }
 
@@ -243,6 +244,7 @@ fn dropped_ops_are_counted_after_the_log_is_trimmed() {
         "--cluster=log_retention_mib=2",
         CHECKPOINT_ARGUMENTS[2],
         "--max-backlog-ops=1000",
+        "--wait-for-trimming",
     ];
     let report = run_with_arguments("backlog_view_change", 8, 1, &arguments);
     assert!(report["dropped_ops"].is_u64() && get_count(&report, "/coverage/trimmed_op") > 0);
@@ -260,7 +262,7 @@ fn lagging_backup_catches_up_over_a_narrow_link() {
         expect = {{ lag_ops_at_restart = {{ min = 500 }} }}
         {SMALL_LOAD}batch_sizes = [[1, 10, 1]]"
     ));
-    fixture.run_to_exit(&mut fixture.create_bench_command(&scenario), 0);
+    fixture.run_to_exit(fixture.create_bench_command(&scenario).arg("--complete-faults"), 0);
     assert!(fixture.read_report()["scaled"].is_null());
 }
 

@@ -24,6 +24,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
 struct State {
     /// `None` for a replica whose last query failed.
     latest: [Option<ReplicaStatus>; REPLICA_COUNT],
+    /// When the last completed query to each replica began.
+    query_times: [Option<Instant>; REPLICA_COUNT],
     highest_commit: u64,
     /// Samples are kept once this is set. Those from before it get the time zero.
     origin: Option<Instant>,
@@ -99,6 +101,20 @@ impl Monitor {
         (status.role == Role::Primary).then(|| status.id.to_index())
     }
 
+    /// Returns whether each of `replicas` has reported that it has trimmed an op after `op`.
+    pub(crate) fn have_trimmed_after(&self, replicas: &[usize], op: u64) -> bool {
+        let get_trimmed_op = |&replica| self.get_latest(replica).map(|status| status.trimmed_op.0);
+        replicas.iter().all(|replica| get_trimmed_op(replica) > Some(op))
+    }
+
+    /// Waits until every latest status, or its absence, results from a query made after this call.
+    pub(crate) async fn refresh_statuses(&self) {
+        let start = Some(Instant::now());
+        while self.lock_state().query_times.iter().any(|&time| time < start) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Polls `find` until it returns a value. On a timeout, the error has every replica's status.
     pub(crate) async fn wait_until<T>(
         &self,
@@ -122,7 +138,7 @@ impl Monitor {
         }
     }
 
-    fn format_statuses(&self) -> String {
+    pub(crate) fn format_statuses(&self) -> String {
         let format_status = |(replica, status): (usize, &Option<ReplicaStatus>)| {
             let Some(status) = status else { return format!("  replica {replica}: no answer") };
             let ReplicaStatus { view, role, standing, synced_op, commit, applied_op, .. } = status;
@@ -165,7 +181,7 @@ impl Monitor {
                 state.samples[replica].push(create_sample(status, queried, origin.elapsed()));
             }
         }
-        state.latest[replica] = status;
+        (state.latest[replica], state.query_times[replica]) = (status, Some(queried));
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

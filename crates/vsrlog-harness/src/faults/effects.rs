@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use anyhow::Context;
+
 use super::disk::format_delay_line;
 use super::network::{Impairment, build_rules};
 use crate::emulator::{Counters, Emulator, Rules};
@@ -31,9 +33,16 @@ struct ReplicaCondition {
 
 struct State {
     effects: BTreeMap<usize, Vec<Effect>>,
-    emulator: Emulator,
+    /// `None` after `stop_emulator`.
+    emulator: Option<Emulator>,
     rules: Rules,
     conditions: [ReplicaCondition; REPLICA_COUNT],
+}
+
+impl State {
+    fn get_emulator(&mut self) -> anyhow::Result<&mut Emulator> {
+        self.emulator.as_mut().context("the emulator has been stopped")
+    }
 }
 
 /// Applies effects to an emulator and to replica processes.
@@ -56,13 +65,22 @@ impl EffectTable {
         processes: Arc<ReplicaProcesses>,
     ) -> Self {
         let rules = build_initial_rules(&network);
-        let state =
-            State { effects: BTreeMap::new(), emulator, rules, conditions: Default::default() };
+        let state = State {
+            effects: BTreeMap::new(),
+            emulator: Some(emulator),
+            rules,
+            conditions: Default::default(),
+        };
         Self { network, processes, state: Mutex::new(state) }
     }
 
     pub(crate) fn take_emulator_counters(&self) -> anyhow::Result<Counters> {
-        Ok(self.lock_state().emulator.take_counters()?)
+        Ok(self.lock_state().get_emulator()?.take_counters()?)
+    }
+
+    /// Ends the emulator and waits for its exit, although tasks may still refer to this table.
+    pub(crate) fn stop_emulator(&self) {
+        self.lock_state().emulator = None;
     }
 
     /// Replaces the effects of `fault_id`. Kills take effect before anything else changes.
@@ -85,7 +103,7 @@ impl EffectTable {
         }
         let rules = build_rules(&self.network, impairments.into_iter());
         if rules != state.rules {
-            state.emulator.set_rules(&rules)?;
+            state.get_emulator()?.set_rules(&rules)?;
             state.rules = rules;
         }
         for (replica, condition) in conditions.into_iter().enumerate() {

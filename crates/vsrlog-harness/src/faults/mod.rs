@@ -9,15 +9,17 @@ mod disk;
 mod effects;
 mod network;
 mod target;
+mod trimming;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until};
 use vsrlog::LogHead;
@@ -78,6 +80,11 @@ pub(crate) struct Injector {
     pub(crate) origin: Instant,
     /// Becomes `true` when all faults must be undone.
     pub(crate) is_over: watch::Receiver<bool>,
+    /// The occurrences with an end of their own that have not been undone yet.
+    pub(crate) unfinished_count: Arc<AtomicUsize>,
+    pub(crate) waits_for_trimming: bool,
+    /// Held by the active `kill` if `waits_for_trimming`.
+    pub(crate) kill_lock: Mutex<()>,
     pub(crate) announce: Box<dyn Fn(String) + Send + Sync>,
 }
 
@@ -99,6 +106,7 @@ impl Injector {
                 let (injector, fault, id) = (Arc::clone(&injector), fault.clone(), tasks.len());
                 tasks.spawn(async move {
                     let result = injector.run_fault(id, &fault, at_s).await;
+                    injector.unfinished_count.fetch_sub(fault.has_end().into(), Ordering::Relaxed);
                     result.with_context(|| format!("the {} fault at {at_s} s failed", fault.kind))
                 });
             }
@@ -120,6 +128,10 @@ impl Injector {
             deviation = (late_s > 0.0).then(|| format!("the copy ended {late_s:.1} s after at_s"));
         }
         self.sleep_until_s(at_s).await;
+        let mut _kill_guard = None;
+        if self.waits_for_trimming && fault.kind == FaultKind::Kill {
+            _kill_guard = self.run_until_over(self.wait_for_trimmed_logs()).await;
+        }
         let (targets, peers) = self.resolve_targets(fault).await?;
         let start = self.origin.elapsed();
         let record = FaultRecord {
@@ -306,6 +318,9 @@ impl Occurrence<'_> {
         let wait_for_lag = async {
             while get_lag_ops() < self.fault.until_lag_ops.unwrap_or(0) {
                 sleep(POLL_INTERVAL).await;
+            }
+            if self.injector.waits_for_trimming {
+                self.injector.wait_for_trimmed_gap().await;
             }
         };
         is_on_schedule &= self.injector.run_until_over(wait_for_lag).await.is_some();

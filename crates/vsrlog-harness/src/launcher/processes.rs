@@ -146,6 +146,13 @@ impl ReplicaProcesses {
         self.lock_state().slots[replica].get_running_child().map(|child| child.id())
     }
 
+    /// Returns the replicas that have a process which has not been killed.
+    pub fn list_running_replicas(&self) -> Vec<usize> {
+        let mut state = self.lock_state();
+        let slots = state.slots.iter_mut().enumerate();
+        slots.filter_map(|(replica, slot)| slot.get_running_child().map(|_| replica)).collect()
+    }
+
     /// Fails, from then on, once any replica has exited by itself.
     pub fn check_for_exit(&self) -> Result<(), UnexpectedExit> {
         let state = &mut *self.lock_state();

@@ -113,6 +113,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         // Tasks may still hold references to the processes.
         self.processes.shut_down();
+        self.effects.stop_emulator();
     }
 }
 

@@ -12,13 +12,15 @@ use crate::metrics::{
 use crate::report::{FaultRow, Figures, Report};
 use crate::scenario::{FaultKind, Scenario};
 
-/// Sets the figures of `report` that derive from `timings`, `samples` and `faults`.
+/// Sets the figures of `report` that derive from `timings`, `samples` and `faults`. Views and
+/// checkpoints also count during the `extension` of the load.
 pub(super) fn fill_report(
     report: &mut Report,
     scenario: &Scenario,
     mut timings: Vec<RequestTiming>,
     samples: &[Vec<StatusSample>],
     faults: &[FaultRecord],
+    extension: Duration,
 ) {
     let window = scenario.get_warmup()..scenario.get_load_duration();
     // A request that failed early must not improve the latency: it never got its reply.
@@ -39,7 +41,7 @@ pub(super) fn fill_report(
     figures.latency =
         compute_latency(timings.iter().filter(|timing| timing.intended >= window.start));
     // Samples from before the warm-up have the time zero.
-    let sample_window = window.start.max(Duration::from_nanos(1))..window.end;
+    let sample_window = window.start.max(Duration::from_nanos(1))..window.end + extension;
     figures.view_changes = count_view_changes(samples, &sample_window);
     fill_checkpoint_figures(figures, samples, faults, sample_window);
     let backlogs = faults.iter().filter_map(|fault| fault.backlog);

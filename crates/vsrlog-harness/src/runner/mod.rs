@@ -6,13 +6,14 @@
 //! reply.
 
 mod cluster;
+mod extension;
 mod figures;
 mod progress;
 mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -24,6 +25,7 @@ use vsrlog::{Client, ClientOptions, Config, Connector};
 
 use self::cluster::Cluster;
 pub use self::cluster::Commands;
+use self::extension::extend_load;
 use self::progress::Progress;
 use self::verification::{Verification, read_final_states};
 use crate::driver::Driver;
@@ -60,6 +62,13 @@ pub struct RunOptions {
     /// Verify the answers, but ignore the scenario's `[expect]` table
     #[arg(long)]
     pub answers_only: bool,
+    /// Continue an unmeasured load until every fault with `for_s` or `until_lag_ops` has ended
+    #[arg(long)]
+    pub complete_faults: bool,
+    /// Run one `kill` at a time on trimmed logs, until the killed replicas need a checkpoint, and
+    /// end with trimmed logs; implies --complete-faults
+    #[arg(long)]
+    pub wait_for_trimming: bool,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would show the comment as the command's description")]
     pub scale: Scale,
@@ -107,6 +116,7 @@ pub fn run_scenario<D: Driver>(
     let run = Run {
         workload: Arc::new(Workload::new(&scaled)),
         scenario: scaled,
+        options: options.clone(),
         cluster,
         client_threads,
         create_driver,
@@ -153,6 +163,7 @@ fn create_connector(config: &Config) -> anyhow::Result<Connector> {
 
 struct Run<D> {
     scenario: Arc<Scenario>,
+    options: RunOptions,
     workload: Arc<Workload>,
     cluster: Cluster,
     client_threads: Arc<ClientThreads>,
@@ -174,7 +185,7 @@ impl<D: Driver> Run<D> {
         let recorder = Recorder::start_thread(self.scenario.load.clients + 1);
         let connectors = self.create_connectors()?;
         // Dropping a client appends to the log, so all are kept until the replicas have stopped.
-        let _loader = self.preload_ledger(&connectors, &recorder).await?;
+        let loader = self.preload_ledger(&connectors, &recorder).await?;
         let clients = self.connect_clients(&connectors, &recorder).await?;
         // The replicas outside the replication quorum may still be working on the preload.
         let preloaded_op = monitor.get_highest_commit();
@@ -189,23 +200,21 @@ impl<D: Driver> Run<D> {
             origin: Instant::now() + LOOKAHEAD,
             threads: Arc::clone(&self.client_threads),
         });
-        let faults = self.apply_load(&load, &recorder, &monitor, report).await?;
+        let (faults, extension) =
+            self.apply_load(&load, &loader, &recorder, &monitor, report).await?;
         let mut recording = recorder.finish_recording();
         report.generator_lateness = recording.lateness.get_percentiles();
 
         self.progress.print_line("waiting until all replicas have applied the same log");
-        let acknowledged_op = recording.timings.iter().filter_map(|timing| timing.op).max();
         let driver = (self.create_driver)(direct_client.clone());
-        let (histories, acknowledged_op) = (&recording.histories, acknowledged_op.unwrap_or(0));
         let states =
-            read_final_states(&monitor, &driver, &self.workload, histories, acknowledged_op).await;
-        // A fault may have been undone just now, and its catch-up needs a later sample.
-        sleep(5 * POLL_INTERVAL).await;
+            read_final_states(&monitor, &driver, &self.workload, &recording.histories).await;
         report.figures.rss_gib = self.cluster.processes.get_peak_rss_bytes() as f64 / GIB;
         report.figures.disk_gib = self.update_peak_disk_bytes() as f64 / GIB;
         self.cluster.processes.shut_down();
         let timings = std::mem::take(&mut recording.timings);
-        figures::fill_report(report, &self.scenario, timings, &monitor.take_samples(), &faults);
+        let samples = monitor.take_samples();
+        figures::fill_report(report, &self.scenario, timings, &samples, &faults, extension);
         if let Some(error) = recording.first_error {
             let count = report.figures.failed_requests;
             report.failures.push(format!("{count} requests got no reply; the first: {error}"));
@@ -300,14 +309,16 @@ impl<D: Driver> Run<D> {
         Ok(clients.into_iter().map(|(_, client)| client).collect())
     }
 
-    /// Returns when every request has completed and every fault is undone.
+    /// Returns when every request has completed and every fault is undone. The duration is that by
+    /// which the load was extended through `loader`.
     async fn apply_load(
         &self,
         load: &Arc<OpenLoop<D>>,
+        loader: &RecordedClient<D>,
         recorder: &Recorder,
         monitor: &Arc<Monitor>,
         report: &mut Report,
-    ) -> anyhow::Result<Vec<FaultRecord>> {
+    ) -> anyhow::Result<(Vec<FaultRecord>, Duration)> {
         let Scenario { warmup_s, duration_s, .. } = *self.scenario;
         let rate = self.scenario.load.transfers_per_s;
         self.progress.print_line(&format!(
@@ -316,6 +327,9 @@ impl<D: Driver> Run<D> {
         monitor.start_sampling(load.origin);
         let (end_faults, is_over) = watch::channel(false);
         let progress = Arc::clone(&self.progress);
+        let ending_faults = self.scenario.faults.iter().filter(|fault| fault.has_end());
+        let unfinished_count = ending_faults.flat_map(|fault| fault.get_start_times_s()).count();
+        let unfinished_count = Arc::new(AtomicUsize::new(unfinished_count));
         let injector = Injector {
             scenario: Arc::clone(&self.scenario),
             effects: Arc::clone(&self.cluster.effects),
@@ -324,10 +338,17 @@ impl<D: Driver> Run<D> {
             data_directories: self.cluster.list_data_directories(),
             origin: load.origin,
             is_over,
+            unfinished_count: Arc::clone(&unfinished_count),
+            waits_for_trimming: self.options.wait_for_trimming,
+            kill_lock: Default::default(),
             announce: Box::new(move |text| progress.print_line(&text)),
         };
         let send_and_drain = async {
             let request_count = load.send_requests().await;
+            let extension_start = Instant::now();
+            let find_condition = || self.find_unmet_condition(&unfinished_count, monitor);
+            extend_load(loader, &self.workload, monitor, find_condition).await?;
+            let extension = extension_start.elapsed();
             let wait_for_replies = || async {
                 while recorder.get_progress().completed_requests < request_count {
                     sleep(POLL_INTERVAL).await;
@@ -336,16 +357,31 @@ impl<D: Driver> Run<D> {
             let _ = timeout(FAULT_DRAIN_TIMEOUT, wait_for_replies()).await;
             end_faults.send_replace(true);
             let result = timeout(2 * REQUEST_TIMEOUT, wait_for_replies()).await;
-            result.map_err(|_| {
+            result.map(|()| extension).map_err(|_| {
                 anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
             })
         };
         let measure = self.measure_harness(load.origin, report);
         let run = async { tokio::try_join!(injector.run_faults(), measure, send_and_drain) };
         tokio::select! {
-            result = run => result.map(|(faults, (), ())| faults),
+            result = run => result.map(|(faults, (), extension)| (faults, extension)),
             never = self.watch_load(load.origin, recorder, monitor) => match never {},
         }
+    }
+
+    /// Returns what the options require before the load may end, if that does not hold yet.
+    fn find_unmet_condition(
+        &self,
+        unfinished_fault_count: &AtomicUsize,
+        monitor: &Monitor,
+    ) -> Option<&'static str> {
+        let RunOptions { complete_faults, wait_for_trimming, .. } = self.options;
+        let has_unfinished_faults = unfinished_fault_count.load(Ordering::Relaxed) > 0;
+        if (complete_faults || wait_for_trimming) && has_unfinished_faults {
+            return Some("the end of the faults");
+        }
+        let replicas = self.cluster.processes.list_running_replicas();
+        (wait_for_trimming && !monitor.have_trimmed_after(&replicas, 0)).then_some("trimmed logs")
     }
 
     /// Reports the emulator's counters and the use of processors during the measured time.

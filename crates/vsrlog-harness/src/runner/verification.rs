@@ -45,7 +45,6 @@ pub(super) async fn read_final_states<D: Driver>(
     driver: &D,
     workload: &Workload,
     histories: &[ClientHistory<BatchDescription>],
-    acknowledged_op: u64,
 ) -> anyhow::Result<Vec<ReplicaState>> {
     let is_settled = |status: &ReplicaStatus, head: LogHead| {
         let positions = [status.head.op, status.synced_op, status.applied_op];
@@ -54,10 +53,10 @@ pub(super) async fn read_final_states<D: Driver>(
     let find_statuses = || {
         let statuses = monitor.get_all_latest()?;
         let head = statuses[0].head;
-        let are_settled = statuses.iter().all(|status| is_settled(status, head));
-        // Without the second condition, all statuses could be from before the last request.
-        (are_settled && head.op.0 >= acknowledged_op).then_some(statuses)
+        statuses.iter().all(|status| is_settled(status, head)).then_some(statuses)
     };
+    // A status from before the last reply, or before the end of the last fault, proves nothing.
+    monitor.refresh_statuses().await;
     let statuses = monitor.wait_until("all replicas to apply the same log", find_statuses).await?;
     let ids = workload.sample_account_ids(SAMPLED_ACCOUNT_COUNT);
     let transfer_ids = sample_transfer_ids(workload, histories);

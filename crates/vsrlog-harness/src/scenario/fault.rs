@@ -143,6 +143,11 @@ impl Fault {
         (0..self.count.unwrap_or(1)).map(move |index| at_s + every_s * f64::from(index))
     }
 
+    /// Returns whether the fault's own keys, and not only the end of the load, can end it.
+    pub fn has_end(&self) -> bool {
+        self.for_s.is_some() || self.until_lag_ops.is_some()
+    }
+
     pub(super) fn validate(&self, table: &str, duration_s: f64) -> Result<(), ScenarioError> {
         let key = |name: &str| format!("{table}.{name}");
         self.validate_key_set(table)?;

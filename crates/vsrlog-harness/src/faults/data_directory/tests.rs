@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, ChunkStore, Client, Config, Manifest, Replica,
-    ReplicaId, ReplicaLocation, Snapshot, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, ChunkStore, Client, ClientOptions, Config,
+    Connector, Manifest, Replica, ReplicaId, ReplicaLocation, Snapshot, StateMachine,
 };
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::Epoch;
@@ -15,6 +15,7 @@ use vsrlog_storage::{ReplicaIdentity, Storage, StorageOptions};
 use super::*;
 
 const REQUEST_SIZE: usize = 64 << 10;
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Its whole state changes with each request, so no checkpoint shares a chunk with another.
 #[derive(Default)]
@@ -46,11 +47,17 @@ async fn start_replica(parent: &Path) -> (Config, Replica, Client) {
     (config.storage.segment_size_mib, config.storage.log_retention_mib) = (1, 1);
     config.storage.checkpoint_interval_mib = Some(1);
     let replica = Replica::start(&config, ReplicaId(0), Default::default(), LastRequest::default());
-    let client = Client::connect(&config).await.unwrap();
-    for _ in 0..100 {
+    let replica = replica.unwrap();
+    let options =
+        ClientOptions { timeout: TIMEOUT, connect_timeout: TIMEOUT, ..Default::default() };
+    let client = Connector::new(&config, options).unwrap().connect().await.unwrap();
+    let (start, mut request_count) = (Instant::now(), 0);
+    while request_count < 100 || replica.get_status().trimmed_op.0 == 0 {
+        assert!(start.elapsed() < TIMEOUT, "the log is not trimmed: {replica:?}");
         submit_request(&client).await;
+        request_count += 1;
     }
-    (config, replica.unwrap(), client)
+    (config, replica, client)
 }
 
 async fn submit_request(client: &Client) -> u64 {
