@@ -15,16 +15,18 @@ pub mod entry;
 pub mod executor;
 pub mod history;
 pub mod message;
+pub mod operator;
 pub mod quorum;
 pub mod replica;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
+pub mod typed;
 pub mod types;
 
 pub use config::ProtocolConfig;
 pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
-    TransferProgress, WaitReason,
+    Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
+    TraceEvent, TransferProgress, WaitReason,
 };

@@ -31,6 +31,8 @@ use crate::statistics::Counters;
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// The bytes of undropped batches from all clients of one driver.
 const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
+/// The large bodies that all clients of one driver have begun to send.
+const MAX_CLIENT_REASSEMBLY_BYTES: usize = 128 << 20;
 /// Above this many bytes queued for all of its clients, a driver disconnects any client that has
 /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
 const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
@@ -111,6 +113,7 @@ pub(crate) struct Driver {
     handshake_count: usize,
     queued_bytes: usize,
     small_packet_count: usize,
+    is_stopped: bool,
     /// Allocations that are reused between turns.
     packets: Vec<Packet>,
     commands: Vec<Command>,
@@ -141,16 +144,18 @@ impl Driver {
                 .incoming_buffer_size(16 << 10);
             Arc::new(server_config)
         });
-        let inbound_limit =
-            if profile == Profile::ClientAcceptor { MAX_CLIENT_INBOUND_BYTES } else { usize::MAX };
-        let inbound_budget = Budget::new(inbound_limit, mailbox.clone());
+        let create_budget = |client_limit| {
+            let limit = if profile == Profile::ClientAcceptor { client_limit } else { usize::MAX };
+            Budget::new(limit, mailbox.clone())
+        };
         Self {
             socket,
             endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
             context: Context {
                 profile,
                 counters,
-                inbound_budget,
+                inbound_budget: create_budget(MAX_CLIENT_INBOUND_BYTES),
+                reassembly_budget: create_budget(MAX_CLIENT_REASSEMBLY_BYTES),
                 body_pool,
                 awaiting_connection_count: 0,
             },
@@ -168,6 +173,7 @@ impl Driver {
             handshake_count: 0,
             queued_bytes: 0,
             small_packet_count: 0,
+            is_stopped: false,
             packets: Vec::new(),
             commands: Vec::new(),
             send_buffer: Vec::new(),
@@ -200,15 +206,24 @@ impl Driver {
             packets.iter().filter(|packet| packet.bytes.len() < MIN_FULL_PACKET_BYTES).count();
         packets.drain(..).for_each(|packet| self.handle_packet(now, packet));
         self.packets = packets;
+        self.finish_turn(now, may_have_packets)
+    }
 
+    /// Runs a turn for a thread that only lends its time to send what it has queued.
+    pub(crate) fn run_turn_without_receiving(&mut self) -> NextStep {
+        self.finish_turn(Instant::now(), false)
+    }
+
+    fn finish_turn(&mut self, now: Instant, may_have_packets: bool) -> NextStep {
         let mut commands = mem::take(&mut self.commands);
         self.mailbox.take_commands(&mut commands);
         for command in commands.drain(..) {
-            if !self.handle_command(now, command) {
-                return NextStep::Stop;
-            }
+            self.is_stopped = self.is_stopped || !self.handle_command(now, command);
         }
         self.commands = commands;
+        if self.is_stopped {
+            return NextStep::Stop;
+        }
 
         while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.timers.pop_first();
@@ -443,7 +458,7 @@ impl Driver {
         self.handshake_count -= 1;
         self.context.counters.established_connection_count.add(1);
         let connection = &mut get_slot(&mut self.slots, handle).connection;
-        connection.establish(link, peer);
+        connection.establish(link, peer, self.context.profile.get_receive_window(self.links.len()));
         (connection.owner.sink)(link, LinkEvent::Connected(peer));
     }
 

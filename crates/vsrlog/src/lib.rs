@@ -12,7 +12,9 @@ mod client;
 mod clock;
 mod config;
 mod create;
+mod files;
 mod log_reader;
+mod plain_log;
 mod replica;
 pub mod testing;
 
@@ -24,20 +26,36 @@ pub use vsrlog_core::checkpoint::{
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
+pub use vsrlog_core::operator::OperatorError;
 pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+pub use vsrlog_core::typed::{
+    EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
+};
 pub use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
-    Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
+    CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,
+    WaitReason,
 };
 pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
-pub use crate::client::{Call, Client, ClientError, ClientOptions, Connector};
+pub use crate::client::{
+    Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
+    Position, Record, Subscription, TypedClient, TypedReply, Wait,
+};
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, read_log};
+pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+
+/// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
+pub mod certificates {
+    pub use vsrlog_transport::{
+        Certificate, CertificateAuthority, Credentials, Identity, IssuedCertificate,
+    };
+}
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {

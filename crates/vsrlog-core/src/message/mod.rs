@@ -65,14 +65,20 @@ pub enum Payload {
     AwaitReply(AwaitReply),
     CloseSession(CloseSession),
     Read(Read, Body),
+    StaleRead(StaleRead, Body),
+    RequestEntries(RequestEntries),
     RequestStatus(StatusQuery),
+    OperatorRequest(StatusQuery, Body),
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
     ReadReply(ReadReply, Body),
+    Entries(ReadReply, EntryRange),
+    LogTrimmed(LogTrimmed),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     StatusReply(StatusQuery, Body),
+    OperatorResponse(StatusQuery, Body),
 }
 
 /// A class of traffic. Messages of different lanes must not queue behind one another. Within a
@@ -123,12 +129,18 @@ impl Payload {
             | Self::Request(..)
             | Self::AwaitReply(_)
             | Self::CloseSession(_)
+            | Self::OperatorRequest(..)
             | Self::Read(..)
+            | Self::StaleRead(..)
+            | Self::RequestEntries(_)
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReadReply(..)
+            | Self::Entries(..)
+            | Self::LogTrimmed(_)
             | Self::Rejection(_)
+            | Self::OperatorResponse(..)
             | Self::ViewNotice(_)
             | Self::StatusReply(..) => Lane::ToClient,
         }

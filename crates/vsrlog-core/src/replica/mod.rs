@@ -8,12 +8,14 @@
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
 //! | `admission` | Sessions and backpressure at the primary |
-//! | `heartbeat`, `election` | Complaints, resignation and the choice of the next primary |
+//! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
+//! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
+//! | `local_reads` | Stale reads, and committed entries for subscribers |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
@@ -27,10 +29,13 @@ mod chunks;
 mod clock;
 mod determinism;
 mod election;
+mod handover;
 mod heartbeat;
+mod local_reads;
 mod log;
 mod normal;
 mod peers;
+mod placement;
 mod range_server;
 mod reads;
 mod recovery;
@@ -49,7 +54,7 @@ pub use action::{Action, FatalError, TraceEvent};
 pub use clock::Now;
 pub use determinism::Divergence;
 pub use state_transfer::TransferProgress;
-pub use status::{ReplicaStatus, WaitReason};
+pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 
 use self::action::Actions;
 use self::admission::Submission;
@@ -59,9 +64,13 @@ use self::chunks::ChunkFetcher;
 use self::clock::Clock;
 use self::determinism::Determinism;
 use self::election::Election;
+use self::handover::Handover;
+use self::heartbeat::HeartbeatSchedule;
+use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
 use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
+use self::placement::Placement;
 use self::range_server::RangeServer;
 use self::reads::Reads;
 use self::recovery::RecoveryProgress;
@@ -124,6 +133,8 @@ pub struct Replica {
     clock: Clock,
     peers: Peers,
     election: Election,
+    placement: Placement,
+    handover: Handover,
     recovery: RecoveryProgress,
     repair: Repair,
     salvage: Salvage,
@@ -131,6 +142,7 @@ pub struct Replica {
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
     reads: Reads,
+    local_reads: LocalReads,
     checkpoints: Checkpoints,
     state_transfer: StateTransfer,
     /// The damaged chunks of the checkpoint in use.
@@ -140,7 +152,7 @@ pub struct Replica {
     determinism: Determinism,
     /// In machine time.
     next_tick_at: Instant,
-    last_heartbeat_at: Instant,
+    heartbeats: HeartbeatSchedule,
     is_heartbeat_due: bool,
     has_new_events: bool,
     actions: Actions,
@@ -152,6 +164,7 @@ impl Replica {
         let ReplicaOptions { id, membership, config, boot_id, trust_disk } = options;
         assert!(membership.contains(id) && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
+        let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
             id,
             boot_id,
@@ -167,6 +180,8 @@ impl Replica {
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
             election: Election::default(),
+            placement: Placement::default(),
+            handover: Handover::default(),
             recovery: RecoveryProgress::default(),
             repair: Repair::new(boot_id),
             salvage: Salvage::default(),
@@ -174,13 +189,14 @@ impl Replica {
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
             reads: Reads::default(),
+            local_reads: LocalReads::default(),
             checkpoints: Checkpoints::default(),
             state_transfer: StateTransfer::default(),
             chunk_repair: ChunkFetcher::default(),
             served_chunk_counts: Default::default(),
             determinism: Determinism::default(),
             next_tick_at: now.monotonic,
-            last_heartbeat_at: Instant(0),
+            heartbeats: HeartbeatSchedule::default(),
             is_heartbeat_due: false,
             has_new_events: true,
             actions: Actions::new(),
@@ -188,21 +204,26 @@ impl Replica {
             config,
         };
         replica.restore_stored_checkpoint();
+        if is_restart {
+            replica.record_interruption(Duration::MAX);
+        }
         replica
     }
 
     /// Advances the clocks. Call it before each batch of events, and at the next deadline.
     pub fn handle_time(&mut self, now: Now) {
-        self.clock.advance_to(now);
+        let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
         if machine_time >= self.next_tick_at {
             // Every timer expires at a tick, so without jitter all of them would keep their phase
             // against a periodic loss.
             let permille =
                 fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
-            self.next_tick_at =
-                machine_time + Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+            let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+            self.record_interruption(step);
             self.peers.handle_tick(self.get_now());
+            self.next_tick_at = machine_time
+                + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));
             self.is_heartbeat_due = true;
             self.has_new_events = true;
         }
@@ -279,7 +300,16 @@ impl Replica {
             }
             Payload::CloseSession(close) => self.queue_submission(client, Submission::Close(close)),
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
+            Payload::OperatorRequest(query, command) => {
+                self.handle_operator_request(client, query, &command)
+            }
             Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
+            Payload::StaleRead(read, query) => {
+                self.handle_stale_read(client.connection, read, &query)
+            }
+            Payload::RequestEntries(request) => {
+                self.handle_request_entries(client.connection, request)
+            }
             _ => {}
         }
     }
@@ -301,6 +331,7 @@ impl Replica {
         match self.log.complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.hold_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
+            Some((Reader::Subscriber, entries)) => self.send_stored_entries(&entries),
             Some((Reader::Retry, entries)) => self.handle_retried_read(&entries),
             Some((Reader::Successor, entries)) => self.handle_successor_read(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
@@ -337,6 +368,7 @@ impl Replica {
             self.advance_apply_feed();
             self.advance_admission();
             self.advance_reads();
+            self.advance_local_reads();
             self.advance_repair();
             self.advance_state_transfer();
             self.advance_chunk_repair();

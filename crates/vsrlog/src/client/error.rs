@@ -1,11 +1,14 @@
 //! Why connecting or a call fails.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::operator::OperatorError;
+use vsrlog_core::typed::EncodingError;
+use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
@@ -18,7 +21,17 @@ pub enum ClientError {
     #[error(transparent)]
     Call(#[from] CallError),
     #[error(transparent)]
+    Encoding(#[from] EncodingError),
+    #[error("cannot start the client's thread: {0}")]
+    ThreadSpawn(Arc<io::Error>),
+    #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Operator(#[from] OperatorError),
+    #[error("no view after view {view} started within {timeout:?}")]
+    NoNewView { view: View, timeout: Duration },
+    #[error("replica {actual} became the primary instead of replica {expected}")]
+    OtherPrimary { expected: ReplicaId, actual: ReplicaId },
     #[error(transparent)]
     Certificate(Arc<CertificateError>),
     #[error(transparent)]
@@ -39,6 +52,7 @@ impl ClientError {
     pub fn get_execution(&self) -> Execution {
         match self {
             Self::Call(error) => error.get_execution(),
+            Self::Encoding(error) => error.execution,
             _ => Execution::NotExecuted,
         }
     }

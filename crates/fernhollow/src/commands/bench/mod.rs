@@ -1,6 +1,7 @@
 //! `fernhollow bench`: runs a scenario file with `vsrlog-harness` (`docs/scenarios.md`).
 
 mod children;
+mod conversion;
 mod driver;
 
 use std::fs::File;
