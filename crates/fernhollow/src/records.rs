@@ -121,6 +121,11 @@ impl TransferState {
         }
     }
 
+    /// Encodes an item of a `lookup_transfers` reply.
+    pub fn to_bytes(self) -> [u8; 16] {
+        zerocopy::transmute!(self.to_record())
+    }
+
     /// Decodes an item of a `lookup_transfers` reply.
     pub fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
         let record: TransferStateRecord = zerocopy::transmute!(bytes);

@@ -1,0 +1,37 @@
+//! `vsrlog._native`: the Rust clients, with plain tuples and bytes as arguments and results. The
+//! Python package beside it has the public types, and `_native.pyi` declares this module.
+//!
+//! No Rust thread ever attaches to the interpreter. A Python thread polls each call itself, and is
+//! woken through a thread parker or a pipe. So the client's threads can neither deadlock on the GIL
+//! nor touch an interpreter that is shutting down.
+
+mod errors;
+mod ledger;
+mod log;
+mod notifier;
+mod operation;
+mod process;
+mod session;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::ledger::{
+        create_accounts, create_transfers, generate_transfer_ids, get_summary, list_result_names,
+        lookup_accounts, lookup_transfers,
+    };
+    #[pymodule_export]
+    use crate::log::{
+        Subscription, append_records, get_bounds, get_max_record_bytes, set_retention,
+        subscribe_to_records, subscribe_to_requests, trim_log,
+    };
+    #[pymodule_export]
+    use crate::notifier::Notifier;
+    #[pymodule_export]
+    use crate::operation::Operation;
+    #[pymodule_export]
+    use crate::session::{Session, connect_session};
+
+    #[pymodule_export]
+    const MAX_BATCH_SIZE: usize = fernhollow::MAX_BATCH_SIZE;
+}

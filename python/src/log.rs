@@ -1,0 +1,106 @@
+//! The calls of the plain log, and subscriptions.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
+use tokio::sync::Mutex;
+use vsrlog::{LogBounds, OpNumber, Position, Record, ReplicaId, Retention};
+
+use crate::operation::{Operation, start_operation};
+use crate::process::ProcessLocal;
+use crate::session::{Session, convert_seconds};
+
+#[pyfunction]
+pub(crate) fn append_records(
+    py: Python<'_>,
+    session: &Session,
+    records: Vec<PyBackedBytes>,
+) -> PyResult<Operation> {
+    let log = &session.get_clients()?.log;
+    Ok(start_operation(py, records.iter().map(|record| record.len()).sum(), || {
+        Operation::new(log.append_batch(&records), |Position { op, index }, _| (op.0, index))
+    }))
+}
+
+#[pyfunction]
+pub(crate) fn get_max_record_bytes(session: &Session) -> PyResult<usize> {
+    Ok(session.get_clients()?.log.get_max_record_bytes())
+}
+
+#[pyfunction]
+pub(crate) fn get_bounds(session: &Session) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    Ok(Operation::new(async move { log.get_bounds().await }, |bounds, _| {
+        let LogBounds { first_op, last_op, size_bytes, retention, .. } = bounds;
+        let max_age = retention.max_age.map(|age| age.as_secs_f64());
+        (first_op.0, last_op.0, size_bytes, retention.max_bytes, max_age)
+    }))
+}
+
+#[pyfunction]
+pub(crate) fn trim_log(session: &Session, first_op: u64) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    Ok(Operation::new(async move { log.trim(OpNumber(first_op)).await }, |(), py| py.None()))
+}
+
+#[pyfunction]
+pub(crate) fn set_retention(
+    session: &Session,
+    max_bytes: Option<u64>,
+    max_age: Option<f64>,
+) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    let max_age = max_age.map(|seconds| convert_seconds("max_age", seconds)).transpose()?;
+    let future = async move { log.set_retention(Retention { max_bytes, max_age }).await };
+    Ok(Operation::new(future, |(), py| py.None()))
+}
+
+#[pyclass(frozen, module = "vsrlog._native")]
+pub(crate) struct Subscription(ProcessLocal<Arc<Mutex<vsrlog::Subscription>>>);
+
+impl Subscription {
+    fn new(mut subscription: vsrlog::Subscription, replica: Option<u8>) -> Self {
+        if let Some(replica) = replica {
+            subscription = subscription.with_replica(ReplicaId(replica));
+        }
+        Self(ProcessLocal::new(Arc::new(Mutex::new(subscription))))
+    }
+}
+
+#[pymethods]
+impl Subscription {
+    fn fetch_batch(&self) -> PyResult<Operation> {
+        let subscription = Arc::clone(self.0.get_value()?);
+        let future = async move { subscription.lock().await.next_batch().await };
+        Ok(Operation::new(future, |records, py| {
+            let convert_record = |Record { position, timestamp, body, .. }| {
+                (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
+            };
+            records.into_iter().map(convert_record).collect::<Vec<_>>()
+        }))
+    }
+}
+
+#[pyfunction]
+pub(crate) fn subscribe_to_records(
+    session: &Session,
+    replica: Option<u8>,
+    op: u64,
+    index: u32,
+) -> PyResult<Subscription> {
+    let position = Position { op: OpNumber(op), index };
+    Ok(Subscription::new(session.get_clients()?.log.subscribe(position), replica))
+}
+
+#[pyfunction]
+pub(crate) fn subscribe_to_requests(
+    session: &Session,
+    replica: Option<u8>,
+    op: u64,
+    index: u32,
+) -> PyResult<Subscription> {
+    let position = Position { op: OpNumber(op), index };
+    Ok(Subscription::new(session.get_clients()?.client.subscribe(position), replica))
+}

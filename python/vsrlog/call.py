@@ -1,0 +1,143 @@
+"""A call that has started, and the two ways to wait for it.
+
+`wait` blocks in native code without the GIL. `await` polls the native operation on the event
+loop's thread, which the client's thread wakes through one pipe for each loop.
+"""
+
+import asyncio
+import itertools
+import threading
+import warnings
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+from . import _native
+from .errors import CallCancelledError, Error
+
+T = TypeVar("T")
+
+
+class _Dispatcher:
+    """Resumes the calls that one event loop awaits."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.notifier = _native.Notifier()
+        self.waiters: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.notifier.get_descriptor(), self._wake_waiters)
+
+    def _wake_waiters(self) -> None:
+        for token in self.notifier.take_tokens():
+            waiter = self.waiters.get(token)
+            if waiter is not None and not waiter.done():
+                waiter.set_result(None)
+
+
+_dispatchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
+_tokens = itertools.count()
+
+
+def _await_operation(operation: _native.Operation) -> Generator[Any, None, Any]:
+    loop = asyncio.get_running_loop()
+    dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
+    token = next(_tokens)
+    while (outcome := operation.poll_result(dispatcher.notifier, token)) is None:
+        waiter = dispatcher.waiters[token] = loop.create_future()
+        try:
+            yield from waiter
+        finally:
+            del dispatcher.waiters[token]
+    return outcome[0]
+
+
+class Call(Coroutine[Any, Any, T]):
+    """A call that has started. Await it, make a task of it, or block in `wait`.
+
+    It has one waiter at a time, and returns the same outcome to later ones. Cancelling or
+    interrupting the waiter abandons the call, whose request may still execute.
+    """
+
+    __slots__ = ("_convert", "_error", "_lock", "_operation", "_owner", "_result", "_steps")
+
+    _result: T
+
+    def __init__(
+        self, operation: _native.Operation, convert: Callable[[Any], T], owner: object = None
+    ) -> None:
+        # None once the outcome is known.
+        self._operation: _native.Operation | None = operation
+        self._convert = convert
+        # Keeps the session open.
+        self._owner = owner
+        self._error: BaseException | None = None
+        self._lock = threading.Lock()
+        self._steps: Generator[Any, None, T] | None = None
+
+    def wait(self) -> T:
+        """Block until the call is complete, and return its result or raise its error."""
+        self._acquire_lock()
+        try:
+            if self._operation is not None:
+                self._result = self._convert(self._operation.wait_for_result())
+        except BaseException as error:
+            self._record_error(error)
+            raise
+        finally:
+            self._release_lock()
+        return self._get_outcome()
+
+    def __await__(self) -> Generator[Any, None, T]:
+        self._acquire_lock()
+        try:
+            if self._operation is not None:
+                self._result = self._convert((yield from _await_operation(self._operation)))
+        except BaseException as error:
+            self._record_error(error)
+            raise
+        finally:
+            self._release_lock()
+        return self._get_outcome()
+
+    def send(self, value: None, /) -> Any:
+        """Advance the call as a coroutine. Only an asyncio task calls this."""
+        self._steps = self._steps or self.__await__()
+        return self._steps.send(value)
+
+    def throw(self, error: Any, value: Any = None, traceback: Any = None, /) -> Any:
+        """Raise `error` in the call. Only an asyncio task calls this."""
+        if self._steps is not None:
+            return self._steps.throw(error)
+        self.close()
+        raise error
+
+    def close(self) -> None:
+        """Abandon the call without waiting for it. Its request may still execute."""
+        if self._steps is not None:
+            self._steps.close()
+        self._acquire_lock()
+        self._record_error(GeneratorExit())
+        self._release_lock()
+
+    def __del__(self) -> None:
+        if self._operation is not None:
+            message = "a vsrlog call was never awaited, so its request may or may not execute"
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+
+    def _acquire_lock(self) -> None:
+        if not self._lock.acquire(blocking=False):
+            raise RuntimeError("another thread or task is waiting for this call")
+
+    def _release_lock(self) -> None:
+        self._operation = self._owner = None
+        self._lock.release()
+
+    def _record_error(self, error: BaseException) -> None:
+        if self._operation is not None:
+            self._operation.cancel_future()
+            message = "the call was abandoned; its request may have executed"
+            self._error = error if isinstance(error, Error) else CallCancelledError(message)
+
+    def _get_outcome(self) -> T:
+        if self._error is not None:
+            raise self._error
+        return self._result

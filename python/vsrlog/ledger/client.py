@@ -1,0 +1,84 @@
+"""The clients of the ledger. A batch has 1 to `MAX_BATCH_SIZE` items, as objects or in a buffer."""
+
+from collections.abc import Iterable
+from functools import partial
+
+from .. import _native
+from ..buffers import Buffer
+from ..call import Call
+from ..session import AsyncSession, Session, make_blocking
+from .layouts import ACCOUNT_DTYPE, ID_DTYPE, TRANSFER_DTYPE, copy_batch
+from .records import (
+    Account,
+    AccountResult,
+    AccountState,
+    Summary,
+    Transfer,
+    TransferResult,
+    TransferState,
+)
+from .replies import (
+    BatchReply,
+    WriteReply,
+    decode_account_results,
+    decode_account_states,
+    decode_transfer_results,
+    decode_transfer_states,
+)
+
+
+class AsyncLedgerClient(AsyncSession):
+    """The asyncio client of the ledger. Writes execute in the order of the calls.
+
+    A call copies its batch, so the caller may reuse a buffer at once.
+    """
+
+    def create_accounts(
+        self, accounts: Iterable[Account] | Buffer
+    ) -> Call[WriteReply[AccountResult]]:
+        """Create accounts. A buffer has the layout `ACCOUNT_DTYPE`."""
+        operation = _native.create_accounts(self._session, copy_batch(accounts, ACCOUNT_DTYPE))
+        return self._create_call(operation, partial(WriteReply, decode_account_results))
+
+    def create_transfers(
+        self, transfers: Iterable[Transfer] | Buffer
+    ) -> Call[WriteReply[TransferResult]]:
+        """Execute transfers, one after another. A buffer has the layout `TRANSFER_DTYPE`.
+
+        After any error it is safe to submit the same transfers again, with the same ids.
+        """
+        operation = _native.create_transfers(self._session, copy_batch(transfers, TRANSFER_DTYPE))
+        return self._create_call(operation, partial(WriteReply, decode_transfer_results))
+
+    def lookup_accounts(
+        self, ids: Iterable[int] | Buffer, *, replica: int | None = None
+    ) -> Call[BatchReply[AccountState | None]]:
+        """Read accounts linearizably, all at one op. An unknown id yields None.
+
+        A buffer has the layout `ID_DTYPE`. With `replica`, only that replica answers.
+        """
+        operation = _native.lookup_accounts(self._session, copy_batch(ids, ID_DTYPE), replica)
+        return self._create_call(operation, partial(BatchReply, decode_account_states))
+
+    def lookup_transfers(
+        self, ids: Iterable[int] | Buffer, *, replica: int | None = None
+    ) -> Call[BatchReply[TransferState]]:
+        """Read the op and the first result of transfer ids, as `lookup_accounts` reads accounts."""
+        operation = _native.lookup_transfers(self._session, copy_batch(ids, ID_DTYPE), replica)
+        return self._create_call(operation, partial(BatchReply, decode_transfer_states))
+
+    def get_summary(self, *, replica: int | None = None) -> Call[Summary]:
+        """Read the ledger's totals and counters."""
+        return self._create_call(_native.get_summary(self._session, replica), Summary._make)
+
+
+class LedgerClient(Session[AsyncLedgerClient]):
+    """The blocking client of the ledger."""
+
+    _async_class = AsyncLedgerClient
+
+    create_accounts = make_blocking(AsyncLedgerClient.create_accounts)
+    create_transfers = make_blocking(AsyncLedgerClient.create_transfers)
+    lookup_accounts = make_blocking(AsyncLedgerClient.lookup_accounts)
+    lookup_transfers = make_blocking(AsyncLedgerClient.lookup_transfers)
+    get_summary = make_blocking(AsyncLedgerClient.get_summary)

@@ -1,0 +1,82 @@
+"""The ledger's records in buffers. Each `_DTYPE` is an argument for `numpy.dtype`.
+
+numpy has no 128-bit integers, so such a field is two: `_low` and `_high`. With one array field of
+two items, assigning a number would silently set both halves.
+"""
+
+import functools
+import re
+from collections.abc import Iterable
+from typing import Any, TypeAlias
+
+from .. import _native
+from ..buffers import Buffer
+
+Layout: TypeAlias = list[tuple[str, str]]
+
+
+def _split_fields(*names: str) -> Layout:
+    return [(f"{name}_{half}", "<u8") for name in names for half in ("low", "high")]
+
+
+_COMMON_FIELDS: Layout = [("ledger", "<u4"), ("code", "<u2"), ("flags", "<u2")]
+
+ID_DTYPE: Layout = _split_fields("id")
+ACCOUNT_DTYPE: Layout = [*ID_DTYPE, *_COMMON_FIELDS, ("reserved", "<u8")]
+TRANSFER_DTYPE: Layout = [
+    *_split_fields("id", "debit_account_id", "credit_account_id"),
+    ("amount", "<u8"),
+    *_COMMON_FIELDS,
+]
+ACCOUNT_STATE_DTYPE: Layout = [*ACCOUNT_DTYPE, *_split_fields("debits", "credits")]
+TRANSFER_STATE_DTYPE: Layout = [
+    ("op", "<u8"),
+    ("item_index", "<u4"),
+    ("presence", "<u1"),
+    ("result", "<u1"),
+    ("reserved", "<u2"),
+]
+
+# The little-endian unsigned types in a buffer's format string. "L" has 4 bytes after "<" or "=".
+_TYPES = {"B": "<u1", "H": "<u2", "I": "<u4", "L": "<u8", "Q": "<u8"}
+
+
+@functools.lru_cache(maxsize=32)
+def _parse_format(text: str) -> tuple[Layout, int]:
+    """Return the fields of a structure's format, and the sum of their sizes."""
+    fields = re.findall(r"[<=@]?([^:]+):([^:]+):", text.removeprefix("T{"))
+    layout = [(name, _TYPES.get(code, "unsupported0")) for code, name in fields]
+    return layout, sum(int(type_name[-1]) for _, type_name in layout)
+
+
+def _check_layout(view: memoryview, layout: Layout) -> None:
+    """Refuse typed buffers of other records, whose bytes could pass for valid ones."""
+    if view.format != "B" and _parse_format(view.format) != (layout, view.itemsize):
+        raise TypeError(
+            f"the buffer has the format {view.format!r} with {view.itemsize} bytes per item, "
+            f"expected bytes or the numpy dtype {layout}"
+        )
+
+
+def copy_batch(batch: Iterable[Any] | Buffer, layout: Layout) -> bytes | list[Any]:
+    """Return the content of a buffer of `layout`, or else the items of an iterable."""
+    if isinstance(batch, list):
+        return batch
+    try:
+        view = memoryview(batch)  # type: ignore[arg-type]
+    except TypeError:
+        return list(batch)  # type: ignore[arg-type]
+    _check_layout(view, layout)
+    return view.tobytes()
+
+
+def assign_transfer_ids(transfers: Buffer) -> None:
+    """Write a new id into each transfer of a writable, contiguous buffer."""
+    view = memoryview(transfers)
+    _check_layout(view, TRANSFER_DTYPE)
+    if view.nbytes % 64:
+        raise ValueError(f"the buffer has {view.nbytes} bytes, expected a multiple of 64")
+    if view.nbytes:
+        words = view.cast("B").cast("Q")
+        ids = memoryview(_native.generate_transfer_ids(view.nbytes // 64)).cast("Q")
+        words[0::8], words[1::8] = ids[0::2], ids[1::2]

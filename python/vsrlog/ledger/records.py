@@ -1,0 +1,124 @@
+"""The ledger's records and results as Python objects. Ids and totals are 128-bit integers."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from .. import _native
+
+DEBITS_MUST_NOT_EXCEED_CREDITS = 1
+"""The flag of an account that cannot be overdrawn."""
+
+LINKED = 1
+"""The flag of a transfer that succeeds or fails together with the next one in its batch."""
+
+
+class Account(NamedTuple):
+    """The immutable fields of an account."""
+
+    id: int
+    """Chosen by the user. Not zero."""
+    ledger: int
+    """The currency. Money moves only between accounts of one ledger."""
+    code: int = 0
+    """Free for the user."""
+    flags: int = 0
+
+
+class Transfer(NamedTuple):
+    """A movement of money between two accounts."""
+
+    id: int
+    """A UUIDv7 or ULID, such as `generate_transfer_id` returns. An id takes effect at most once."""
+    debit_account_id: int
+    """The account that pays."""
+    credit_account_id: int
+    """The account that receives."""
+    amount: int
+    ledger: int
+    code: int = 0
+    """Free for the user."""
+    flags: int = 0
+
+
+class AccountResult(IntEnum):
+    """The result of creating one account."""
+
+    OK = 0
+    ID_MUST_NOT_BE_ZERO = 1
+    RESERVED_FIELD = 2
+    EXISTS = 3
+    EXISTS_WITH_DIFFERENT_FIELDS = 4
+    ACCOUNT_LIMIT_REACHED = 5
+
+
+class TransferResult(IntEnum):
+    """The result of one transfer."""
+
+    OK = 0
+    ID_OUT_OF_WINDOW = 1
+    ID_ALREADY_FAILED = 2
+    EXISTS = 3
+    EXISTS_WITH_DIFFERENT_FIELDS = 4
+    RESERVED_FLAG = 5
+    ACCOUNTS_MUST_BE_DIFFERENT = 6
+    AMOUNT_MUST_NOT_BE_ZERO = 7
+    DEBIT_ACCOUNT_NOT_FOUND = 8
+    CREDIT_ACCOUNT_NOT_FOUND = 9
+    LEDGER_MISMATCH = 10
+    OVERFLOW = 11
+    EXCEEDS_CREDITS = 12
+
+
+class AccountState(NamedTuple):
+    """An account and its totals."""
+
+    id: int
+    ledger: int
+    code: int
+    flags: int
+    debits: int
+    """The sum of the amounts that the account has paid."""
+    credits: int
+    """The sum of the amounts that the account has received."""
+
+    @property
+    def balance(self) -> int:
+        """`credits` minus `debits`."""
+        return self.credits - self.debits
+
+
+class Presence(IntEnum):
+    """What the ledger knows of a transfer id."""
+
+    NOT_FOUND = 0
+    FOUND = 1
+    BELOW_WINDOW = 2
+    """The id is older than the id window, so the ledger cannot tell."""
+
+
+class TransferState(NamedTuple):
+    """The decision on a transfer id. Unless it is `FOUND`, the other fields are None."""
+
+    presence: Presence
+    op: int | None = None
+    item_index: int | None = None
+    result: TransferResult | None = None
+    """The first result."""
+
+
+class Summary(NamedTuple):
+    """Counters of the whole ledger at `op`."""
+
+    op: int
+    total_debits: int
+    total_credits: int
+    account_count: int
+    transfer_count: int
+    ok_transfer_count: int
+    balance_digest: int
+    """A digest of the ids and totals of all accounts."""
+
+
+def generate_transfer_id() -> int:
+    """Return a new transfer id: a UUIDv7 with the current time."""
+    return int.from_bytes(_native.generate_transfer_ids(1), "little")

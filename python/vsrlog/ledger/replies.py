@@ -1,0 +1,79 @@
+"""Replies to batches. They hold bytes, and create objects only when `results` is used."""
+
+import functools
+import struct
+from collections.abc import Callable, Iterable
+from typing import Generic, TypeVar
+
+from .records import AccountResult, AccountState, Presence, TransferResult, TransferState
+
+T = TypeVar("T")
+
+
+class BatchReply(Generic[T]):
+    """One result for each item of a batch, in the same order."""
+
+    def __init__(
+        self, decode_results: Callable[[bytes], Iterable[T]], row: tuple[int, int, int, bytes]
+    ) -> None:
+        self._decode_results = decode_results
+        self.op = row[0]
+        """The op of a write. For a read, the op whose state it shows."""
+        self.timestamp_ns = row[1]
+        """The log time of the latest write up to `op`, in Unix nanoseconds."""
+        self.first_item_index = row[2]
+        """The index of a write's first item in its op, which concurrent calls can share."""
+        self.data = row[3]
+        """The results for `numpy.frombuffer`: a code per byte, or a `_STATE_DTYPE` for a lookup."""
+
+    @functools.cached_property
+    def results(self) -> list[T]:
+        """The results as objects."""
+        return list(self._decode_results(self.data))
+
+    def __repr__(self) -> str:
+        results = self.results
+        text = repr(results) if len(results) <= 8 else f"<{len(results)} items>"
+        return f"{type(self).__name__}(op={self.op}, results={text})"
+
+
+class WriteReply(BatchReply[T]):
+    """The reply to `create_accounts` or `create_transfers`."""
+
+    @property
+    def failures(self) -> dict[int, T]:
+        """The results other than `OK`, by index in the batch."""
+        if self.data.count(0) == len(self.data):
+            return {}
+        return {index: result for index, result in enumerate(self.results) if result}
+
+
+# Indexing is ten times as fast as calling an enum class.
+_ACCOUNT_RESULTS = {result.value: result for result in AccountResult}
+TRANSFER_RESULTS = {result.value: result for result in TransferResult}
+_ABSENT_STATES = {presence.value: TransferState(presence) for presence in Presence}
+
+
+def decode_account_results(data: bytes) -> Iterable[AccountResult]:
+    return map(_ACCOUNT_RESULTS.__getitem__, data)
+
+
+def decode_transfer_results(data: bytes) -> Iterable[TransferResult]:
+    return map(TRANSFER_RESULTS.__getitem__, data)
+
+
+def decode_account_states(data: bytes) -> Iterable[AccountState | None]:
+    for fields in struct.iter_unpack("<QQIHH8xQQQQ", data):
+        id_low, id_high, ledger, code, flags, debits, debits_high, credits, credits_high = fields
+        account_id = id_high << 64 | id_low
+        debits, credits = debits_high << 64 | debits, credits_high << 64 | credits
+        yield AccountState(account_id, ledger, code, flags, debits, credits) if account_id else None
+
+
+def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
+    found = Presence.FOUND
+    for op, item_index, presence, result in struct.iter_unpack("<QIBB2x", data):
+        if presence == found:
+            yield TransferState(found, op, item_index, TRANSFER_RESULTS[result])
+        else:
+            yield _ABSENT_STATES[presence]

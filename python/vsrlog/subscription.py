@@ -1,0 +1,143 @@
+"""Ordered streams of committed items, which continue across failovers with no gap or duplicate.
+
+An exception can interrupt a fetch after the native subscription has advanced, so the position of
+record is the one kept here. After any exception, the next fetch subscribes again from it.
+"""
+
+import contextlib
+import functools
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import Any, Generic, NamedTuple, Self, TypeVar
+
+from . import _native
+from .call import Call
+
+
+class Position(NamedTuple):
+    """The position of a record. Positions increase along the log, but are not consecutive."""
+
+    op: int
+    """The op that holds the record."""
+    item_index: int = 0
+    """The index among the records of that op."""
+
+
+class Record(NamedTuple):
+    """A committed record of a plain log, or a committed request."""
+
+    op: int
+    item_index: int
+    timestamp_ns: int
+    """The time at which the primary ordered the op, in Unix nanoseconds."""
+    body: bytes
+
+    @property
+    def position(self) -> Position:
+        """`op` and `item_index`."""
+        return Position(self.op, self.item_index)
+
+
+# The first two fields of an item are its position.
+T = TypeVar("T", bound=tuple[Any, ...])
+
+# Three times as fast as `Record._make`, which is written in Python.
+convert_record: Callable[[Any], Record] = functools.partial(tuple.__new__, Record)  # type: ignore[assignment]
+
+
+class AsyncSubscription(Generic[T]):
+    """An endless asynchronous iterator for one consumer. An error or a cancellation loses nothing."""
+
+    def __init__(
+        self,
+        subscribe: Callable[[int, int], _native.Subscription],
+        start: int | Position,
+        convert_row: Callable[[Any], T],
+        owner: object,
+    ) -> None:
+        self._subscribe = subscribe
+        self._position = start if isinstance(start, tuple) else (start, 0)
+        self._convert_row = convert_row
+        self._owner = owner
+        self._source: _native.Subscription | None = subscribe(*self._position)
+        self._buffer: deque[T] = deque()
+        self._lock = threading.Lock()
+
+    @property
+    def position(self) -> Position:
+        """The position from which a new subscription would return the same items."""
+        return Position(*self._position)
+
+    async def next_batch(self) -> list[T]:
+        """Wait for the next item, and return it with all that were fetched together with it."""
+        await self._fill_buffer()
+        return self._take_buffer()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> T:
+        if not self._buffer:
+            await self._fill_buffer()
+        return self._take_item()
+
+    async def _fill_buffer(self) -> None:
+        while not self._buffer:
+            with self._start_fetch() as call:
+                await call
+
+    @contextlib.contextmanager
+    def _start_fetch(self) -> Iterator[Call[None]]:
+        if not self._lock.acquire(blocking=False):
+            raise RuntimeError("another thread or task is waiting for this subscription")
+        try:
+            source, self._source = self._source, None
+            source = source or self._subscribe(*self._position)
+            yield Call(source.fetch_batch(), self._store_rows, self._owner)
+            self._source = source
+        finally:
+            self._lock.release()
+
+    def _store_rows(self, rows: list[Any]) -> None:
+        self._buffer = deque(map(self._convert_row, rows))
+
+    def _take_item(self) -> T:
+        item = self._buffer.popleft()
+        self._position = (item[0], item[1] + 1)
+        return item
+
+    def _take_buffer(self) -> list[T]:
+        items, self._buffer = list(self._buffer), deque()
+        self._position = (items[-1][0], items[-1][1] + 1)
+        return items
+
+
+class Subscription(Generic[T]):
+    """An endless blocking iterator for one consumer. An error or an interrupted wait loses nothing."""
+
+    def __init__(self, nonblocking: AsyncSubscription[T]) -> None:
+        self._inner = nonblocking
+
+    @property
+    def position(self) -> Position:
+        """The position from which a new subscription would return the same items."""
+        return self._inner.position
+
+    def next_batch(self) -> list[T]:
+        """Wait for the next item, and return it with all that were fetched together with it."""
+        self._fill_buffer()
+        return self._inner._take_buffer()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> T:
+        if not self._inner._buffer:
+            self._fill_buffer()
+        return self._inner._take_item()
+
+    def _fill_buffer(self) -> None:
+        while not self._inner._buffer:
+            with self._inner._start_fetch() as call:
+                call.wait()
