@@ -1,0 +1,194 @@
+"""The GIL, signals, cancellation, fork and interpreter exit."""
+
+import asyncio
+import gc
+import os
+import signal
+import sys
+import threading
+
+import pytest
+from clusters import wait_until
+
+from vsrlog import CallCancelledError, Client, LogClient
+
+
+def run_while_blocked(action):
+    """Start a thread that calls `action` once this thread is inside `Call.wait`."""
+    thread_id = threading.get_ident()
+
+    def is_blocked():
+        frame = sys._current_frames()[thread_id]
+        return frame.f_code.co_qualname == "Call.wait" and frame.f_locals["self"]._lock.locked()
+
+    thread = threading.Thread(target=lambda: wait_until("the call blocks", is_blocked) and action())
+    thread.start()
+    return thread
+
+
+def test_blocked_call_releases_the_gil(log_cluster, log):
+    log_cluster.pause_replicas()
+    thread = run_while_blocked(log_cluster.resume_replicas)
+    assert log.append(b"record").op > 0
+    thread.join()
+
+
+def test_ctrl_c_interrupts_a_call_and_leaves_the_client_usable(log_cluster, log):
+    log_cluster.pause_replicas()
+    call = log.nonblocking.append(b"interrupted")
+    thread = run_while_blocked(lambda: os.kill(os.getpid(), signal.SIGINT))
+    with pytest.raises(KeyboardInterrupt):
+        call.wait()
+    thread.join()
+    log_cluster.resume_replicas()
+    with pytest.raises(CallCancelledError) as error:
+        call.wait()
+    assert error.value.may_have_executed
+    assert next(log.subscribe(log.append(b"next"))).body == b"next"
+
+
+def test_ctrl_c_interrupts_an_idle_subscription_and_loses_nothing(log):
+    subscription = log.subscribe(log.append(b"first"))
+    assert next(subscription).body == b"first"
+    thread = run_while_blocked(lambda: os.kill(os.getpid(), signal.SIGINT))
+    with pytest.raises(KeyboardInterrupt):
+        next(subscription)
+    thread.join()
+    log.append(b"second")
+    assert next(subscription).body == b"second"
+
+
+def test_exception_after_a_fetch_loses_nothing(log, monkeypatch):
+    subscription = log.subscribe(log.append(b"first"))
+
+    def raise_interrupt(_rows):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(subscription._inner, "_store_rows", raise_interrupt)
+        next(subscription)
+    log.append(b"second")
+    assert next(subscription).body == b"first"
+
+
+def test_cancelled_tasks_leave_the_client_usable(log_cluster, log):
+    async def cancel_calls(log):
+        log_cluster.pause_replicas()
+        started = asyncio.create_task(log.append(b"started"))
+        await asyncio.sleep(0)
+        unstarted = asyncio.create_task(log.append(b"unstarted"))
+        for task in (unstarted, started):
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(log.append(b"late"), 0.01)
+        log_cluster.resume_replicas()
+        return await log.append(b"next")
+
+    position = asyncio.run(cancel_calls(log.nonblocking))
+    assert next(log.subscribe(position)).body == b"next"
+
+
+def test_subscription_that_is_cancelled_at_every_step_loses_nothing(log):
+    async def receive_records(log):
+        subscription, bodies = log.subscribe(1), []
+        for number in range(100):
+            call, task = log.append(b"%d" % number), asyncio.ensure_future(anext(subscription))
+            await asyncio.wait([task], timeout=number % 4 / 1000)
+            task.cancel()
+            await asyncio.wait([task])
+            bodies += [] if task.cancelled() else [task.result().body]
+            await call
+        while len(bodies) < 100:
+            bodies += [record.body for record in await subscription.next_batch()]
+        return bodies
+
+    assert asyncio.run(receive_records(log.nonblocking)) == [b"%d" % n for n in range(100)]
+
+
+def test_second_concurrent_waiter_is_refused(log_cluster, log):
+    async def wait_twice(log):
+        log_cluster.pause_replicas()
+        call, subscription = log.append(b"record"), log.subscribe(1)
+        tasks = [asyncio.ensure_future(call), asyncio.ensure_future(anext(subscription))]
+        await asyncio.sleep(0)
+        for awaitable in (call, anext(subscription)):
+            with pytest.raises(RuntimeError, match="another thread or task"):
+                await awaitable
+        log_cluster.resume_replicas()
+        position, record = await asyncio.gather(*tasks)
+        assert position == record.position == await call
+
+    asyncio.run(wait_twice(log.nonblocking))
+
+
+def test_event_loops_and_clients_release_their_descriptors_and_threads(log_cluster):
+    def count_resources():
+        gc.collect()
+        return len(os.listdir("/proc/self/fd")), len(os.listdir("/proc/self/task"))
+
+    async def append_record(log):
+        await log.append(b"record")
+
+    asyncio.run(append_record(log_cluster.connect_client(LogClient).nonblocking))
+    descriptor_count, thread_count = count_resources()
+    for _ in range(10):
+        asyncio.run(append_record(log_cluster.connect_client(LogClient).nonblocking))
+
+    def are_released():
+        counts = count_resources()
+        return counts[0] <= descriptor_count and counts[1] <= thread_count
+
+    wait_until("the resources are released", are_released)
+
+
+def test_forked_children_get_their_own_sessions_and_leave_the_parent_alone(log_cluster, log):
+    log_cluster.run_script("""
+        import os, sys
+
+        def expect_fork_error(function):
+            try:
+                function()
+            except vsrlog.ForkError:
+                return
+            raise AssertionError(function)
+
+        with connect(vsrlog.LogClient) as log:
+            call, subscription = log.nonblocking.append(b"parent"), log.subscribe(1)
+            children = []
+            for index in range(4):
+                children.append(os.fork())
+                if children[-1] == 0:
+                    expect_fork_error(lambda: log.append(b"wrong"))
+                    expect_fork_error(call.wait)
+                    expect_fork_error(subscription.next_batch)
+                    own_log = connect(vsrlog.LogClient)
+                    for _ in range(20):
+                        own_log.append(b"child %d" % index)
+                    sys.exit()
+            assert [os.waitpid(child, 0)[1] for child in children] == [0] * 4
+            call.wait()
+            log.append(b"end")
+    """)
+    bodies = list(iter(lambda records=log.subscribe(1): next(records).body, b"end"))
+    assert sorted(bodies) == [*(b"child %d" % (index // 20) for index in range(80)), b"parent"]
+
+
+def test_exit_ends_the_session_while_threads_and_calls_are_active(log_cluster):
+    output = log_cluster.run_script("""
+        import contextlib, threading
+
+        def wait_for_record(subscription):
+            while True:
+                with contextlib.suppress(vsrlog.ClosedError):
+                    next(subscription)
+
+        log = connect(vsrlog.LogClient)
+        op = log.append(b"record").op
+        for _ in range(4):
+            threading.Thread(target=wait_for_record, args=[log.subscribe(op + 1)], daemon=True).start()
+        print(op)
+    """)
+    with log_cluster.connect_client(Client) as client:
+        wait_until("the session ends", lambda: client.get_status(0)["commit"] > int(output))

@@ -1,0 +1,99 @@
+"""Appends and subscriptions."""
+
+import asyncio
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from vsrlog import AsyncLogClient, InvalidRequestError, LogClient, Position, TrimmedError
+
+
+def take_bodies(subscription, count):
+    return [record.body for record in itertools.islice(subscription, count)]
+
+
+def test_records_of_any_buffer_type_come_back_at_their_positions(log):
+    first = log.append(b"")
+    batch = log.append_batch(iter([bytearray(b"a"), np.arange(4, dtype="u1")[::2], b"c"]))
+    last = log.append(bytes(log.max_record_bytes))
+    records = list(itertools.islice(log.subscribe(first), 5))
+    expected = [b"", b"a", b"\0\2", b"c", bytes(log.max_record_bytes)]
+    assert [record.body for record in records] == expected
+    positions = [first, *(Position(batch.op, index) for index in range(3)), last]
+    assert [record.position for record in records] == positions
+    assert 0 < records[0].timestamp_ns <= records[-1].timestamp_ns
+    assert log.get_bounds().last_op == last.op
+
+
+def test_subscription_resumes_from_its_position_inside_a_batch(log):
+    log.append_batch([b"a", b"b", b"c", b"d"])
+    subscription = log.subscribe(1)
+    assert take_bodies(subscription, 2) == [b"a", b"b"]
+    assert take_bodies(log.subscribe(subscription.position, replica=0), 2) == [b"c", b"d"]
+    assert [record.body for record in subscription.next_batch()] == [b"c", b"d"]
+    log.append(b"e")
+    assert next(log.subscribe(subscription.position)).body == next(subscription).body == b"e"
+
+
+def test_bad_records_append_nothing(log):
+    with pytest.raises(InvalidRequestError) as error:
+        log.append(bytes(log.max_record_bytes + 1))
+    assert not error.value.may_have_executed
+    for call in [lambda: log.append("text"), lambda: log.append_batch(b"not a list")]:
+        with pytest.raises(TypeError):
+            call()
+    with pytest.raises(TypeError):
+        log.append_batch([b"valid", 1])
+    assert log.get_bounds().last_op == 0
+
+
+def test_trimmed_position_names_the_first_available_op(log):
+    first, second = log.append(b"first"), log.append(b"second")
+    log.trim(second.op)
+    with pytest.raises(TrimmedError) as error:
+        next(log.subscribe(first))
+    assert error.value.first_op == log.get_bounds().first_op == second.op
+    assert next(log.subscribe(error.value.first_op)).body == b"second"
+
+    log.set_retention(max_bytes=1 << 30, max_age=3600.5)
+    assert log.get_bounds()[3:] == (1 << 30, 3600.5)
+
+
+def test_threads_share_a_client(log):
+    bodies = [b"%d" % number for number in range(400)]
+    with ThreadPoolExecutor(8) as executor:
+        positions = list(executor.map(log.append, bodies))
+    records = itertools.islice(log.subscribe(1), len(bodies))
+    assert {record.position: record.body for record in records} == dict(
+        zip(positions, bodies, strict=True)
+    )
+
+
+def test_subscription_has_no_gap_or_duplicate_while_each_replica_is_killed(create_cluster):
+    cluster = create_cluster("vsrlog", 3).start_replicas()
+    bodies = [b"%d" % number for number in range(3000)]
+
+    async def consume_records(log):
+        received = []
+        async for record in log.subscribe(1):
+            if record.body == b"end":
+                return received
+            received.append(record.body)
+
+    async def produce_and_consume():
+        async with await cluster.connect_client(AsyncLogClient) as log:
+            consumer = asyncio.create_task(consume_records(log))
+            for replica in range(3):
+                calls = [log.append(body) for body in bodies[replica * 1000 :][:1000]]
+                await calls[500]
+                cluster.kill_replica(replica)
+                await asyncio.gather(*calls)
+                await asyncio.to_thread(cluster.start_replicas)
+            await log.append(b"end")
+            return await consumer
+
+    assert asyncio.run(produce_and_consume()) == bodies
+    with cluster.connect_client(LogClient) as log:
+        assert take_bodies(log.subscribe(1, replica=2), len(bodies)) == bodies
