@@ -39,7 +39,8 @@ fn extract_batch<T: FromBytes>(
     }
     let extract_indexed = |(index, item): (usize, Bound<'_, PyAny>)| {
         extract_item(&item).inspect_err(|error| {
-            let _ = error.add_note(batch.py(), format!("in item {index} of the batch: {item:?}"));
+            let note = format!("in item {index} of the batch: {item:?}");
+            let _ = error.value(batch.py()).call_method1("add_note", (note,));
         })
     };
     batch.cast::<PyList>()?.iter().enumerate().map(extract_indexed).collect()

@@ -171,7 +171,8 @@ def test_forked_children_get_their_own_sessions_and_leave_the_parent_alone(log_c
             call.wait()
             log.append(b"end")
     """)
-    bodies = list(iter(lambda records=log.subscribe(1): next(records).body, b"end"))
+    records = log.subscribe(1)
+    bodies = list(iter(lambda: next(records).body, b"end"))
     assert sorted(bodies) == [*(b"child %d" % (index // 20) for index in range(80)), b"parent"]
 
 
@@ -187,7 +188,8 @@ def test_exit_ends_the_session_while_threads_and_calls_are_active(log_cluster):
         log = connect(vsrlog.LogClient)
         op = log.append(b"record").op
         for _ in range(4):
-            threading.Thread(target=wait_for_record, args=[log.subscribe(op + 1)], daemon=True).start()
+            arguments = [log.subscribe(op + 1)]
+            threading.Thread(target=wait_for_record, args=arguments, daemon=True).start()
         print(op)
     """)
     with log_cluster.connect_client(Client) as client:

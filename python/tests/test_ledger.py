@@ -31,7 +31,9 @@ from vsrlog.ledger import (
 
 
 def create_transfer(amount, debit_account_id=1, credit_account_id=2, flags=0):
-    return Transfer(generate_transfer_id(), debit_account_id, credit_account_id, amount, 1, 0, flags)
+    return Transfer(
+        generate_transfer_id(), debit_account_id, credit_account_id, amount, 1, 0, flags
+    )
 
 
 def create_array(count):
@@ -47,7 +49,9 @@ def get_balance(ledger, account_id=2, **options):
 
 
 def test_result_enums_match_the_ledger():
-    for enum, names in zip((AccountResult, TransferResult), _native.list_result_names(), strict=True):
+    for enum, names in zip(
+        (AccountResult, TransferResult), _native.list_result_names(), strict=True
+    ):
         assert {result.value: result.name.lower() for result in enum} == names
 
 

@@ -28,7 +28,7 @@ class AsyncLogClient(AsyncSession):
 
     @property
     def max_record_bytes(self) -> int:
-        """The size limit of a record. In a batch, each record after the first takes 4 more bytes."""
+        """The size limit of a record. In a batch, each further record takes 4 more bytes."""
         return _native.get_max_record_bytes(self._session)
 
     def append(self, record: Buffer) -> Call[Position]:
@@ -78,7 +78,7 @@ class LogClient(Session[AsyncLogClient]):
 
     @property
     def max_record_bytes(self) -> int:
-        """The size limit of a record. In a batch, each record after the first takes 4 more bytes."""
+        """The size limit of a record. In a batch, each further record takes 4 more bytes."""
         return self.nonblocking.max_record_bytes
 
     def subscribe(

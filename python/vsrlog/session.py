@@ -31,7 +31,7 @@ def _close_session(session: _native.Session) -> None:
 
 
 class _SessionOwner:
-    """Closes a session when nothing uses it, or at exit. Otherwise it would stay until it expires."""
+    """Closes a session when nothing uses it, or at exit. Otherwise it stays until it expires."""
 
     def __init__(self, session: _native.Session) -> None:
         weakref.finalize(self, _close_session, session)

@@ -43,11 +43,11 @@ class Record(NamedTuple):
 T = TypeVar("T", bound=tuple[Any, ...])
 
 # Three times as fast as `Record._make`, which is written in Python.
-convert_record: Callable[[Any], Record] = functools.partial(tuple.__new__, Record)  # type: ignore[assignment]
+convert_record: Callable[[Any], Record] = functools.partial(tuple.__new__, Record)
 
 
 class AsyncSubscription(Generic[T]):
-    """An endless asynchronous iterator for one consumer. An error or a cancellation loses nothing."""
+    """An endless iterator for one consumer. An error or a cancellation loses nothing."""
 
     def __init__(
         self,
@@ -114,7 +114,7 @@ class AsyncSubscription(Generic[T]):
 
 
 class Subscription(Generic[T]):
-    """An endless blocking iterator for one consumer. An error or an interrupted wait loses nothing."""
+    """An endless iterator for one consumer. An error or an interrupted wait loses nothing."""
 
     def __init__(self, nonblocking: AsyncSubscription[T]) -> None:
         self._inner = nonblocking

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from typing import Any, TypeAlias
 
 from .. import _native
-from ..buffers import Buffer
+from ..buffers import Buffer, get_view
 
 Layout: TypeAlias = list[tuple[str, str]]
 
@@ -63,7 +63,7 @@ def copy_batch(batch: Iterable[Any] | Buffer, layout: Layout) -> bytes | list[An
     if isinstance(batch, list):
         return batch
     try:
-        view = memoryview(batch)  # type: ignore[arg-type]
+        view = get_view(batch)
     except TypeError:
         return list(batch)  # type: ignore[arg-type]
     _check_layout(view, layout)
@@ -72,7 +72,7 @@ def copy_batch(batch: Iterable[Any] | Buffer, layout: Layout) -> bytes | list[An
 
 def assign_transfer_ids(transfers: Buffer) -> None:
     """Write a new id into each transfer of a writable, contiguous buffer."""
-    view = memoryview(transfers)
+    view = get_view(transfers)
     _check_layout(view, TRANSFER_DTYPE)
     if view.nbytes % 64:
         raise ValueError(f"the buffer has {view.nbytes} bytes, expected a multiple of 64")
