@@ -53,6 +53,7 @@ impl Fixture {
     fn create_bench_command(&self, scenario: &Path) -> Command {
         let mut command = self.create_command("bench");
         command.arg(scenario).arg("--json").arg(self.get_path("report.json"));
+        command.arg("--svg").arg(self.get_path("plot.svg"));
         command
     }
 
@@ -133,6 +134,13 @@ fn run_with_arguments(
     assert_eq!(report["verified"], true);
     assert_eq!(report["scaled"]["max_accounts"], 5000);
     assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);
+    let plot = std::fs::read_to_string(fixture.get_path("plot.svg")).unwrap();
+    for fault in report["faults"].as_array().unwrap() {
+        assert!(plot.contains(&format!("\n{}", fault["kind"].as_str().unwrap())), "{fault}");
+    }
+    assert!(get_count(&report, "/processors/core_count") > 0);
+    let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
+    assert!(replica_cores.len() == 6 && replica_cores.iter().any(|cores| cores != 0.0));
     assert!(get_count(&report, "/coverage/accepted_transfers") > 0);
     assert!(
         get_count(&report, "/coverage/accepted_transfers")
@@ -279,6 +287,19 @@ fn missed_expectation_fails_a_verified_run() {
         "{text}"
     );
     assert_eq!(fixture.read_report()["verified"], true);
+}
+
+#[test]
+fn sweep_reports_and_plots_one_run_for_each_rate() {
+    let fixture = Fixture::new();
+    let load = format!("{SMALL_LOAD}batch_sizes = [[10, 10, 1]]");
+    let scenario = fixture.write_scenario(&format!("warmup_s = 0\nduration_s = 1\n{load}"));
+    fixture.run_to_exit(fixture.create_bench_command(&scenario).arg("--sweep=500,5000"), 0);
+    let reports = fixture.read_report();
+    let counts = ["/0", "/1"].map(|run| get_count(&reports, &format!("{run}/coverage/transfers")));
+    assert!(counts[0] < 1000 && counts[1] > 4000, "{counts:?}");
+    let plot = std::fs::read_to_string(fixture.get_path("plot.svg")).unwrap();
+    assert!(plot.contains("latency against throughput"));
 }
 
 #[test]

@@ -11,6 +11,7 @@ pub mod launcher;
 mod load;
 mod metrics;
 mod monitor;
+pub mod plot;
 mod processors;
 pub mod records;
 pub mod report;

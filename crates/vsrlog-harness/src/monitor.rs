@@ -10,7 +10,6 @@ use vsrlog::{Client, ReplicaId, ReplicaStatus};
 use vsrlog_core::message::{Role, Standing};
 
 use crate::metrics::{CheckpointCounters, StatusSample};
-use crate::scenario::REPLICA_COUNT;
 
 /// The pause between two queries to one replica, and so the resolution of `catch_up_s`.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,19 +19,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A wait fails after this long even if the replicas keep working.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
 
-#[derive(Default)]
 struct State {
     /// `None` for a replica whose last query failed.
-    latest: [Option<ReplicaStatus>; REPLICA_COUNT],
+    latest: Vec<Option<ReplicaStatus>>,
     /// When the last completed query to each replica began.
-    query_times: [Option<Instant>; REPLICA_COUNT],
+    query_times: Vec<Option<Instant>>,
     highest_commit: u64,
     /// Samples are kept once this is set. Those from before it get the time zero.
     origin: Option<Instant>,
-    samples: [Vec<StatusSample>; REPLICA_COUNT],
+    samples: Vec<Vec<StatusSample>>,
 }
 
-#[derive(Default)]
 pub(crate) struct Monitor {
     state: Mutex<State>,
 }
@@ -48,10 +45,17 @@ fn has_started_view(status: &ReplicaStatus) -> bool {
 
 impl Monitor {
     /// Starts one task per replica. They run until the returned set is dropped.
-    pub(crate) fn start_polling(client: &Client) -> (Arc<Self>, JoinSet<()>) {
-        let monitor = Arc::new(Self::default());
+    pub(crate) fn start_polling(client: &Client, replica_count: usize) -> (Arc<Self>, JoinSet<()>) {
+        let state = State {
+            latest: vec![None; replica_count],
+            query_times: vec![None; replica_count],
+            highest_commit: 0,
+            origin: None,
+            samples: vec![Vec::new(); replica_count],
+        };
+        let monitor = Arc::new(Self { state: Mutex::new(state) });
         let mut tasks = JoinSet::new();
-        for replica in 0..REPLICA_COUNT {
+        for replica in 0..replica_count {
             let (monitor, client) = (Arc::clone(&monitor), client.with_timeout(QUERY_TIMEOUT));
             tasks.spawn(async move {
                 loop {
@@ -75,8 +79,8 @@ impl Monitor {
         }
     }
 
-    pub(crate) fn take_samples(&self) -> [Vec<StatusSample>; REPLICA_COUNT] {
-        std::mem::take(&mut self.lock_state().samples)
+    pub(crate) fn take_samples(&self) -> Vec<Vec<StatusSample>> {
+        self.lock_state().samples.iter_mut().map(std::mem::take).collect()
     }
 
     pub(crate) fn get_latest(&self, replica: usize) -> Option<ReplicaStatus> {

@@ -42,9 +42,9 @@ pub struct Figures {
     /// Checkpoint transfers begun.
     pub checkpoint_transfers: Option<u64>,
     /// The peak resident memory of any replica.
-    pub rss_gib: f64,
+    pub rss_gib: Option<f64>,
     /// The peak size of any data directory.
-    pub disk_gib: f64,
+    pub disk_gib: Option<f64>,
     /// Requests that ended with an error instead of a reply.
     pub failed_requests: u64,
 }
@@ -112,6 +112,8 @@ pub struct Report {
     pub verified: bool,
     /// The limits that reduced the scenario, if any did.
     pub scaled: Option<Scale>,
+    /// Whether the cluster was an existing one, without the emulator and without access to its log.
+    pub existing_cluster: bool,
     /// Whether `[expect]` was ignored.
     pub answers_only: bool,
     /// What went wrong, apart from `[expect]`.
@@ -180,6 +182,7 @@ impl Report {
         for (is_present, note) in [
             (!self.failures.is_empty(), format!("failures: {}", self.failures.len())),
             (!missed_keys.is_empty(), format!("missed: {}", missed_keys.join(", "))),
+            (self.existing_cluster, "existing cluster".to_owned()),
             (self.scaled.is_some(), "scaled down".to_owned()),
             (self.answers_only, "answers only".to_owned()),
         ] {
@@ -226,14 +229,17 @@ impl fmt::Display for Report {
                 catch_up.unwrap_or_default()
             )?;
         }
-        writeln!(
-            formatter,
-            "harness lateness at p99: generator {:.3} ms, emulator {:.3} ms ({} unintended drops)",
-            self.generator_lateness.p99_ms,
-            self.emulator.lateness_p99_us as f64 / 1e3,
-            self.emulator.packets.count_unintended_drops(),
-        )?;
-        writeln!(formatter, "{}", self.processors)?;
+        let generator_ms = self.generator_lateness.p99_ms;
+        write!(formatter, "harness lateness at p99: generator {generator_ms:.3} ms")?;
+        if !self.existing_cluster {
+            write!(
+                formatter,
+                ", emulator {:.3} ms ({} unintended drops)",
+                self.emulator.lateness_p99_us as f64 / 1e3,
+                self.emulator.packets.count_unintended_drops(),
+            )?;
+        }
+        writeln!(formatter, "\n{}", self.processors)?;
         if let Some(Coverage { requests, reads, transfers, accepted_transfers, .. }) = self.coverage
         {
             writeln!(

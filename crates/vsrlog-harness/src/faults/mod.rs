@@ -59,6 +59,23 @@ pub(crate) struct FaultRecord {
     pub(crate) deviation: Option<String>,
 }
 
+impl FaultRecord {
+    /// Returns the record of an occurrence that has just started.
+    pub(crate) fn new(kind: FaultKind, replicas: Vec<usize>, start: Duration) -> Self {
+        Self {
+            kind,
+            replicas,
+            start,
+            end: start,
+            catch_up_starts: Vec::new(),
+            backlog: None,
+            lag_ops: None,
+            has_changed_disk: false,
+            deviation: None,
+        }
+    }
+}
+
 /// The state at the kill of a `kill_with_backlog`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Backlog {
@@ -133,17 +150,10 @@ impl Injector {
             _kill_guard = self.run_until_over(self.wait_for_trimmed_logs()).await;
         }
         let (targets, peers) = self.resolve_targets(fault).await?;
-        let start = self.origin.elapsed();
         let record = FaultRecord {
-            kind: fault.kind,
-            replicas: list_replicas(&targets),
-            start,
-            end: start,
-            catch_up_starts: Vec::new(),
-            backlog: None,
-            lag_ops: None,
             has_changed_disk: fault.disk.is_some(),
             deviation,
+            ..FaultRecord::new(fault.kind, list_replicas(&targets), self.origin.elapsed())
         };
         let mut occurrence = Occurrence { injector: self, id, fault, record };
         if let Some((replicas, _)) = &old_copies {

@@ -31,7 +31,7 @@ pub(crate) use self::threads::ClientThreads;
 use self::threads::PreciseTimer;
 pub(crate) use self::workload::{BatchDescription, Workload};
 use crate::driver::{Driver, DriverError};
-use crate::scenario::{MAX_BATCH_SIZE, REPLICA_COUNT, Scenario};
+use crate::scenario::{MAX_BATCH_SIZE, Scenario};
 
 /// How long before its send time a batch is generated.
 pub(crate) const LOOKAHEAD: Duration = Duration::from_millis(250);
@@ -116,6 +116,7 @@ pub(crate) struct OpenLoop<D> {
     pub(crate) scenario: Arc<Scenario>,
     pub(crate) workload: Arc<Workload>,
     pub(crate) clients: Vec<RecordedClient<D>>,
+    pub(crate) replica_count: usize,
     /// The start of the warm-up. It should be at least [`LOOKAHEAD`] in the future.
     pub(crate) origin: Instant,
     pub(crate) threads: Arc<ClientThreads>,
@@ -241,7 +242,7 @@ impl<D: Driver> OpenLoop<D> {
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
         while ticks.tick().await.into_std() < self.origin + self.scenario.get_load_duration() {
             let client = rng.random_range(0..self.clients.len());
-            let replica = ReplicaId(rng.random_range(0..REPLICA_COUNT as u8));
+            let replica = ReplicaId(rng.random_range(0..self.replica_count as u8));
             let replica = rng.random_bool(0.5).then_some(replica);
             let ids = [(); ACCOUNTS_PER_READ].map(|()| self.workload.draw_account_id(&mut rng));
             let load = Arc::clone(self);

@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
@@ -36,6 +37,7 @@ pub(super) struct Cluster {
     pub(super) direct_config: Config,
     /// The configuration of the clients of each zone.
     pub(super) client_configs: Vec<Config>,
+    peak_disk_bytes: AtomicU64,
     _emulator_group: ProcessGroup,
     _directory: TemporaryDirectory,
 }
@@ -93,6 +95,7 @@ impl Cluster {
             effects: Arc::new(effects),
             direct_config: config,
             client_configs,
+            peak_disk_bytes: AtomicU64::new(0),
             _emulator_group: emulator_group,
             _directory: directory,
         })
@@ -102,10 +105,11 @@ impl Cluster {
         self.direct_config.replicas.iter().map(|replica| replica.data_directory.clone()).collect()
     }
 
-    /// Returns the size of the largest data directory.
-    pub(super) fn get_disk_usage_bytes(&self) -> u64 {
+    /// Returns the largest size of a data directory that any call has seen.
+    pub(super) fn update_peak_disk_bytes(&self) -> u64 {
         let directories = self.list_data_directories();
-        directories.iter().map(|directory| get_disk_usage_bytes(directory)).max().unwrap_or(0)
+        let bytes = directories.iter().map(|path| get_disk_usage_bytes(path)).max().unwrap_or(0);
+        self.peak_disk_bytes.fetch_max(bytes, Ordering::Relaxed).max(bytes)
     }
 }
 

@@ -5,48 +5,36 @@
 //! faults, so that it keeps its schedule under any load, and so that its blocking calls delay no
 //! reply.
 
+mod clients;
 mod cluster;
+mod existing;
 mod extension;
 mod figures;
+mod loading;
 mod progress;
 mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
 use tokio::runtime::Builder;
-use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until, timeout};
-use vsrlog::{Client, ClientOptions, Config, Connector};
+use vsrlog::{Client, Config};
 
+use self::clients::create_connector;
 use self::cluster::Cluster;
 pub use self::cluster::Commands;
-use self::extension::extend_load;
 use self::progress::Progress;
 use self::verification::{Verification, read_final_states};
 use crate::driver::Driver;
-use crate::faults::{FaultRecord, Injector};
 use crate::launcher::{GIB, is_in_memory, watch_termination_signals};
-use crate::load::{
-    BatchDescription, ClientThreads, LOOKAHEAD, OpenLoop, RecordedClient, Recorder, Workload,
-    list_preload_batches, submit_batches,
-};
-use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
-use crate::processors::ProcessorSample;
+use crate::load::{ClientThreads, LOOKAHEAD, OpenLoop, Recorder, Workload};
+use crate::monitor::{Monitor, is_serving};
 use crate::report::Report;
-use crate::scenario::{MAX_BATCH_SIZE, Scale, Scenario};
+use crate::scenario::{Scale, Scenario};
 
 /// A request without a reply for this long fails, and with it the run.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long faults without an end stay active after the load, while requests await replies.
-const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
-const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
 /// A multiple of the number of zones, so that a thread's clients usually share one socket.
 const CLIENT_THREAD_COUNT: usize = 6;
 /// With more clients a request costs twice as much in cache misses, so they get twice the threads.
@@ -59,6 +47,13 @@ pub struct RunOptions {
     /// memory]
     #[arg(long, value_name = "DIRECTORY")]
     pub directory: Option<PathBuf>,
+    /// Use the new, running cluster of this configuration file, and start no process
+    #[arg(
+        long,
+        value_name = "FILE",
+        conflicts_with_all = ["directory", "complete_faults", "wait_for_trimming"]
+    )]
+    pub config: Option<PathBuf>,
     /// Verify the answers, but ignore the scenario's `[expect]` table
     #[arg(long)]
     pub answers_only: bool,
@@ -94,6 +89,7 @@ pub fn run_scenario<D: Driver>(
     let mut report = Report {
         scenario: name.to_owned(),
         scaled: (*scaled != *scenario).then(|| options.scale.clone()),
+        existing_cluster: options.config.is_some(),
         answers_only: options.answers_only,
         ..Report::default()
     };
@@ -110,33 +106,41 @@ pub fn run_scenario<D: Driver>(
     let signal = control_runtime.block_on(async { watch_termination_signals() })?;
 
     let progress = Arc::new(Progress::new());
-    let directory = choose_directory(options, &progress);
-    progress.print_line(&format!("starting 6 replicas in 3 zones under {}", directory.display()));
-    let cluster = Cluster::start(&scaled, commands, &directory)?;
+    let (config, local) = match &options.config {
+        Some(path) => (existing::load_config(path, &scaled)?, None),
+        None => {
+            let directory = choose_directory(options, &progress);
+            let path = directory.display();
+            progress.print_line(&format!("starting 6 replicas in 3 zones under {path}"));
+            let cluster = Cluster::start(&scaled, commands, &directory)?;
+            (cluster.direct_config.clone(), Some(cluster))
+        }
+    };
     let run = Run {
         workload: Arc::new(Workload::new(&scaled)),
         scenario: scaled,
         options: options.clone(),
-        cluster,
+        config,
+        local,
         client_threads,
         create_driver,
         progress,
-        peak_disk_bytes: AtomicU64::new(0),
     };
+    let wait_for_exit = async { Some(run.local.as_ref()?.processes.wait_for_exit().await) };
     let result = control_runtime.block_on(async {
         tokio::select! {
             result = run.run_steps(&mut report) => Some(result),
             () = signal => None,
-            exit = run.cluster.processes.wait_for_exit() => Some(Err(exit.into())),
+            Some(exit) = wait_for_exit => Some(Err(exit.into())),
         }
     });
     run.progress.clear_status();
     control_runtime.shutdown_background();
     report.failures.extend(result.ok_or(Interrupted)?.err().map(|error| format!("{error:#}")));
-    if !report.failures.is_empty() {
-        let replicas = 0..run.cluster.direct_config.replicas.len();
+    if let Some(cluster) = run.local.as_ref().filter(|_| !report.failures.is_empty()) {
+        let replicas = 0..run.config.replicas.len();
         report.replica_logs =
-            replicas.map(|index| run.cluster.processes.read_log_tail(index)).collect();
+            replicas.map(|index| cluster.processes.read_log_tail(index)).collect();
     }
     report.evaluate_expectations(&scenario.expect);
     Ok(report)
@@ -151,35 +155,30 @@ fn choose_directory(options: &RunOptions, progress: &Progress) -> PathBuf {
     directory
 }
 
-fn create_connector(config: &Config) -> anyhow::Result<Connector> {
-    let options = ClientOptions {
-        timeout: REQUEST_TIMEOUT,
-        connect_timeout: REQUEST_TIMEOUT,
-        socket_count: 1,
-        ..ClientOptions::default()
-    };
-    Ok(Connector::new(config, options)?)
-}
-
 struct Run<D> {
     scenario: Arc<Scenario>,
     options: RunOptions,
     workload: Arc<Workload>,
-    cluster: Cluster,
+    /// Has the replicas' own addresses.
+    config: Config,
+    /// The processes of the run, unless the cluster is an existing one.
+    local: Option<Cluster>,
     client_threads: Arc<ClientThreads>,
     create_driver: fn(Client) -> D,
     progress: Arc<Progress>,
-    peak_disk_bytes: AtomicU64,
 }
 
 impl<D: Driver> Run<D> {
     /// Fills in as much of `report` as it can before an error.
     async fn run_steps(&self, report: &mut Report) -> anyhow::Result<()> {
-        let direct_client =
-            create_connector(&self.cluster.direct_config)?.connect_in_background()?;
-        let (monitor, _polling_tasks) = Monitor::start_polling(&direct_client);
+        let replica_count = self.config.replicas.len();
+        self.progress.print_line(&format!("waiting until {replica_count} replicas serve"));
+        let direct_client = create_connector(&self.config)?.connect().await?;
+        let (monitor, _polling_tasks) = Monitor::start_polling(&direct_client, replica_count);
         let is_ready = || monitor.get_all_latest().filter(|all| all.iter().all(is_serving));
         monitor.wait_until("the first view", is_ready).await?;
+        let driver = (self.create_driver)(direct_client);
+        existing::check_ledger_is_empty(&driver).await?;
 
         // The last history is that of the client that loads the accounts.
         let recorder = Recorder::start_thread(self.scenario.load.clients + 1);
@@ -197,29 +196,33 @@ impl<D: Driver> Run<D> {
             scenario: Arc::clone(&self.scenario),
             workload: Arc::clone(&self.workload),
             clients,
+            replica_count,
             origin: Instant::now() + LOOKAHEAD,
             threads: Arc::clone(&self.client_threads),
         });
-        let (faults, extension) =
+        let (mut faults, extension) =
             self.apply_load(&load, &loader, &recorder, &monitor, report).await?;
         let mut recording = recorder.finish_recording();
         report.generator_lateness = recording.lateness.get_percentiles();
 
         self.progress.print_line("waiting until all replicas have applied the same log");
-        let driver = (self.create_driver)(direct_client.clone());
         let states =
             read_final_states(&monitor, &driver, &self.workload, &recording.histories).await;
-        report.figures.rss_gib = self.cluster.processes.get_peak_rss_bytes() as f64 / GIB;
-        report.figures.disk_gib = self.update_peak_disk_bytes() as f64 / GIB;
-        self.cluster.processes.shut_down();
-        let timings = std::mem::take(&mut recording.timings);
         let samples = monitor.take_samples();
+        if let Some(cluster) = &self.local {
+            report.figures.rss_gib = Some(cluster.processes.get_peak_rss_bytes() as f64 / GIB);
+            report.figures.disk_gib = Some(cluster.update_peak_disk_bytes() as f64 / GIB);
+            cluster.processes.shut_down();
+        } else {
+            faults = existing::list_restarts(&samples);
+        }
+        let timings = std::mem::take(&mut recording.timings);
         figures::fill_report(report, &self.scenario, timings, &samples, &faults, extension);
         if let Some(error) = recording.first_error {
             let count = report.figures.failed_requests;
             report.failures.push(format!("{count} requests got no reply; the first: {error}"));
         }
-        self.cluster.processes.check_for_exit()?;
+        self.local.iter().try_for_each(|cluster| cluster.processes.check_for_exit())?;
 
         self.progress.print_line("verifying every answer against a reference ledger");
         let verification = Verification {
@@ -227,207 +230,11 @@ impl<D: Driver> Run<D> {
             histories: recording.histories,
             states: states?,
             faults,
-            data_directories: self.cluster.list_data_directories(),
+            data_directories: self.local.iter().flat_map(Cluster::list_data_directories).collect(),
             progress: Arc::clone(&self.progress),
         };
         let task = tokio::task::spawn_blocking(|| verification.verify_answers());
         task.await??.fill_report(report);
         Ok(())
-    }
-
-    /// Returns a connector for each client thread and zone. Each opens a socket when first used.
-    fn create_connectors(&self) -> anyhow::Result<Vec<Vec<Connector>>> {
-        (0..self.client_threads.count_threads())
-            .map(|_| self.cluster.client_configs.iter().map(create_connector).collect())
-            .collect()
-    }
-
-    fn create_client(
-        &self,
-        connectors: &[Vec<Connector>],
-        recorder: &Recorder,
-        index: usize,
-    ) -> anyhow::Result<RecordedClient<D>> {
-        let zone = self.scenario.load.get_client_zone(index);
-        let connector = &connectors[self.client_threads.get_thread_index(index)][zone];
-        let _guard = self.client_threads.get_runtime(index).enter();
-        Ok(recorder.wrap_driver(index, (self.create_driver)(connector.connect_in_background()?)))
-    }
-
-    /// Creates the accounts and the id history, and returns the client that did.
-    async fn preload_ledger(
-        &self,
-        connectors: &[Vec<Connector>],
-        recorder: &Recorder,
-    ) -> anyhow::Result<RecordedClient<D>> {
-        let load = &self.scenario.load;
-        let history =
-            (load.id_history > 0).then(|| format!(" and {} transfer ids", load.id_history));
-        let step = format!("loading {} accounts{}", load.accounts, history.unwrap_or_default());
-        self.progress.print_line(&step);
-        let batch_count = (load.accounts + load.id_history) as f64 / f64::from(MAX_BATCH_SIZE);
-        let batches = list_preload_batches(&self.scenario).enumerate().map(|(index, batch)| {
-            self.progress.show_status(index as f64 / batch_count, &step);
-            batch
-        });
-        let client = self.create_client(connectors, recorder, load.clients)?;
-        submit_batches(&client, &self.workload, batches)
-            .await
-            .context("cannot load the accounts")?;
-        Ok(client)
-    }
-
-    /// Returns the scenario's clients, each with a registered session.
-    async fn connect_clients(
-        &self,
-        connectors: &[Vec<Connector>],
-        recorder: &Recorder,
-    ) -> anyhow::Result<Vec<RecordedClient<D>>> {
-        let load = &self.scenario.load;
-        self.progress.print_line(&format!("connecting {} clients", load.clients));
-        let mut tasks = JoinSet::new();
-        let mut clients = Vec::new();
-        while clients.len() < load.clients {
-            let index = clients.len() + tasks.len();
-            if index < load.clients && tasks.len() < MAX_CONNECTING_CLIENT_COUNT {
-                let client = self.create_client(connectors, recorder, index)?;
-                let workload = Arc::clone(&self.workload);
-                tasks.spawn(async move {
-                    // A session is registered by its first request. This one changes nothing.
-                    let batch = BatchDescription::Accounts { first_index: 0, count: 1 };
-                    let result = submit_batches(&client, &workload, [batch].into_iter()).await;
-                    result
-                        .map(|()| (index, client))
-                        .with_context(|| format!("cannot connect client {index}"))
-                });
-            } else if let Some(result) = tasks.join_next().await {
-                clients.push(result??);
-                self.progress.show_status(clients.len() as f64 / load.clients as f64, "connecting");
-            }
-        }
-        clients.sort_by_key(|&(index, _)| index);
-        Ok(clients.into_iter().map(|(_, client)| client).collect())
-    }
-
-    /// Returns when every request has completed and every fault is undone. The duration is that by
-    /// which the load was extended through `loader`.
-    async fn apply_load(
-        &self,
-        load: &Arc<OpenLoop<D>>,
-        loader: &RecordedClient<D>,
-        recorder: &Recorder,
-        monitor: &Arc<Monitor>,
-        report: &mut Report,
-    ) -> anyhow::Result<(Vec<FaultRecord>, Duration)> {
-        let Scenario { warmup_s, duration_s, .. } = *self.scenario;
-        let rate = self.scenario.load.transfers_per_s;
-        self.progress.print_line(&format!(
-            "offering {rate} transfers/s: {warmup_s:.1} s of warm-up, then {duration_s:.1} s"
-        ));
-        monitor.start_sampling(load.origin);
-        let (end_faults, is_over) = watch::channel(false);
-        let progress = Arc::clone(&self.progress);
-        let ending_faults = self.scenario.faults.iter().filter(|fault| fault.has_end());
-        let unfinished_count = ending_faults.flat_map(|fault| fault.get_start_times_s()).count();
-        let unfinished_count = Arc::new(AtomicUsize::new(unfinished_count));
-        let injector = Injector {
-            scenario: Arc::clone(&self.scenario),
-            effects: Arc::clone(&self.cluster.effects),
-            processes: Arc::clone(&self.cluster.processes),
-            monitor: Arc::clone(monitor),
-            data_directories: self.cluster.list_data_directories(),
-            origin: load.origin,
-            is_over,
-            unfinished_count: Arc::clone(&unfinished_count),
-            waits_for_trimming: self.options.wait_for_trimming,
-            kill_lock: Default::default(),
-            announce: Box::new(move |text| progress.print_line(&text)),
-        };
-        let send_and_drain = async {
-            let request_count = load.send_requests().await;
-            let extension_start = Instant::now();
-            let find_condition = || self.find_unmet_condition(&unfinished_count, monitor);
-            extend_load(loader, &self.workload, monitor, find_condition).await?;
-            let extension = extension_start.elapsed();
-            let wait_for_replies = || async {
-                while recorder.get_progress().completed_requests < request_count {
-                    sleep(POLL_INTERVAL).await;
-                }
-            };
-            let _ = timeout(FAULT_DRAIN_TIMEOUT, wait_for_replies()).await;
-            end_faults.send_replace(true);
-            let result = timeout(2 * REQUEST_TIMEOUT, wait_for_replies()).await;
-            result.map(|()| extension).map_err(|_| {
-                anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
-            })
-        };
-        let measure = self.measure_harness(load.origin, report);
-        let run = async { tokio::try_join!(injector.run_faults(), measure, send_and_drain) };
-        tokio::select! {
-            result = run => result.map(|(faults, (), extension)| (faults, extension)),
-            never = self.watch_load(load.origin, recorder, monitor) => match never {},
-        }
-    }
-
-    /// Returns what the options require before the load may end, if that does not hold yet.
-    fn find_unmet_condition(
-        &self,
-        unfinished_fault_count: &AtomicUsize,
-        monitor: &Monitor,
-    ) -> Option<&'static str> {
-        let RunOptions { complete_faults, wait_for_trimming, .. } = self.options;
-        let has_unfinished_faults = unfinished_fault_count.load(Ordering::Relaxed) > 0;
-        if (complete_faults || wait_for_trimming) && has_unfinished_faults {
-            return Some("the end of the faults");
-        }
-        let replicas = self.cluster.processes.list_running_replicas();
-        (wait_for_trimming && !monitor.have_trimmed_after(&replicas, 0)).then_some("trimmed logs")
-    }
-
-    /// Reports the emulator's counters and the use of processors during the measured time.
-    async fn measure_harness(&self, origin: Instant, report: &mut Report) -> anyhow::Result<()> {
-        let sample_at = async |offset: Duration| {
-            sleep_until((origin + offset).into()).await;
-            let replica_times = self.cluster.processes.list_processor_times();
-            let counters = self.cluster.effects.take_emulator_counters()?;
-            anyhow::Ok((ProcessorSample::read_counters(replica_times), counters))
-        };
-        let (start, _) = sample_at(self.scenario.get_warmup()).await?;
-        let (end, counters) = sample_at(self.scenario.get_load_duration()).await?;
-        report.processors = end.compute_usage_since(&start, counters.used_cores);
-        report.emulator = counters;
-        Ok(())
-    }
-
-    /// Shows the progress of the load, and samples the disk usage.
-    async fn watch_load(
-        &self,
-        origin: Instant,
-        recorder: &Recorder,
-        monitor: &Monitor,
-    ) -> std::convert::Infallible {
-        let mut previous = (Instant::now(), 0);
-        loop {
-            sleep(STATUS_INTERVAL).await;
-            self.update_peak_disk_bytes();
-            let counts = recorder.get_progress();
-            let rate = (counts.acknowledged_transfers - previous.1) as f64
-                / previous.0.elapsed().as_secs_f64();
-            previous = (Instant::now(), counts.acknowledged_transfers);
-            let waiting_count = counts.submitted_requests - counts.completed_requests;
-            let primary =
-                monitor.find_primary().map_or("none".to_owned(), |index| index.to_string());
-            self.progress.show_status(
-                origin.elapsed().div_duration_f64(self.scenario.get_load_duration()).min(1.0),
-                &format!(
-                    "{rate:.0} transfers/s, {waiting_count} requests waiting, primary {primary}"
-                ),
-            );
-        }
-    }
-
-    fn update_peak_disk_bytes(&self) -> u64 {
-        let bytes = self.cluster.get_disk_usage_bytes();
-        self.peak_disk_bytes.fetch_max(bytes, Ordering::Relaxed).max(bytes)
     }
 }

@@ -88,6 +88,7 @@ pub(super) struct Verification {
     pub(super) histories: Vec<ClientHistory<BatchDescription>>,
     pub(super) states: Vec<ReplicaState>,
     pub(super) faults: Vec<FaultRecord>,
+    /// Empty if the logs are on other machines. The acknowledgements then stand for all ops.
     pub(super) data_directories: Vec<PathBuf>,
     pub(super) progress: Arc<Progress>,
 }
@@ -126,14 +127,19 @@ fn count_dropped_ops(head: LogHead, history: &ViewHistory, final_op: OpNumber) -
 impl Verification {
     /// Blocks while it reads one replica's log and replays the whole history.
     pub(super) fn verify_answers(self) -> anyhow::Result<Verified> {
-        let replica = self.choose_replica();
-        let log = FileDisk::open_read_only(&self.data_directories[replica])
-            .and_then(|disk| LogIterator::open(Arc::new(disk)))
-            .with_context(|| format!("cannot open the log of replica {replica}"))?;
-        let stored = log.get_stored_state();
-        let heads = self.faults.iter().filter_map(|fault| Some(fault.backlog?.head));
-        let count_dropped = |head| (head, count_dropped_ops(head, &stored.history, stored.head.op));
-        let (dropped_ops, trimmed_op) = (heads.map(count_dropped).collect(), stored.trimmed_op.0);
+        let open_log = |replica: usize| {
+            FileDisk::open_read_only(&self.data_directories[replica])
+                .and_then(|disk| LogIterator::open(Arc::new(disk)))
+                .with_context(|| format!("cannot open the log of replica {replica}"))
+        };
+        let log = self.choose_replica().map(open_log).transpose()?;
+        let (mut dropped_ops, mut trimmed_op) = (Vec::new(), self.states[0].head_op);
+        if let Some(stored) = log.as_ref().map(LogIterator::get_stored_state) {
+            let heads = self.faults.iter().filter_map(|fault| Some(fault.backlog?.head));
+            let count = |head| (head, count_dropped_ops(head, &stored.history, stored.head.op));
+            (dropped_ops, trimmed_op) = (heads.map(count).collect(), stored.trimmed_op.0);
+        }
+        let log = log.into_iter().flatten();
 
         let write_count: usize = self.histories.iter().map(|history| history.writes.len()).sum();
         // The counter is shared by threads, so only a sample of the batches updates it.
@@ -164,7 +170,7 @@ impl Verification {
 
     /// Returns the replica whose log is read. The scrubber may not yet have found all the blocks that
     /// a fault damaged, and a replica that lagged may have replaced its log by a checkpoint.
-    fn choose_replica(&self) -> usize {
+    fn choose_replica(&self) -> Option<usize> {
         let get_rank = |replica: &usize| {
             let faults = self.faults.iter().filter(|fault| fault.replicas.contains(replica));
             let is_cut_off = |fault: &FaultRecord| {
@@ -173,7 +179,7 @@ impl Verification {
             let has_changed_disk = faults.clone().any(|fault| fault.has_changed_disk);
             (has_changed_disk, faults.count(), self.faults.iter().any(is_cut_off))
         };
-        (0..self.data_directories.len()).min_by_key(get_rank).unwrap_or(0)
+        (0..self.data_directories.len()).min_by_key(get_rank)
     }
 }
 

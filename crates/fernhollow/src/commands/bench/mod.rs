@@ -4,12 +4,12 @@ mod children;
 mod conversion;
 mod driver;
 
-use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use vsrlog_harness::plot::{draw_latency_curve, draw_timeline};
 use vsrlog_harness::report::Report;
 use vsrlog_harness::runner::{RunOptions, run_scenario};
 use vsrlog_harness::scenario::Scenario;
@@ -25,26 +25,72 @@ pub(crate) struct Arguments {
     /// Write the report to this file as JSON.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Draw the timeline with its faults, or for --sweep latency against throughput, as SVG.
+    #[arg(long, value_name = "FILE")]
+    svg: Option<PathBuf>,
+    /// Run once at each of these transfers/s, until a run fails. Implies --answers-only.
+    #[arg(
+        long,
+        value_name = "RATE,RATE",
+        value_delimiter = ',',
+        value_parser = clap::value_parser!(u32).range(1..=1_000_000_000),
+        conflicts_with_all = ["config", "max_transfers_per_s"]
+    )]
+    sweep: Vec<u32>,
     #[command(flatten)]
     options: RunOptions,
 }
 
-pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { scenario: path, json, options } = arguments;
+pub(crate) fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let path = &arguments.scenario;
     let scenario =
-        Scenario::load(&path).with_context(|| format!("invalid scenario {}", path.display()))?;
+        Scenario::load(path).with_context(|| format!("invalid scenario {}", path.display()))?;
+    let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // A path that cannot be written must fail before the run, and an earlier report must not pass
     // for the result of this one.
-    let create_file = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
-    let json_file = json.as_ref().map(create_file).transpose()?;
-    let name = path.file_stem().unwrap_or_default().to_string_lossy();
-    let report = run_on_ledger(&name, &scenario, &options)?;
-    if let Some(mut file) = json_file {
-        let text = serde_json::to_string_pretty(&report)?;
-        writeln!(file, "{text}").context("cannot write the report")?;
+    arguments.write_files("", "")?;
+    if !arguments.sweep.is_empty() {
+        arguments.options.answers_only = true;
+        return run_sweep(&name, scenario, &arguments);
     }
+    let report = run_on_ledger(&name, &scenario, &arguments.options)?;
+    arguments.write_files(&serde_json::to_string_pretty(&report)?, &draw_timeline(&report)?)?;
     writeln!(std::io::stdout(), "{report}")?;
     Ok(get_exit_code(&report))
+}
+
+/// Writes the files after each run, so that they keep the completed runs if a later one fails.
+fn run_sweep(
+    name: &str,
+    mut scenario: Scenario,
+    arguments: &Arguments,
+) -> anyhow::Result<ExitCode> {
+    let mut reports = Vec::new();
+    for &rate in &arguments.sweep {
+        scenario.load.transfers_per_s = rate.into();
+        let report = run_on_ledger(name, &scenario, &arguments.options)?;
+        writeln!(std::io::stdout(), "{report}\n")?;
+        if !report.passed {
+            return Ok(ExitCode::FAILURE);
+        }
+        let note = if report.scaled.is_some() { ", scaled down" } else { "" };
+        reports.push(report);
+        let title = format!("{name}: latency against throughput{note}");
+        let curve = draw_latency_curve(&title, &reports)?;
+        arguments.write_files(&serde_json::to_string_pretty(&reports)?, &curve)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Arguments {
+    fn write_files(&self, json: &str, svg: &str) -> anyhow::Result<()> {
+        for (path, text) in [(&self.json, json), (&self.svg, svg)] {
+            if let Some(path) = path {
+                std::fs::write(path, text).with_context(|| format!("cannot write {path:?}"))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Runs `scenario` on ledger replicas.

@@ -1,0 +1,107 @@
+//! The steps of a run before its load: the clients connect, and one of them creates the accounts.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::task::JoinSet;
+use vsrlog::{ClientOptions, Config, Connector};
+
+use super::{REQUEST_TIMEOUT, Run};
+use crate::driver::Driver;
+use crate::load::{
+    BatchDescription, RecordedClient, Recorder, list_preload_batches, submit_batches,
+};
+use crate::scenario::{MAX_BATCH_SIZE, ZONE_COUNT};
+
+/// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
+const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
+
+pub(super) fn create_connector(config: &Config) -> anyhow::Result<Connector> {
+    let options = ClientOptions {
+        timeout: REQUEST_TIMEOUT,
+        connect_timeout: REQUEST_TIMEOUT,
+        socket_count: 1,
+        ..ClientOptions::default()
+    };
+    Ok(Connector::new(config, options)?)
+}
+
+impl<D: Driver> Run<D> {
+    /// Returns a connector for each client thread and zone. Each opens a socket when first used.
+    pub(super) fn create_connectors(&self) -> anyhow::Result<Vec<Vec<Connector>>> {
+        let get_config = |zone: usize| match &self.local {
+            Some(cluster) => &cluster.client_configs[zone],
+            None => &self.config,
+        };
+        (0..self.client_threads.count_threads())
+            .map(|_| (0..ZONE_COUNT).map(get_config).map(create_connector).collect())
+            .collect()
+    }
+
+    fn create_client(
+        &self,
+        connectors: &[Vec<Connector>],
+        recorder: &Recorder,
+        index: usize,
+    ) -> anyhow::Result<RecordedClient<D>> {
+        let zone = self.scenario.load.get_client_zone(index);
+        let connector = &connectors[self.client_threads.get_thread_index(index)][zone];
+        let _guard = self.client_threads.get_runtime(index).enter();
+        Ok(recorder.wrap_driver(index, (self.create_driver)(connector.connect_in_background()?)))
+    }
+
+    /// Creates the accounts and the id history, and returns the client that did.
+    pub(super) async fn preload_ledger(
+        &self,
+        connectors: &[Vec<Connector>],
+        recorder: &Recorder,
+    ) -> anyhow::Result<RecordedClient<D>> {
+        let load = &self.scenario.load;
+        let history =
+            (load.id_history > 0).then(|| format!(" and {} transfer ids", load.id_history));
+        let step = format!("loading {} accounts{}", load.accounts, history.unwrap_or_default());
+        self.progress.print_line(&step);
+        let batch_count = (load.accounts + load.id_history) as f64 / f64::from(MAX_BATCH_SIZE);
+        let batches = list_preload_batches(&self.scenario).enumerate().map(|(index, batch)| {
+            self.progress.show_status(index as f64 / batch_count, &step);
+            batch
+        });
+        let client = self.create_client(connectors, recorder, load.clients)?;
+        submit_batches(&client, &self.workload, batches)
+            .await
+            .context("cannot load the accounts")?;
+        Ok(client)
+    }
+
+    /// Returns the scenario's clients, each with a registered session.
+    pub(super) async fn connect_clients(
+        &self,
+        connectors: &[Vec<Connector>],
+        recorder: &Recorder,
+    ) -> anyhow::Result<Vec<RecordedClient<D>>> {
+        let load = &self.scenario.load;
+        self.progress.print_line(&format!("connecting {} clients", load.clients));
+        let mut tasks = JoinSet::new();
+        let mut clients = Vec::new();
+        while clients.len() < load.clients {
+            let index = clients.len() + tasks.len();
+            if index < load.clients && tasks.len() < MAX_CONNECTING_CLIENT_COUNT {
+                let client = self.create_client(connectors, recorder, index)?;
+                let workload = Arc::clone(&self.workload);
+                tasks.spawn(async move {
+                    // A session is registered by its first request. This one changes nothing.
+                    let batch = BatchDescription::Accounts { first_index: 0, count: 1 };
+                    let result = submit_batches(&client, &workload, [batch].into_iter()).await;
+                    result
+                        .map(|()| (index, client))
+                        .with_context(|| format!("cannot connect client {index}"))
+                });
+            } else if let Some(result) = tasks.join_next().await {
+                clients.push(result??);
+                self.progress.show_status(clients.len() as f64 / load.clients as f64, "connecting");
+            }
+        }
+        clients.sort_by_key(|&(index, _)| index);
+        Ok(clients.into_iter().map(|(_, client)| client).collect())
+    }
+}

@@ -1,0 +1,153 @@
+//! The step of a run in which the load, the faults and the measurements proceed side by side.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::cluster::Cluster;
+use super::extension::extend_load;
+use super::{REQUEST_TIMEOUT, Run, RunOptions};
+use crate::driver::Driver;
+use crate::emulator::Counters;
+use crate::faults::{FaultRecord, Injector};
+use crate::load::{OpenLoop, RecordedClient, Recorder};
+use crate::monitor::{Monitor, POLL_INTERVAL};
+use crate::processors::ProcessorSample;
+use crate::report::Report;
+use crate::scenario::Scenario;
+
+/// How long faults without an end stay active after the load, while requests await replies.
+const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+
+impl<D: Driver> Run<D> {
+    /// Returns when every request has completed and every fault is undone. The duration is that by
+    /// which the load was extended through `loader`.
+    pub(super) async fn apply_load(
+        &self,
+        load: &Arc<OpenLoop<D>>,
+        loader: &RecordedClient<D>,
+        recorder: &Recorder,
+        monitor: &Arc<Monitor>,
+        report: &mut Report,
+    ) -> anyhow::Result<(Vec<FaultRecord>, Duration)> {
+        monitor.start_sampling(load.origin);
+        let Scenario { warmup_s, duration_s, .. } = *self.scenario;
+        let rate = self.scenario.load.transfers_per_s;
+        self.progress.print_line(&format!(
+            "offering {rate} transfers/s: {warmup_s:.1} s of warm-up, then {duration_s:.1} s"
+        ));
+        let (end_faults, is_over) = watch::channel(false);
+        let progress = Arc::clone(&self.progress);
+        let ending_faults = self.scenario.faults.iter().filter(|fault| fault.has_end());
+        let unfinished_count = ending_faults.flat_map(|fault| fault.get_start_times_s()).count();
+        let unfinished_count = Arc::new(AtomicUsize::new(unfinished_count));
+        let injector = self.local.as_ref().map(|cluster| Injector {
+            scenario: Arc::clone(&self.scenario),
+            effects: Arc::clone(&cluster.effects),
+            processes: Arc::clone(&cluster.processes),
+            monitor: Arc::clone(monitor),
+            data_directories: cluster.list_data_directories(),
+            origin: load.origin,
+            is_over,
+            unfinished_count: Arc::clone(&unfinished_count),
+            waits_for_trimming: self.options.wait_for_trimming,
+            kill_lock: Default::default(),
+            announce: Box::new(move |text| progress.print_line(&text)),
+        });
+        let run_faults = async {
+            let Some(injector) = injector else { return Ok(Vec::new()) };
+            injector.run_faults().await
+        };
+        let send_and_drain = async {
+            let request_count = load.send_requests().await;
+            let extension_start = Instant::now();
+            let find_condition = || self.find_unmet_condition(&unfinished_count, monitor);
+            extend_load(loader, &self.workload, monitor, find_condition).await?;
+            let extension = extension_start.elapsed();
+            let wait_for_replies = || async {
+                while recorder.get_progress().completed_requests < request_count {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            let _ = timeout(FAULT_DRAIN_TIMEOUT, wait_for_replies()).await;
+            end_faults.send_replace(true);
+            let result = timeout(2 * REQUEST_TIMEOUT, wait_for_replies()).await;
+            result.map(|()| extension).map_err(|_| {
+                anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
+            })
+        };
+        let measure = self.measure_harness(load.origin, report);
+        let run = async { tokio::try_join!(run_faults, measure, send_and_drain) };
+        tokio::select! {
+            result = run => result.map(|(faults, (), extension)| (faults, extension)),
+            never = self.watch_load(load.origin, recorder, monitor) => match never {},
+        }
+    }
+
+    /// Returns what the options require before the load may end, if that does not hold yet.
+    fn find_unmet_condition(
+        &self,
+        unfinished_fault_count: &AtomicUsize,
+        monitor: &Monitor,
+    ) -> Option<&'static str> {
+        let RunOptions { complete_faults, wait_for_trimming, .. } = self.options;
+        let has_unfinished_faults = unfinished_fault_count.load(Ordering::Relaxed) > 0;
+        if (complete_faults || wait_for_trimming) && has_unfinished_faults {
+            return Some("the end of the faults");
+        }
+        let replicas = self.local.as_ref()?.processes.list_running_replicas();
+        (wait_for_trimming && !monitor.have_trimmed_after(&replicas, 0)).then_some("trimmed logs")
+    }
+
+    /// Reports the emulator's counters and the use of processors during the measured time.
+    async fn measure_harness(&self, origin: Instant, report: &mut Report) -> anyhow::Result<()> {
+        let sample_at = async |offset: Duration| {
+            sleep_until((origin + offset).into()).await;
+            let (replica_times, counters) = match &self.local {
+                Some(cluster) => (
+                    cluster.processes.list_processor_times(),
+                    cluster.effects.take_emulator_counters()?,
+                ),
+                None => (Vec::new(), Counters::default()),
+            };
+            anyhow::Ok((ProcessorSample::read_counters(replica_times), counters))
+        };
+        let (start, _) = sample_at(self.scenario.get_warmup()).await?;
+        let (end, counters) = sample_at(self.scenario.get_load_duration()).await?;
+        report.processors = end.compute_usage_since(&start, counters.used_cores);
+        report.emulator = counters;
+        Ok(())
+    }
+
+    /// Shows the progress of the load, and samples the disk usage.
+    async fn watch_load(
+        &self,
+        origin: Instant,
+        recorder: &Recorder,
+        monitor: &Monitor,
+    ) -> std::convert::Infallible {
+        let mut previous = (Instant::now(), 0);
+        loop {
+            sleep(STATUS_INTERVAL).await;
+            self.local.as_ref().map(Cluster::update_peak_disk_bytes);
+            let counts = recorder.get_progress();
+            let rate = (counts.acknowledged_transfers - previous.1) as f64
+                / previous.0.elapsed().as_secs_f64();
+            previous = (Instant::now(), counts.acknowledged_transfers);
+            let waiting_count = counts.submitted_requests - counts.completed_requests;
+            let primary =
+                monitor.find_primary().map_or("none".to_owned(), |index| index.to_string());
+            self.progress.show_status(
+                origin.elapsed().div_duration_f64(self.scenario.get_load_duration()).min(1.0),
+                &format!(
+                    "{rate:.0} transfers/s, {waiting_count} requests waiting, primary {primary}"
+                ),
+            );
+        }
+    }
+}
