@@ -162,7 +162,8 @@ fn mark_faults<Y: Ranged<ValueType = f64>>(
         if has_labels {
             let label = format!("{kind} {replicas:?}").replace(" []", "");
             // Neighbors use different lines, so that close faults stay readable.
-            let text = Text::new(label, (4, 3 + index % 3 * 13), (FONT, 14).into_font().color(&VERMILION));
+            let text =
+                Text::new(label, (4, 3 + index % 3 * 13), (FONT, 14).into_font().color(&VERMILION));
             chart.draw_series([EmptyElement::at((*start_s, top)) + text])?;
         }
     }
@@ -180,7 +181,7 @@ fn draw_lines<'a, 'b: 'a, Y: Ranged<ValueType = f64>>(
         (chart.draw_series(line)?.label(*name))
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
     }
-    (chart.configure_series_labels().position(SeriesLabelPosition::LowerRight))
+    (chart.configure_series_labels().position(SeriesLabelPosition::LowerLeft))
         .label_font((FONT, 15))
         .background_style(WHITE.mix(0.8))
         .draw()?;

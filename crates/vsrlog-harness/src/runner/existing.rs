@@ -40,20 +40,20 @@ pub(super) async fn check_ledger_is_empty(driver: &impl Driver) -> anyhow::Resul
     Ok(())
 }
 
-/// Returns a `kill` for each restart in `samples`, from the last answer of one boot to the first of
-/// the next. Overlapping restarts of different replicas are one fault.
+/// Returns a `kill` for each restart in `samples`, from the last query that one boot answered to the
+/// first answer of the next. Overlapping restarts of different replicas are one fault.
 pub(super) fn list_restarts(samples: &[Vec<StatusSample>]) -> Vec<FaultRecord> {
     let mut restarts = Vec::new();
     for (replica, samples) in samples.iter().enumerate() {
         let pairs = samples.array_windows();
         let pairs = pairs.filter(|[a, b]| a.checkpoints.boot_id != b.checkpoints.boot_id);
-        restarts.extend(pairs.map(|[before, after]| (before.answered, after.queried, replica)));
+        restarts.extend(pairs.map(|[before, after]| (before.queried, after.answered, replica)));
     }
     restarts.sort();
     let mut faults: Vec<FaultRecord> = Vec::new();
     for (start, end, replica) in restarts {
         let is_overlapping =
-            |fault: &FaultRecord| start < fault.end && !fault.replicas.contains(&replica);
+            |fault: &FaultRecord| start <= fault.end && !fault.replicas.contains(&replica);
         if !faults.last().is_some_and(is_overlapping) {
             faults.push(FaultRecord::new(FaultKind::Kill, Vec::new(), start));
         }

@@ -208,6 +208,8 @@ impl<D: Driver> Run<D> {
         self.progress.print_line("waiting until all replicas have applied the same log");
         let states =
             read_final_states(&monitor, &driver, &self.workload, &recording.histories).await;
+        // A catch-up needs a sample after the first one of a boot.
+        monitor.refresh_statuses().await;
         let samples = monitor.take_samples();
         if let Some(cluster) = &self.local {
             report.figures.rss_gib = Some(cluster.processes.get_peak_rss_bytes() as f64 / GIB);
