@@ -22,6 +22,7 @@ pub mod state_machine;
 pub mod storage;
 pub mod typed;
 pub mod types;
+pub mod workload;
 
 pub use config::ProtocolConfig;
 pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};

@@ -18,6 +18,7 @@
 //!
 //! Set `VSRLOG_SIM_TRACE=1` to print every event of a test. `docs/testing.md` has the fault model.
 
+mod application;
 mod checker;
 mod clock;
 mod cluster;
@@ -31,6 +32,7 @@ mod random;
 mod runner;
 mod state_machine;
 
+pub use application::{Application, SimulationError, simulate_application};
 pub use clock::get_true_wall_time;
 pub use cluster::{Answer, BootFailure, CallOptions, Cluster, ClusterOptions, HostDelays, Stage};
 pub use coverage::Coverage;

@@ -72,13 +72,16 @@ pub fn check_seed(seed: u64, verbosity: Verbosity) -> Result<Report, Failure> {
 }
 
 fn check_runs(seed: u64, run: impl Fn(bool) -> Report) -> Result<Report, Failure> {
-    let outcome = panic::catch_unwind(panic::AssertUnwindSafe(|| {
+    catch_failure(seed, || {
         let report = run(false);
         let is_deterministic = !seed.is_multiple_of(RERUN_PERIOD) || run(true) == report;
         assert!(is_deterministic, "a second run of the seed was different");
         report
-    }));
-    outcome.map_err(|payload| {
+    })
+}
+
+pub(crate) fn catch_failure(seed: u64, run: impl FnOnce() -> Report) -> Result<Report, Failure> {
+    panic::catch_unwind(panic::AssertUnwindSafe(run)).map_err(|payload| {
         let text = payload.downcast_ref::<&str>().copied();
         let text = text.or(payload.downcast_ref::<String>().map(String::as_str));
         Failure { seed, message: text.unwrap_or("a panic without a message").to_owned() }

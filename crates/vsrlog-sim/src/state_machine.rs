@@ -14,10 +14,14 @@ use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Sna
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber, Timestamp};
 
+use crate::application::{Application, Guest};
+
 const CELL_COUNT: u64 = 12;
 /// The key of the chunk that only a nondeterministic state machine writes, and its first bytes.
 const DEVIATION_KEY: u128 = u128::MAX;
 pub(crate) const DEVIATION_MARKER: &[u8] = b"deviation";
+/// The key of the chunk that holds the number of the guest's checkpoint.
+const GUEST_KEY: u128 = u128::MAX - 1;
 
 /// The size of the smallest request, query and reply, in bytes.
 pub const MIN_PAYLOAD_SIZE: usize = 24;
@@ -71,12 +75,14 @@ pub(crate) struct HashChain {
     captured_changes: Changes,
     prefetched_cell: Option<u64>,
     deviation: Deviation,
+    guest: Option<Box<dyn Guest>>,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
 }
 
 impl HashChain {
-    pub(crate) fn new(deviation: Deviation) -> Self {
-        Self { deviation, ..Self::default() }
+    pub(crate) fn new(deviation: Deviation, application: Option<&Application>) -> Self {
+        let guest = application.map(|application| application.0.create_guest());
+        Self { deviation, guest, ..Self::default() }
     }
 
     pub(crate) fn get_state(&self) -> State {
@@ -125,8 +131,11 @@ impl StateMachine for HashChain {
         let value = (digest >> 32) % 32;
         self.changes.insert(u128::from(digest % CELL_COUNT), (value >= 6).then_some(value));
         self.error = self.find_deviation(Nondeterminism::Replies).unwrap_or(self.error);
+        if let Some(guest) = &mut self.guest {
+            guest.apply_call(context, get_call(request));
+        }
         self.executions.borrow_mut().push(Execution {
-            call: CallId(get_word(request, 0) as usize),
+            call: get_call(request),
             op: context.op,
             timestamp: context.timestamp,
             state: self.state,
@@ -144,7 +153,13 @@ impl StateMachine for HashChain {
         let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
         let error = self.error;
         let deviation = self.find_deviation(Nondeterminism::Snapshots).unwrap_or(error);
+        let (guest_number, mut write_guest) =
+            self.guest.as_mut().map(|it| it.capture_state()).unzip();
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            if let Some(number) = guest_number {
+                write_guest.take().into_iter().for_each(|write| write());
+                writer.write_chunk(GUEST_KEY, &(number as u64).to_le_bytes())?;
+            }
             for (&key, value) in &changes {
                 match *value {
                     Some(value) => writer.write_chunk(key, &encode_cell(value))?,
@@ -170,6 +185,9 @@ impl StateMachine for HashChain {
         (self.state, self.changes, self.captured_changes) = Default::default();
         let [version, digest, error] = checkpoint.read_value()?;
         (self.state, self.error) = (State { version, digest }, error);
+        if let Some(guest) = &mut self.guest {
+            guest.restore_state(get_word(&checkpoint.read_chunk(GUEST_KEY)?, 0) as usize);
+        }
         Ok(())
     }
 
@@ -177,10 +195,12 @@ impl StateMachine for HashChain {
         assert!(request.len() >= MIN_PAYLOAD_SIZE, "the previewed entry is not a request");
         // A preview between a prefetch and its request would change the next reply.
         self.prefetched_cell = None;
+        self.guest.iter_mut().for_each(|guest| guest.preview_call(get_call(request)));
     }
 
     fn finish_checkpoint(&mut self) {
         self.captured_changes.clear();
+        self.guest.iter_mut().for_each(|guest| guest.finish_checkpoint());
     }
 
     fn prefetch_request(
@@ -198,7 +218,10 @@ impl StateMachine for HashChain {
         query: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        self.read_cell(query, checkpoint).map(drop)
+        self.read_cell(query, checkpoint)?;
+        let (call, version) = (get_call(query), self.state.version);
+        self.guest.iter_mut().for_each(|guest| guest.answer_call(call, version));
+        Ok(())
     }
 }
 
@@ -215,7 +238,7 @@ pub(crate) fn encode_call(call: CallId, request_size: usize, reply_size: usize) 
 /// Returns the call that `reply` answers and the state that it reports.
 pub(crate) fn decode_reply(reply: &[u8]) -> (CallId, State) {
     let state = State { version: get_word(reply, 1), digest: get_word(reply, 2) };
-    (CallId(get_word(reply, 0) as usize), state)
+    (get_call(reply), state)
 }
 
 /// The padding is nonzero, so that a zeroed disk block always damages the body.
@@ -224,6 +247,10 @@ fn encode_words(words: [u64; 3], size: usize) -> Vec<u8> {
     words.into_iter().for_each(|word| bytes.put_u64_le(word));
     bytes.resize(size.max(MIN_PAYLOAD_SIZE), words[0] as u8 | 0x80);
     bytes
+}
+
+fn get_call(bytes: &[u8]) -> CallId {
+    CallId(get_word(bytes, 0) as usize)
 }
 
 fn get_word(bytes: &[u8], index: usize) -> u64 {

@@ -41,7 +41,7 @@ pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
-    Position, Record, Subscription, TypedClient, TypedReply, Wait,
+    Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use vsrlog_core::client::{CallError, Execution as Effect, Reply};
 use vsrlog_core::types::OpNumber;
 
+use crate::application::Application;
 use crate::network::{ClientId, MAX_CLIENT_COUNT};
 use crate::state_machine::{CallId, Execution, State, decode_reply};
 
@@ -39,10 +40,16 @@ pub(crate) struct HistoryChecker {
     restart_counts: [usize; MAX_CLIENT_COUNT],
     /// Keyed by client index and restart count. Order holds within one boot of a client.
     last_executed_calls: BTreeMap<(usize, usize), CallId>,
+    application: Option<Application>,
 }
 
 impl HistoryChecker {
+    pub(crate) fn new(application: Option<Application>) -> Self {
+        Self { application, ..Self::default() }
+    }
+
     pub(crate) fn record_invocation(&mut self, client: ClientId, kind: CallKind) -> CallId {
+        self.application.iter().for_each(|application| application.0.record_invocation(kind));
         self.calls.push(CallRecord {
             client,
             restart_count: self.restart_counts[client.0],
@@ -79,6 +86,9 @@ impl HistoryChecker {
     pub(crate) fn record_result(&mut self, call: CallId, result: Result<Reply, CallError>) {
         if let Ok(reply) = &result {
             self.check_reply(call, reply);
+        }
+        if let Some(application) = &self.application {
+            application.0.record_result(call, self.calls[call.0].kind, &result);
         }
         let previous_result = self.calls[call.0].result.replace(result);
         assert!(previous_result.is_none(), "{call:?} completed twice");

@@ -151,7 +151,7 @@ impl Cluster {
         let executor = Executor::new(
             id,
             &config,
-            HashChain::new(Rc::clone(&host.deviation)),
+            HashChain::new(Rc::clone(&host.deviation), self.options.application.as_ref()),
             Arc::clone(&store),
         );
         let options = ReplicaOptions { id, membership, config, boot_id, trust_disk };

@@ -91,7 +91,7 @@ impl Cluster {
             hosts: membership.iter_replicas().map(create_host).collect(),
             network: Network::new(options.network.clone(), cluster_id),
             protocol: ProtocolChecker::new(&options.zones, options.protocol.clone()),
-            history: HistoryChecker::default(),
+            history: HistoryChecker::new(options.application.clone()),
             now: Instant(0),
             events: EventQueue::new(),
             clients: Vec::new(),

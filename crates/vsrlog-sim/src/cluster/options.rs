@@ -8,6 +8,7 @@ use vsrlog_core::client::ClientConfig;
 use vsrlog_core::entry::ENTRY_HEADER_SIZE;
 use vsrlog_storage::StorageOptions;
 
+use crate::application::Application;
 use crate::network::NetworkOptions;
 use crate::state_machine::MIN_PAYLOAD_SIZE;
 
@@ -32,6 +33,8 @@ pub struct ClusterOptions {
     /// Whether a replica may boot from a rolled-back disk beyond what the guarantees allow. Only
     /// tests of the checkers set it.
     pub allows_excess_rollbacks: bool,
+    /// The application that runs beside the simulator's own state machine.
+    pub application: Option<Application>,
     /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set.
     pub is_tracing: bool,
     /// Whether the trace includes heartbeats. The default is true if `VSRLOG_SIM_TRACE` is `all`.
@@ -50,6 +53,7 @@ impl Default for ClusterOptions {
             network: NetworkOptions::default(),
             delays: HostDelays::default(),
             allows_excess_rollbacks: false,
+            application: None,
             is_tracing: trace_level.is_some(),
             is_tracing_heartbeats: trace_level.is_some_and(|level| level == "all"),
         }

@@ -22,6 +22,7 @@ use vsrlog_core::types::ReplicaId;
 use self::disk_faults::Snapshot;
 use self::faults::{Fault, FaultEnd};
 use self::parameters::Parameters;
+use crate::application::Application;
 use crate::cluster::Cluster;
 use crate::coverage::Coverage;
 use crate::event_queue::EventQueue;
@@ -87,7 +88,15 @@ struct Driver {
 
 /// Runs `seed`. Panics on a violation.
 pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
-    let mut driver = Driver::new(seed, verbosity);
+    run_application_seed(seed, verbosity, None)
+}
+
+pub(crate) fn run_application_seed(
+    seed: u64,
+    verbosity: Verbosity,
+    application: Option<Application>,
+) -> Report {
+    let mut driver = Driver::new(seed, verbosity, application);
     driver.run_faults();
     driver.check_liveness();
     let cluster = driver.cluster;
@@ -101,10 +110,11 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> Report {
 }
 
 impl Driver {
-    fn new(seed: u64, verbosity: Verbosity) -> Self {
+    fn new(seed: u64, verbosity: Verbosity, application: Option<Application>) -> Self {
         // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
         let mut rng = Rng::with_seed(seed).fork();
         let mut options = parameters::draw_cluster_options(&mut rng);
+        options.application = application;
         options.is_tracing = verbosity != Verbosity::Silent;
         options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
         let parameters = Parameters::draw(&mut rng, &options);

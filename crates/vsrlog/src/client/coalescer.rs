@@ -49,12 +49,17 @@ pub struct CoalescedReply {
     pub item_count: usize,
 }
 
+/// Turns a header and the concatenated items of the merged calls into a request.
+pub type RequestEncoder = fn(header: &[u8], items: &[u8]) -> Bytes;
+
 /// Tells the task when the last clone of the coalescer is gone.
 struct SharedOwner(Arc<Shared>);
 
 struct Shared {
     client: Client,
     max_item_count: usize,
+    /// `None` sends the header and the items as they are.
+    encode_request: Option<RequestEncoder>,
     state: Mutex<State>,
 }
 
@@ -108,8 +113,23 @@ impl Coalescer {
     /// Creates a coalescer that merges calls up to `max_item_count` items and the cluster's request
     /// size limit. It uses the session and the timeout of `client`.
     pub fn new(client: Client, max_item_count: usize) -> Self {
-        let timeout = client.timeout;
-        let shared = Arc::new(Shared { client, max_item_count, state: Mutex::default() });
+        Self::start_task(Shared {
+            client,
+            max_item_count,
+            encode_request: None,
+            state: Mutex::default(),
+        })
+    }
+
+    /// Like [`Coalescer::new`], but passes each request through `encoder`, for example to compress
+    /// it. The size limit applies both before and after that.
+    pub fn with_encoder(client: Client, max_item_count: usize, encoder: RequestEncoder) -> Self {
+        let encode_request = Some(encoder);
+        Self::start_task(Shared { client, max_item_count, encode_request, state: Mutex::default() })
+    }
+
+    fn start_task(shared: Shared) -> Self {
+        let (timeout, shared) = (shared.client.timeout, Arc::new(shared));
         let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
         let runtime = &shared.client.owner.driver.runtime;
         runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
@@ -185,7 +205,13 @@ impl Coalescer {
 impl Shared {
     fn send_open_batch(&self, state: &mut State) {
         let Some(batch) = state.open_batch.take() else { return };
-        let OpenBatch { request, item_count, start_time, timeout, completer, .. } = batch;
+        let OpenBatch { request, header_size, item_count, start_time, timeout, completer } = batch;
+        let request = match self.encode_request {
+            Some(encode_request) => {
+                encode_request(&request[..header_size], &request[header_size..])
+            }
+            None => request.into(),
+        };
         let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
         let call = client.submit(request);
         state.sent_batches.push_back(SentBatch { call, item_count, completer });

@@ -23,7 +23,7 @@ use vsrlog_core::entry::Body;
 use vsrlog_core::message::HEADER_SIZE;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
-pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer};
+pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;

@@ -7,6 +7,8 @@
 mod client;
 mod format;
 mod state_machine;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -167,7 +167,7 @@ pub(super) fn lower_thread_priority() {
     }
 }
 
-pub(super) fn describe_panic(panic: &(dyn Any + Send)) -> String {
+pub(crate) fn describe_panic(panic: &(dyn Any + Send)) -> String {
     let text = panic.downcast_ref::<&str>().copied();
     let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
     text.unwrap_or("the panic payload is not a string").to_owned()

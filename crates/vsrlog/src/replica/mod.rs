@@ -35,6 +35,7 @@ use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTrans
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
+pub(crate) use self::lifecycle::describe_panic;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::paced_disk::PacedDisk;
 use self::protocol_host::{Event, ProtocolHost};

@@ -1,0 +1,223 @@
+//! Runs an application's state machine and workload in the simulator.
+//!
+//! Each boot of a replica has an instance, a [`Guest`] of the simulator's own state machine, which
+//! passes on every call that it gets. So the guest sees the real schedule of requests, reads,
+//! previews, snapshots and restores under every fault. Its requests, replies and chunks stay in
+//! shared tables, and only their call ids and checkpoint numbers cross the simulated links and disks.
+//! That keeps the simulator's tiny limits and its checkers valid for an application of any size.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
+use vsrlog_core::client::{CallError, Reply};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::workload::{Rng, Workload};
+
+use crate::checker::history::CallKind;
+use crate::driver::{Verbosity, run_application_seed};
+use crate::runner::{Failure, catch_failure};
+use crate::state_machine::{CallId, decode_reply};
+
+/// Runs the state machine on a simulated cluster once for each of `seeds`, and returns the number of
+/// requests that it executed.
+///
+/// A seed determines the cluster's size and limits, the calls of several clients, and a schedule of
+/// crashes, partitions, wrong clocks and disk faults. It fails if two replicas return different
+/// replies or write different checkpoints, or if the state machine or the workload panics.
+pub fn simulate_application<S, W>(
+    seeds: Range<u64>,
+    create_state_machine: impl Fn() -> S + Send + Sync + 'static,
+    create_workload: impl Fn() -> W,
+) -> Result<usize, SimulationError>
+where
+    S: StateMachine + 'static,
+    W: Workload<S> + Send + 'static,
+{
+    let create_state_machine = Arc::new(create_state_machine);
+    let mut request_count = 0;
+    for seed in seeds {
+        let tables = Arc::new(Mutex::new(Tables {
+            workload: Box::new(create_workload()),
+            rng: Rng::with_seed(seed).fork(),
+            inputs: Vec::new(),
+            replies: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            checkpoints: vec![(
+                Checkpoint::new(Arc::new(MemoryChunkStore::default())),
+                ChunkId::default(),
+            )],
+        }));
+        let (create_state_machine, tables_of_run) = (create_state_machine.clone(), tables.clone());
+        let application = Application(Arc::new(TypedApplication {
+            create_state_machine: Box::new(move || create_state_machine()),
+            tables: tables_of_run,
+        }));
+        catch_failure(seed, || run_application_seed(seed, Verbosity::Silent, Some(application)))
+            .map_err(|Failure { seed, message }| SimulationError { seed, message })?;
+        request_count += lock_tables(&tables).replies.len();
+    }
+    Ok(request_count)
+}
+
+/// A seed of [`simulate_application`] failed. Running only that seed reproduces it, unless the
+/// state machine is not deterministic.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("seed {seed} failed: {message}")]
+pub struct SimulationError {
+    /// The seed.
+    pub seed: u64,
+    /// The violation or the panic message.
+    pub message: String,
+}
+
+/// An application within one run. Only [`simulate_application`] creates one.
+#[derive(Clone)]
+pub struct Application(pub(crate) Arc<dyn ApplicationHooks>);
+
+impl fmt::Debug for Application {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Application")
+    }
+}
+
+pub(crate) trait ApplicationHooks: Send + Sync {
+    fn create_guest(&self) -> Box<dyn Guest>;
+    /// Draws the input of the call with the next id.
+    fn record_invocation(&self, kind: CallKind);
+    fn record_result(&self, call: CallId, kind: CallKind, result: &Result<Reply, CallError>);
+}
+
+/// One instance of the application's state machine. `version` counts the applied requests.
+pub(crate) trait Guest {
+    fn apply_call(&mut self, context: &ApplyContext, call: CallId);
+    fn answer_call(&mut self, call: CallId, version: u64);
+    fn preview_call(&mut self, call: CallId);
+    /// Returns the number of the checkpoint, and a function that writes it.
+    fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>);
+    fn finish_checkpoint(&mut self);
+    fn restore_state(&mut self, checkpoint_number: usize);
+}
+
+struct Tables<S> {
+    workload: Box<dyn Workload<S> + Send>,
+    rng: Rng,
+    /// By call id.
+    inputs: Vec<Bytes>,
+    replies: BTreeMap<CallId, Bytes>,
+    /// A read may be answered several times, from different versions.
+    answers: BTreeMap<(CallId, u64), Bytes>,
+    /// Each checkpoint and its root, by number. Number 0 is the empty one.
+    checkpoints: Vec<(Checkpoint, ChunkId)>,
+}
+
+fn lock_tables<S>(tables: &Mutex<Tables<S>>) -> MutexGuard<'_, Tables<S>> {
+    tables.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+struct TypedApplication<S> {
+    create_state_machine: Box<dyn Fn() -> S + Send + Sync>,
+    tables: Arc<Mutex<Tables<S>>>,
+}
+
+impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
+    fn create_guest(&self) -> Box<dyn Guest> {
+        Box::new(TypedGuest {
+            state_machine: (self.create_state_machine)(),
+            checkpoint_number: 0,
+            tables: Arc::clone(&self.tables),
+        })
+    }
+
+    fn record_invocation(&self, kind: CallKind) {
+        let Tables { workload, rng, inputs, .. } = &mut *lock_tables(&self.tables);
+        let input = match kind {
+            CallKind::Request => workload.create_request(rng),
+            _ => workload.create_query(rng),
+        };
+        inputs.push(input.into());
+    }
+
+    fn record_result(&self, call: CallId, kind: CallKind, result: &Result<Reply, CallError>) {
+        let Tables { workload, inputs, replies, answers, .. } = &mut *lock_tables(&self.tables);
+        let result = result.clone().map(|Reply { op, body }| match kind {
+            CallKind::Request => Reply { op, body: replies[&call].clone() },
+            _ => Reply { op, body: answers[&(call, decode_reply(&body).1.version)].clone() },
+        });
+        match kind {
+            CallKind::Request => workload.record_reply(&inputs[call.0], result),
+            CallKind::Read => workload.record_answer(&inputs[call.0], result),
+        }
+    }
+}
+
+struct TypedGuest<S> {
+    state_machine: S,
+    /// The last checkpoint that was finished or restored.
+    checkpoint_number: usize,
+    tables: Arc<Mutex<Tables<S>>>,
+}
+
+impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
+    fn apply_call(&mut self, context: &ApplyContext, call: CallId) {
+        let tables = &mut *lock_tables(&self.tables);
+        let (request, (checkpoint, _)) =
+            (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);
+        (self.state_machine.prefetch_request(context, request, checkpoint))
+            .expect("prefetch_request failed on an intact checkpoint");
+        let reply = Bytes::from(self.state_machine.apply(context, request));
+        self.state_machine.finish_request();
+        let first_reply = tables.replies.entry(call).or_insert_with(|| reply.clone());
+        assert!(
+            *first_reply == reply,
+            "replicas reply {first_reply:?} and {reply:?} to {request:?} at op {}",
+            context.op
+        );
+        tables.workload.check_state(&self.state_machine);
+    }
+
+    fn answer_call(&mut self, call: CallId, version: u64) {
+        let tables = &mut *lock_tables(&self.tables);
+        let (query, (checkpoint, _)) =
+            (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);
+        (self.state_machine.prefetch_query(query, checkpoint))
+            .expect("prefetch_query failed on an intact checkpoint");
+        tables.answers.insert((call, version), self.state_machine.read(query).into());
+    }
+
+    fn preview_call(&mut self, call: CallId) {
+        self.state_machine.preview_request(&lock_tables(&self.tables).inputs[call.0]);
+    }
+
+    fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {
+        let (mut snapshot, number) = (self.state_machine.capture(), self.checkpoint_number + 1);
+        let tables = Arc::clone(&self.tables);
+        let write_checkpoint = move || {
+            let checkpoints = &mut lock_tables(&tables).checkpoints;
+            let mut writer = CheckpointWriter::new(&checkpoints[number - 1].0);
+            let result = snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint());
+            let (checkpoint, root) = result.expect("a snapshot failed on an intact store");
+            if checkpoints.len() == number {
+                checkpoints.push((checkpoint, root));
+            }
+            assert!(checkpoints[number].1 == root, "replicas write different checkpoints");
+        };
+        (number, Box::new(write_checkpoint))
+    }
+
+    fn finish_checkpoint(&mut self) {
+        self.checkpoint_number += 1;
+        self.state_machine.finish_checkpoint();
+    }
+
+    fn restore_state(&mut self, checkpoint_number: usize) {
+        self.checkpoint_number = checkpoint_number;
+        let tables = lock_tables(&self.tables);
+        (self.state_machine.restore(&tables.checkpoints[checkpoint_number].0))
+            .expect("restore failed on an intact checkpoint");
+        tables.workload.check_state(&self.state_machine);
+    }
+}

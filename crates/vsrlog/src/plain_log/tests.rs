@@ -1,0 +1,107 @@
+//! The state machine of the plain log, against a model and under the testing kit.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vsrlog_core::client::{CallError, Reply};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::types::{OpNumber, Timestamp};
+
+use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
+use super::{PlainLog, Retention};
+use crate::testing::{Rng, Workload, check_conformance, simulate_application};
+
+fn encode_append(record: &[u8]) -> Vec<u8> {
+    encode_message(&Request::Append, &[&encode_size(record), record].concat())
+}
+
+/// Checks every fetch against the appends that were confirmed up to its op.
+#[derive(Default)]
+struct LogWorkload {
+    /// The confirmed appends and their records.
+    appends: std::collections::BTreeMap<OpNumber, Bytes>,
+    last_op: u64,
+    has_removals: bool,
+}
+
+impl Workload<PlainLog> for LogWorkload {
+    fn create_request(&mut self, rng: &mut Rng) -> Vec<u8> {
+        let request = match rng.u8(..100) {
+            0 if self.has_removals => {
+                Request::Trim { first_op: OpNumber(rng.u64(..=self.last_op)) }
+            }
+            1 if self.has_removals => Request::SetRetention(Retention {
+                max_bytes: rng.bool().then(|| rng.u64(..8 << 20)),
+                max_age: rng.bool().then(|| Duration::from_secs(rng.u64(..600))),
+            }),
+            2 => return encode_append(&vec![rng.u8(..); rng.usize(..3 << 19)]),
+            _ => return encode_append(&vec![rng.u8(..); rng.usize(..10_000)]),
+        };
+        encode_message(&request, &[])
+    }
+
+    fn create_query(&mut self, rng: &mut Rng) -> Vec<u8> {
+        let first_op = OpNumber(rng.u64(1..=self.last_op + 1));
+        encode_message(&if rng.bool() { Query::GetBounds } else { Query::Fetch { first_op } }, &[])
+    }
+
+    fn record_reply(&mut self, request: &[u8], result: Result<Reply, CallError>) {
+        if let (Some((Request::Append, records)), Ok(reply)) = (decode_message(request), result) {
+            self.appends.insert(reply.op, Bytes::copy_from_slice(records));
+            self.last_op = self.last_op.max(reply.op.0);
+        }
+    }
+
+    fn record_answer(&mut self, query: &[u8], result: Result<Reply, CallError>) {
+        let (Some((Query::Fetch { first_op }, _)), Ok(reply)) = (decode_message(query), result)
+        else {
+            return;
+        };
+        let (response, mut frames) = decode_message(&reply.body).unwrap();
+        if let Response::Trimmed { first_op: available_op } = response {
+            return assert!(self.has_removals && available_op > first_op);
+        }
+        let frames: Vec<_> = std::iter::from_fn(|| Frame::take_from(&mut frames)).collect();
+        assert!(frames.first().is_none_or(|frame| frame.op >= first_op));
+        let last_op = frames.last().map_or(reply.op, |frame| frame.op);
+        for (&op, records) in self.appends.range(first_op..).take_while(|(op, _)| **op <= last_op) {
+            assert!(
+                frames.iter().any(|it| it.op == op && it.records == records),
+                "op {op} is lost"
+            );
+        }
+    }
+}
+
+#[test]
+fn plain_log_conforms() {
+    for seed in 0..3 {
+        let workload = LogWorkload { has_removals: seed > 0, ..LogWorkload::default() };
+        check_conformance(seed, PlainLog::default, workload).unwrap();
+    }
+}
+
+#[test]
+fn plain_log_loses_no_record_in_the_simulator() {
+    let create_workload = || LogWorkload { has_removals: true, ..LogWorkload::default() };
+    assert!(simulate_application(0..20, PlainLog::default, create_workload).unwrap() > 500);
+}
+
+#[test]
+fn record_is_removed_only_after_max_age() {
+    let (mut log, mut op) = (PlainLog::default(), OpNumber(0));
+    let mut find_first_op_after = |time_s: u64, request: Vec<u8>| {
+        op = op + 1;
+        log.apply(&ApplyContext::new(op, Timestamp(time_s * 1_000_000_000)), &request);
+        match decode_message(&log.read(&encode_message(&Query::GetBounds, &[]))) {
+            Some((Response::Bounds(bounds), _)) => bounds.first_op.0,
+            _ => panic!("expected the bounds"),
+        }
+    };
+    let retention = Retention { max_bytes: None, max_age: Some(Duration::from_secs(100)) };
+    find_first_op_after(0, encode_message(&Request::SetRetention(retention), &[]));
+    assert_eq!(find_first_op_after(10, encode_append(b"op 2")), 1);
+    assert_eq!(find_first_op_after(110, encode_append(&vec![3; 600_000])), 1);
+    assert_eq!(find_first_op_after(111, encode_append(b"op 4")), 3);
+    assert_eq!(find_first_op_after(211, encode_append(b"op 5")), 4);
+}

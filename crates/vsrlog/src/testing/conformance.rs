@@ -1,0 +1,371 @@
+//! Checks a state machine against the contract of [`StateMachine`], without a cluster.
+//!
+//! A reference instance runs a script of requests, queries and checkpoints in the simplest schedule
+//! and leaves a transcript. Each [`Rule`] then runs the script on a new instance, changes one thing
+//! that real replicas may do differently, and must leave the same transcript.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore, Snapshot,
+};
+use vsrlog_core::client::Reply;
+use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_core::workload::{Rng, Workload};
+
+use crate::replica::describe_panic;
+
+const REQUEST_COUNT: usize = 1000;
+/// The mean number of requests between two checkpoints.
+const CHECKPOINT_PERIOD: usize = 50;
+/// The first timestamp of the script: 2026-01-01, so that a seed does not depend on the clock.
+const START_TIME: Timestamp = Timestamp(1_767_225_600_000_000_000);
+
+/// A part of the contract. `Display` states it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum Rule {
+    #[error("the workload must run without an error or a panic")]
+    Workload,
+    #[error(
+        "results may depend only on the requests and their contexts, not on a clock, random \
+         numbers or the order of a HashMap"
+    )]
+    Determinism,
+    #[error("restore must rebuild the whole state from the checkpoint")]
+    Restore,
+    #[error("restore must discard the previous state")]
+    RestoreOverState,
+    #[error("later requests must not change a snapshot, and finish_checkpoint no result")]
+    DelayedCheckpoint,
+    #[error("previews, prefetches and reads may change only caches")]
+    Caches,
+    #[error("a CheckpointError must be passed on, and the repeated call must start over")]
+    StoreErrors,
+    #[error("a malformed request or query must get a reply, not a panic")]
+    MalformedInput,
+}
+
+/// The first violation that [`check_conformance`] found.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{rule}: at op {op} of seed {seed}, {observation}")]
+#[non_exhaustive]
+pub struct ConformanceError {
+    /// The violated rule.
+    pub rule: Rule,
+    /// The seed.
+    pub seed: u64,
+    /// The op at which the violation became visible.
+    pub op: OpNumber,
+    /// The differing results, the error or the panic message.
+    pub observation: String,
+}
+
+/// Runs 1,000 requests of `workload`, with queries and about 20 checkpoints, under every [`Rule`].
+pub fn check_conformance<S: StateMachine>(
+    seed: u64,
+    create_state_machine: impl Fn() -> S,
+    mut workload: impl Workload<S>,
+) -> Result<(), ConformanceError> {
+    let mut script = Vec::new();
+    for rule in [
+        Rule::Workload,
+        Rule::Determinism,
+        Rule::Restore,
+        Rule::RestoreOverState,
+        Rule::DelayedCheckpoint,
+        Rule::Caches,
+        Rule::StoreErrors,
+        Rule::MalformedInput,
+    ] {
+        let store = Arc::new(FailingStore::default());
+        let mut run = Run {
+            rule,
+            rng: Rng::with_seed(seed).fork(),
+            op: OpNumber(0),
+            state_machine: create_state_machine(),
+            checkpoint: Checkpoint::new(store.clone()),
+            store,
+            snapshot: None,
+            written_checkpoint: None,
+        };
+        let result = catch_unwind(AssertUnwindSafe(|| match rule {
+            Rule::Workload => run.record_script(&mut workload, &mut script),
+            Rule::MalformedInput => run.apply_malformed_inputs(&script),
+            _ => run.replay_script(&script, &create_state_machine, &workload),
+        }));
+        result
+            .unwrap_or_else(|panic| Err(format!("it panicked: {}", describe_panic(&*panic))))
+            .map_err(|observation| ConformanceError { rule, seed, op: run.op, observation })?;
+    }
+    Ok(())
+}
+
+/// A request, a query after it, perhaps a checkpoint, and the reference's results.
+struct Step {
+    context: ApplyContext,
+    request: Bytes,
+    reply: Bytes,
+    query: Bytes,
+    answer: Bytes,
+    checkpoint_root: Option<ChunkId>,
+}
+
+/// One pass over the script. An error is the text of an observation.
+struct Run<S> {
+    rule: Rule,
+    rng: Rng,
+    op: OpNumber,
+    state_machine: S,
+    store: Arc<FailingStore>,
+    /// What the prefetch methods see.
+    checkpoint: Checkpoint,
+    /// The captured snapshot, and the root that it must yield.
+    snapshot: Option<(Box<dyn Snapshot>, ChunkId)>,
+    written_checkpoint: Option<Checkpoint>,
+}
+
+impl<S: StateMachine> Run<S> {
+    fn record_script(
+        &mut self,
+        workload: &mut impl Workload<S>,
+        script: &mut Vec<Step>,
+    ) -> Result<(), String> {
+        let mut context = ApplyContext::new(OpNumber(0), START_TIME);
+        for _ in 0..REQUEST_COUNT {
+            // Other entries take ops too, and time advances by anything up to about a minute.
+            let max_delay_ns = 1 << self.rng.u32(..36);
+            context.op = context.op + self.rng.u64(1..=2);
+            context.timestamp.0 += self.rng.u64(..max_delay_ns);
+            let request = Bytes::from(workload.create_request(&mut self.rng));
+            let reply = self.apply_request(&context, &request)?;
+            workload.check_state(&self.state_machine);
+            workload.record_reply(&request, Ok(Reply { op: context.op, body: reply.clone() }));
+            let query = Bytes::from(workload.create_query(&mut self.rng));
+            let answer = self.answer_query(&query)?;
+            workload.record_answer(&query, Ok(Reply { op: context.op, body: answer.clone() }));
+            let mut checkpoint_root = None;
+            if self.rng.usize(..CHECKPOINT_PERIOD) == 0 {
+                let snapshot = self.state_machine.capture();
+                checkpoint_root = Some(self.write_snapshot(snapshot)?);
+                self.finish_checkpoint()?;
+            }
+            script.push(Step { context, request, reply, query, answer, checkpoint_root });
+        }
+        Ok(())
+    }
+
+    fn replay_script(
+        &mut self,
+        script: &[Step],
+        create_state_machine: impl Fn() -> S,
+        workload: &impl Workload<S>,
+    ) -> Result<(), String> {
+        for (index, step) in script.iter().enumerate() {
+            if self.rule == Rule::Caches {
+                let other = &script[self.rng.usize(..script.len())];
+                self.answer_query(&other.query)?;
+                self.state_machine.preview_request(&step.request);
+                if self.rng.bool() {
+                    self.state_machine.preview_request(&other.request);
+                }
+            }
+            let reply = self.apply_request(&step.context, &step.request)?;
+            compare_results(&step.request, &step.reply, &reply)?;
+            if self.rule != Rule::Caches || self.rng.bool() {
+                compare_results(&step.query, &step.answer, &self.answer_query(&step.query)?)?;
+            }
+            match self.rng.usize(..CHECKPOINT_PERIOD / 2) {
+                0 => self.write_captured_snapshot()?,
+                1 => self.finish_checkpoint()?,
+                _ => {}
+            }
+            let Some(root) = step.checkpoint_root else { continue };
+            self.finish_checkpoint()?;
+            self.snapshot = Some((self.state_machine.capture(), root));
+            if self.rule != Rule::DelayedCheckpoint {
+                self.finish_checkpoint()?;
+            }
+            match self.rule {
+                Rule::Restore | Rule::StoreErrors => self.state_machine = create_state_machine(),
+                Rule::RestoreOverState => self.disturb_state(&script[index + 1..])?,
+                _ => continue,
+            }
+            let Self { state_machine, checkpoint, store, rule, .. } = self;
+            store.repeat_call(*rule, "restore", || state_machine.restore(checkpoint))?;
+            workload.check_state(state_machine);
+        }
+        self.finish_checkpoint()
+    }
+
+    /// Leaves the state of a replica whose work a state transfer supersedes.
+    fn disturb_state(&mut self, later_steps: &[Step]) -> Result<(), String> {
+        for (index, step) in later_steps.iter().take(CHECKPOINT_PERIOD).enumerate() {
+            self.apply_request(&step.context, &step.request)?;
+            if index == CHECKPOINT_PERIOD / 2 && self.rng.bool() {
+                drop(self.state_machine.capture());
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_malformed_inputs(&mut self, script: &[Step]) -> Result<(), String> {
+        for Step { context, request, query, .. } in script {
+            let (request, query) = (self.damage_input(request), self.damage_input(query));
+            self.state_machine.preview_request(&request);
+            self.apply_request(context, &request)?;
+            self.answer_query(&query)?;
+        }
+        Ok(())
+    }
+
+    fn damage_input(&mut self, input: &[u8]) -> Vec<u8> {
+        let (mut bytes, index) = (input.to_vec(), self.rng.usize(..=input.len()));
+        match self.rng.u8(..4) {
+            0 => bytes.truncate(index),
+            1 => bytes.insert(index, self.rng.u8(..)),
+            2 => bytes.iter_mut().skip(index).take(1).for_each(|byte| *byte = self.rng.u8(..)),
+            _ => {}
+        }
+        bytes
+    }
+
+    fn apply_request(&mut self, context: &ApplyContext, request: &[u8]) -> Result<Bytes, String> {
+        self.op = context.op;
+        let Self { state_machine, checkpoint, store, rule, .. } = self;
+        let prefetch = || state_machine.prefetch_request(context, request, checkpoint);
+        store.repeat_call(*rule, "prefetch_request", prefetch)?;
+        let reply = state_machine.apply(context, request);
+        state_machine.finish_request();
+        Ok(reply.into())
+    }
+
+    fn answer_query(&mut self, query: &[u8]) -> Result<Bytes, String> {
+        let Self { state_machine, checkpoint, store, rule, .. } = self;
+        let prefetch = || state_machine.prefetch_query(query, checkpoint);
+        store.repeat_call(*rule, "prefetch_query", prefetch)?;
+        Ok(state_machine.read(query).into())
+    }
+
+    fn write_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> Result<ChunkId, String> {
+        let (checkpoint, root) = self.store.repeat_call(self.rule, "the snapshot", || {
+            let mut writer = CheckpointWriter::new(&self.checkpoint);
+            snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint())
+        })?;
+        self.written_checkpoint = Some(checkpoint);
+        Ok(root)
+    }
+
+    fn write_captured_snapshot(&mut self) -> Result<(), String> {
+        let Some((snapshot, expected_root)) = self.snapshot.take() else { return Ok(()) };
+        match self.write_snapshot(snapshot)? == expected_root {
+            true => Ok(()),
+            false => Err("the checkpoint differs from that of the first run".to_owned()),
+        }
+    }
+
+    fn finish_checkpoint(&mut self) -> Result<(), String> {
+        self.write_captured_snapshot()?;
+        if let Some(checkpoint) = self.written_checkpoint.take() {
+            self.checkpoint = checkpoint;
+            self.state_machine.finish_checkpoint();
+        }
+        Ok(())
+    }
+}
+
+fn compare_results(input: &Bytes, expected: &Bytes, actual: &Bytes) -> Result<(), String> {
+    if expected == actual {
+        return Ok(());
+    }
+    let [input, expected, actual] = [input, expected, actual].map(Excerpt);
+    Err(format!("the result of {input} is {actual}, but was {expected} in the first run"))
+}
+
+struct Excerpt<'a>(&'a Bytes);
+
+impl fmt::Display for Excerpt<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.len() {
+            ..=200 => write!(formatter, "{:?}", self.0),
+            size => write!(formatter, "{:?}... ({size} bytes)", self.0.slice(..200)),
+        }
+    }
+}
+
+/// A store in which one chosen read or write fails.
+#[derive(Default)]
+struct FailingStore {
+    chunks: MemoryChunkStore,
+    /// The access that reduces this from 1 to 0 fails.
+    countdown: AtomicUsize,
+}
+
+impl FailingStore {
+    /// Calls `call`. Under [`Rule::StoreErrors`], its 1st, 2nd, 4th... access fails, until an attempt
+    /// ends before the failing access.
+    fn repeat_call<T>(
+        &self,
+        rule: Rule,
+        name: &str,
+        mut call: impl FnMut() -> Result<T, CheckpointError>,
+    ) -> Result<T, String> {
+        let mut countdown = usize::from(rule == Rule::StoreErrors);
+        loop {
+            self.countdown.store(countdown, Ordering::Relaxed);
+            let result = call();
+            let has_failed = self.countdown.swap(0, Ordering::Relaxed) == 0 && countdown > 0;
+            match result {
+                Ok(_) if has_failed => return Err(format!("{name} ignored an error of the store")),
+                Ok(value) => return Ok(value),
+                Err(CheckpointError::Unavailable(_) | CheckpointError::DiskFull) if has_failed => {}
+                Err(error) => return Err(format!("{name} failed fatally: {error}")),
+            }
+            countdown *= 2;
+        }
+    }
+
+    fn is_failing(&self) -> bool {
+        let decrement = |countdown: usize| countdown.checked_sub(1);
+        self.countdown.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement) == Ok(1)
+    }
+}
+
+impl ChunkStore for FailingStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.chunks.contains_chunk(id)
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        match self.is_failing() {
+            true => Err(CheckpointError::DiskFull),
+            false => self.chunks.write_chunk(id, bytes),
+        }
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        match ranges.first() {
+            Some(&(id, _)) if self.is_failing() => Err(CheckpointError::Unavailable(id)),
+            _ => self.chunks.read_ranges(ranges),
+        }
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        Ok(())
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.chunks.retain_chunks(retained)
+    }
+}
