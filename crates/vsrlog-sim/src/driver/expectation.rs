@@ -176,7 +176,7 @@ mod tests {
             ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
         (options.storage.log_retention, options.storage.max_log_size) = (1 << 20, 128 << 10);
         let mut driver =
-            Driver { cluster: Cluster::start(options), ..Driver::new(1, Verbosity::Silent) };
+            Driver { cluster: Cluster::start(options), ..Driver::new(1, Verbosity::Silent, None) };
         let (cluster, group) = (&mut driver.cluster, [A, B, C]);
         let client = cluster.add_client();
         cluster.wait_for_convergence();

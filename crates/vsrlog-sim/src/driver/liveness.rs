@@ -323,7 +323,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "no progress")]
     fn cluster_that_never_answers_is_caught() {
-        let mut driver = Driver::new(1, Verbosity::Silent);
+        let mut driver = Driver::new(1, Verbosity::Silent, None);
         driver.cluster.drop_packets(|packet| {
             matches!(packet.message.payload, Payload::Reply(..) | Payload::Rejection(_))
         });
