@@ -48,7 +48,7 @@ pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, Stora
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
-pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
 
 /// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
 pub mod certificates {

@@ -6,7 +6,8 @@ mod fixture;
 
 use std::fs::{self, File};
 
-use fixture::{Cluster, create_directory, wait_until};
+use fixture::{RequestCounter, create_directory, wait_until};
+use vsrlog::testing::{TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
 
 /// Replies with a value that differs between replicas.
@@ -39,17 +40,17 @@ async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
         let log = fs::read_to_string(&path).unwrap();
         log.lines().filter(|line| parts.iter().all(|part| line.contains(part))).count()
     };
-    let mut cluster = Cluster::create(3);
-    cluster.config.storage.checkpoint_interval_mib = Some(1);
-    cluster.config.storage.log_retention_mib = 0;
-    cluster.start_machines(|id| LocalValue(id.0));
-    let client = cluster.connect_client().await;
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas_with(|id| LocalValue(id.0)).unwrap();
+    let client = cluster.connect_client().await.unwrap();
     client.submit("").await.unwrap();
     let count_errors = || count_lines(&["ERROR", "is not deterministic: replies", "replica=0"]);
     wait_until("the divergence is logged", || count_errors() > 0).await;
 
-    cluster.stop_replica(ReplicaId(2));
-    while cluster.replicas.values().any(|replica| replica.get_status().trimmed_op.0 < 20) {
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op.0 < 20) {
         client.submit(vec![0; 256 << 10]).await.unwrap();
     }
     assert_eq!(count_errors(), 1);
@@ -57,7 +58,7 @@ async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
     wait_until("the checkpoint is logged", || count_lines(&["INFO", "saved a checkpoint"]) > 0)
         .await;
 
-    cluster.start_machines(|id| LocalValue(id.0));
+    cluster.start_stopped_replicas_with(|id| LocalValue(id.0)).unwrap();
     for message in ["began a state transfer", "saved a checkpoint"] {
         wait_until(message, || count_lines(&["INFO", message, "replica=2"]) > 0).await;
     }

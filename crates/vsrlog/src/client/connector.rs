@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use vsrlog_core::client::ClientConfig;
 use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::ClientIdentity;
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
@@ -89,6 +90,10 @@ impl Connector {
         let driver = Driver::start(self, self.select_runtime()?)?;
         let owner = DriverOwner { driver, max_request_bytes: self.max_request_bytes };
         Ok(Client { owner: Arc::new(owner), timeout: self.options.timeout })
+    }
+
+    pub(crate) fn get_identity(&self) -> ClientIdentity {
+        self.transport_config.credentials.get_identity().to_client_identity()
     }
 
     fn select_runtime(&self) -> Result<ClientRuntime, ClientError> {

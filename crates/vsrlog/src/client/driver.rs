@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
     CallError, CallId, Client as CoreClient, ClientAction, Execution, ReadTarget, Reply,
@@ -21,6 +22,7 @@ use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::Clock;
+use crate::replica::LocalLink;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +30,8 @@ const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Follows `CloseSession`, which has no answer, on the same stream. No call has this id.
 const CLOSE_QUERY: StatusQuery = StatusQuery { query_id: u64::MAX };
+/// Bounds the time for which the messages of a local replica hold the mutex.
+const MAX_LOCAL_BATCH_COUNT: usize = 256;
 
 type CallResult = Result<Reply, CallError>;
 
@@ -54,6 +58,8 @@ struct State {
     transport: Option<ClientTransport>,
     result_senders: HashMap<CallId, oneshot::Sender<CallResult>>,
     links: Vec<Link>,
+    /// The link to a replica in this process, and the state of the network link that it hides.
+    local: Option<(LocalLink, Link)>,
     /// When the timer task wakes by itself.
     timer_time: Option<Instant>,
     has_call_since_timer: bool,
@@ -92,6 +98,7 @@ impl Driver {
                 transport: None,
                 result_senders: HashMap::default(),
                 links: vec![Link::Down; membership.get_replica_count()],
+                local: None,
                 timer_time: None,
                 has_call_since_timer: false,
                 is_closed: false,
@@ -256,34 +263,62 @@ impl Driver {
     }
 
     fn handle_event(&self, event: ClientEvent) {
-        let is_link_change = !matches!(event, ClientEvent::Messages(..));
+        let (replica, link) = match event {
+            ClientEvent::Messages(_, messages) => return self.handle_messages(messages),
+            ClientEvent::Connected(replica) => (replica, Link::Up),
+            ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
+                (replica, Link::Incompatible(cause))
+            }
+            ClientEvent::Disconnected(replica, _) => (replica, Link::Down),
+        };
+        self.update_state(|state, now| match &mut state.local {
+            Some((local, hidden_link)) if local.replica == replica => *hidden_link = link,
+            _ => state.set_link(now, replica, link),
+        });
+        self.link_signal.notify_waiters();
+    }
+
+    fn handle_messages(&self, messages: impl IntoIterator<Item = Message>) {
         let mut is_close_delivered = false;
-        self.update_state(|state, now| match event {
-            ClientEvent::Messages(_, messages) => {
-                for message in messages {
-                    is_close_delivered |=
-                        matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
-                    state.core.handle_message(now, message);
-                }
-            }
-            ClientEvent::Connected(replica) => {
-                state.links[replica.to_index()] = Link::Up;
-                state.core.handle_connected(now, replica);
-            }
-            ClientEvent::Disconnected(replica, cause) => {
-                let link =
-                    if cause.is_permanent() { Link::Incompatible(cause) } else { Link::Down };
-                if let Link::Up = std::mem::replace(&mut state.links[replica.to_index()], link) {
-                    state.core.handle_disconnected(now, replica);
-                }
+        self.update_state(|state, now| {
+            for message in messages {
+                is_close_delivered |= matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
+                state.core.handle_message(now, message);
             }
         });
-        if is_link_change {
-            self.link_signal.notify_waiters();
-        }
         if is_close_delivered {
             self.close_delivered_signal.notify_one();
         }
+    }
+
+    /// Uses `link` instead of the network for its replica, until that stops.
+    pub(super) fn attach_local_link(
+        self: &Arc<Self>,
+        link: LocalLink,
+        mut receiver: UnboundedReceiver<Message>,
+    ) {
+        let (driver, replica) = (Arc::clone(self), link.replica);
+        self.update_state(|state, now| {
+            state.local = Some((link, state.links[replica.to_index()].clone()));
+            state.set_link(now, replica, Link::Up);
+        });
+        self.runtime.handle.spawn(async move {
+            let mut messages = Vec::new();
+            while tokio::select! {
+                count = receiver.recv_many(&mut messages, MAX_LOCAL_BATCH_COUNT) => count > 0,
+                () = driver.wait_until_stopped() => false,
+            } {
+                driver.handle_messages(messages.drain(..));
+            }
+            driver.update_state(|state, now| {
+                let (_, hidden_link) = state.local.take().expect("only this task detaches the link");
+                state.set_link(now, replica, hidden_link);
+            });
+        });
+    }
+
+    pub(super) fn find_local_replica(&self) -> Option<ReplicaId> {
+        self.lock_state().local.as_ref().map(|(link, _)| link.replica)
     }
 
     /// Returns an error if every replica that could answer the call is incompatible.
@@ -306,8 +341,19 @@ impl Driver {
 }
 
 impl State {
+    /// `Link::Up` stands for a new connection.
+    fn set_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
+        match (std::mem::replace(&mut self.links[replica.to_index()], link.clone()), link) {
+            (_, Link::Up) => self.core.handle_connected(now, replica),
+            (Link::Up, _) => self.core.handle_disconnected(now, replica),
+            _ => {}
+        }
+    }
+
     fn send_message(&self, replica: ReplicaId, message: Message) {
-        if let Some(transport) = &self.transport {
+        if let Some((link, _)) = self.local.as_ref().filter(|(link, _)| link.replica == replica) {
+            link.send_message(message);
+        } else if let Some(transport) = &self.transport {
             transport.send_to_replica(replica, message);
         }
     }

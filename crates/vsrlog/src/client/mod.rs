@@ -17,11 +17,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::HEADER_SIZE;
+use vsrlog_core::message::{HEADER_SIZE, Message};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
@@ -36,6 +37,7 @@ pub(crate) use self::subscription::Source;
 pub use self::subscription::{Position, Record, Subscription};
 pub use self::typed::{TypedClient, TypedReply};
 use crate::config::Config;
+use crate::replica::LocalLink;
 
 /// A session with a cluster. It finds the primary, retries and reconnects by itself.
 ///
@@ -199,6 +201,10 @@ impl Client {
     pub async fn close(&self) {
         self.owner.driver.close();
         self.owner.driver.wait_until_stopped().await;
+    }
+
+    pub(crate) fn attach_local_link(&self, link: LocalLink, receiver: UnboundedReceiver<Message>) {
+        self.owner.driver.attach_local_link(link, receiver);
     }
 
     fn start_call(&self, kind: CallKind, bytes: Bytes) -> Call {

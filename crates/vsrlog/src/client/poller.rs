@@ -2,7 +2,7 @@
 //!
 //! A replica holds a poll for a short time, and rejects it if it has not reached the poll's op. The
 //! poller then asks the next replica, so one that is isolated or dead costs one attempt. It stays
-//! with a backup that answers, which keeps this load off the primary.
+//! with a backup or a local replica that answers, which keeps this load off the primary.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -72,6 +72,8 @@ impl Poller {
         };
         poller.select_next_replica();
         poller.leave_primary();
+        let local_replica = poller.client.owner.driver.find_local_replica();
+        poller.replica = pinned_replica.or(local_replica).unwrap_or(poller.replica);
         poller
     }
 
@@ -164,7 +166,8 @@ impl Poller {
     }
 
     fn leave_primary(&mut self) {
-        if self.replica == self.client.owner.driver.get_primary() {
+        let driver = &self.client.owner.driver;
+        if self.replica == driver.get_primary() && Some(self.replica) != driver.find_local_replica() {
             self.select_next_replica();
         }
     }

@@ -16,6 +16,7 @@ use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
+use super::local_clients::LocalClients;
 use super::protocol_host::Event;
 
 /// The running call to the state machine, for the report of a panic.
@@ -107,6 +108,7 @@ pub(super) fn run_executor(
     commands: &Receiver<ExecutorCommand>,
     checkpointer: &Sender<CheckpointerCommand>,
     transport: &ReplicaTransport,
+    local_clients: &LocalClients,
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
@@ -119,6 +121,7 @@ pub(super) fn run_executor(
     let is_last_request = Cell::new(false);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
+            let Some(message) = local_clients.try_deliver(connection, message) else { return };
             let mut pending = PendingSends::default();
             transport.queue_for_client(connection, message, &mut pending);
             if is_last_request.get() {

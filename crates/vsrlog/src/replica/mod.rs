@@ -15,15 +15,17 @@ mod checkpoint_threads;
 mod chunks;
 mod error;
 mod lifecycle;
+mod local_clients;
 mod monitor;
 mod paced_disk;
 mod protocol_host;
 mod protocol_runner;
+mod role_watcher;
 mod storage_threads;
 
 use std::fmt;
 use std::sync::mpsc::channel;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use crossbeam_channel::bounded;
 use vsrlog_core::ReplicaStatus;
@@ -37,9 +39,14 @@ use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 pub(crate) use self::lifecycle::describe_panic;
 use self::lifecycle::{Lifecycle, ThreadGroup};
+use self::local_clients::LocalClients;
+pub(crate) use self::local_clients::LocalLink;
 use self::paced_disk::PacedDisk;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
+use self::role_watcher::RolePublisher;
+pub use self::role_watcher::{RoleState, RoleWatcher};
+use crate::client::{Client, ClientError, ClientOptions, Connector};
 use crate::clock::Clock;
 use crate::config::Config;
 
@@ -57,10 +64,14 @@ pub struct ReplicaOptions {
     pub disk: Option<Arc<dyn Disk>>,
 }
 
-/// A replica that runs on its own threads. Dropping it shuts it down.
+/// A replica that runs on its own threads. Dropping it stops it without a handover, which
+/// [`Replica::shutdown`] performs.
 pub struct Replica {
     lifecycle: Arc<Lifecycle>,
     status: Arc<Mutex<ReplicaStatus>>,
+    config: Config,
+    local_clients: Weak<LocalClients>,
+    role_watcher: RoleWatcher,
     _monitor: ThreadGroup,
 }
 
@@ -120,7 +131,9 @@ impl Replica {
         };
         let clock = Clock::new();
         let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
+        let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
         let status = Arc::new(Mutex::new(core.get_status()));
+        let local_clients = LocalClients::new(replica, &protocol);
 
         // The protocol thread starts first: it owns the senders whose closing ends the others.
         let mut workers = ThreadGroup::new(&lifecycle);
@@ -135,6 +148,8 @@ impl Replica {
             replica: core,
             clock,
             transport: Arc::clone(&transport),
+            local_clients: Arc::clone(&local_clients),
+            role_publisher,
             writes,
             reads,
             executions,
@@ -189,6 +204,7 @@ impl Replica {
             );
             Ok(())
         })?;
+        let weak_local_clients = Arc::downgrade(&local_clients);
         workers.spawn_thread("apply", move |_| {
             apply_thread::run_executor(
                 &store_context,
@@ -197,6 +213,7 @@ impl Replica {
                 &execution_receiver,
                 &checkpointer_commands,
                 &transport,
+                &local_clients,
             )
         })?;
 
@@ -206,12 +223,32 @@ impl Replica {
             monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
             Ok(())
         })?;
-        Ok(Self { lifecycle, status, _monitor: monitor })
+        Ok(Self { lifecycle, status, config: config.clone(), local_clients: weak_local_clients, role_watcher, _monitor: monitor })
     }
 
     /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.
     pub fn get_status(&self) -> ReplicaStatus {
         self.status.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Returns a watcher of the replica's view and role, which it updates within about 20 ms.
+    pub fn watch_role(&self) -> RoleWatcher {
+        self.role_watcher.clone()
+    }
+
+    /// Returns a client that reaches this replica through memory, and prefers it for stale reads
+    /// and subscriptions. It reaches the others over the network, with the configured client
+    /// certificate, so it works whichever replica is the primary, and after this one has stopped.
+    ///
+    /// It may block like [`Connector::new`], and selects a runtime like [`Connector::connect`].
+    pub fn connect_client(&self, options: ClientOptions) -> Result<Client, ClientError> {
+        let connector = Connector::new(&self.config, options)?;
+        let client = connector.connect_in_background()?;
+        if let Some(local_clients) = self.local_clients.upgrade() {
+            let (link, receiver) = local_clients.open_link(connector.get_identity());
+            client.attach_local_link(link, receiver);
+        }
+        Ok(client)
     }
 
     /// Blocks until the replica has stopped and has released its port and its directory.
@@ -232,6 +269,18 @@ impl Replica {
     /// are retried by their clients. An unfinished checkpoint is abandoned.
     pub fn shutdown(&self) -> Result<(), ReplicaError> {
         self.lifecycle.request_shutdown();
+        self.wait()
+    }
+
+    /// Like [`Replica::shutdown`], without blocking the thread.
+    pub async fn shutdown_async(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.request_shutdown();
+        self.wait_async().await
+    }
+
+    /// Stops without a handover, so that the peers have to detect the failure.
+    pub(crate) fn stop_abruptly(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.request_stop();
         self.wait()
     }
 }

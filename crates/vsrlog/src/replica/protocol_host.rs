@@ -12,12 +12,14 @@ use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
-use vsrlog_core::types::{ClientAddress, Instant, OpNumber};
+use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber};
 use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent};
 use vsrlog_transport::{PendingSends, ReplicaEvent, ReplicaTransport};
 
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
+use super::local_clients::LocalClients;
+use super::role_watcher::RolePublisher;
 use crate::clock::Clock;
 
 /// Bounds the time for which a busy input delays timers and actions.
@@ -27,6 +29,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Event {
     Transport(ReplicaEvent),
+    LocalClientConnected(ConnectionId),
+    LocalClientMessage(ClientAddress, Box<Message>),
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
     LogSpace(bool),
@@ -40,6 +44,8 @@ pub(super) struct ProtocolHost {
     pub(super) replica: vsrlog_core::Replica,
     pub(super) clock: Clock,
     pub(super) transport: Arc<ReplicaTransport>,
+    pub(super) local_clients: Arc<LocalClients>,
+    pub(super) role_publisher: RolePublisher,
     pub(super) writes: Sender<WriteCommand>,
     pub(super) reads: Sender<ReadCommand>,
     pub(super) executions: Sender<ExecutorCommand>,
@@ -92,6 +98,7 @@ impl ProtocolHost {
     fn publish_status(&self) {
         let status = self.get_status();
         self.disk_load.record_status(&status);
+        self.role_publisher.publish_status(&status);
         if let Ok(mut published) = self.status.try_lock() {
             *published = status;
         }
@@ -117,6 +124,8 @@ impl ProtocolHost {
                 self.replica.handle_client_connected(client.connection);
             }
             Event::Transport(_) => {}
+            Event::LocalClientConnected(id) => self.replica.handle_client_connected(id),
+            Event::LocalClientMessage(client, message) => self.handle_client_message(client, *message),
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
             Event::LogSpace(has_space) => self.replica.handle_log_space(has_space),
@@ -141,7 +150,13 @@ impl ProtocolHost {
             receiver: CLIENT,
             payload: Payload::StatusReply(query, Body::new(json)),
         };
-        self.transport.send_to_client(client.connection, reply);
+        self.send_to_client(client.connection, reply, &mut PendingSends::default());
+    }
+
+    fn send_to_client(&self, id: ConnectionId, message: Message, pending: &mut PendingSends) {
+        if let Some(message) = self.local_clients.try_deliver(id, message) {
+            self.transport.queue_for_client(id, message, pending);
+        }
     }
 
     /// A channel is closed only if its thread has failed, which also stops this one.
@@ -152,9 +167,12 @@ impl ProtocolHost {
                     self.transport.queue_for_replica(replica, message, pending);
                 }
                 Action::SendToClient(connection, message) => {
-                    self.transport.queue_for_client(connection, message, pending);
+                    self.send_to_client(connection, message, pending);
                 }
-                Action::SendToAllClients(message) => self.transport.send_to_all_clients(message),
+                Action::SendToAllClients(message) => {
+self.local_clients.deliver_to_all(&message);
+self.transport.send_to_all_clients(message);
+}
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),
                 Action::Write(command) => drop(self.writes.send(command)),
                 Action::Read(command) => drop(self.reads.send(command)),

@@ -90,11 +90,7 @@ impl<S: StateMachine + Send + 'static> TestCluster<S> {
 
     /// Starts every replica that is not running.
     pub fn start_stopped_replicas(&mut self) -> Result<(), TestClusterError> {
-        let mut ids = self.config.iter_replica_ids();
-        ids.try_for_each(|id| match self.replicas.contains_key(&id) {
-            true => Ok(()),
-            false => self.start_replica(id),
-        })
+        self.list_stopped_replicas().into_iter().try_for_each(|id| self.start_replica(id))
     }
 
     /// Starts the stopped replica `id` from its data directory.
@@ -116,9 +112,25 @@ impl<S> TestCluster<S> {
         Ok(())
     }
 
-    /// Shuts the replica `id` down, if it was started. Fails if it had stopped with an error.
+    /// Starts every replica that is not running, with the state machine that `create_state_machine`
+    /// returns for it.
+    pub fn start_stopped_replicas_with<T: StateMachine + Send + 'static>(
+        &mut self,
+        create_state_machine: impl Fn(ReplicaId) -> T,
+    ) -> Result<(), TestClusterError> {
+        self.list_stopped_replicas().into_iter().try_for_each(|id| {
+            self.start_replica_with(id, ReplicaOptions::default(), create_state_machine(id))
+        })
+    }
+
+    fn list_stopped_replicas(&self) -> Vec<ReplicaId> {
+        self.config.iter_replica_ids().filter(|id| !self.replicas.contains_key(id)).collect()
+    }
+
+    /// Stops the replica `id`, if it was started, without the handover of [`Replica::shutdown`]: its
+    /// peers see a failure. Fails if it had stopped with an error.
     pub fn stop_replica(&mut self, id: ReplicaId) -> Result<(), TestClusterError> {
-        Ok(self.replicas.remove(&id).map_or(Ok(()), |replica| replica.shutdown())?)
+        Ok(self.replicas.remove(&id).map_or(Ok(()), |replica| replica.stop_abruptly())?)
     }
 
     /// Stops every replica.

@@ -7,16 +7,17 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use vsrlog::storage::{BLOCK_SIZE, CHUNK_FILE_NAME};
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{OpNumber, ReplicaId, ReplicaStatus, Standing};
 
 use crate::blob_store::{BLOB_SIZE, BlobClient, BlobStore, CallCounts};
-use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
+use crate::fixture::{disable_failure_detection, wait_until};
 
 /// Tests rewrite this key to advance the log without changing the other blobs.
 const FILLER_KEY: u8 = 255;
 
 struct BlobCluster {
-    cluster: Cluster,
+    cluster: TestCluster<BlobStore>,
     client: BlobClient,
 }
 
@@ -25,31 +26,31 @@ impl BlobCluster {
         Self::start_from(Self::create_cluster(replica_count)).await
     }
 
-    fn create_cluster(replica_count: u8) -> Cluster {
-        let mut cluster = Cluster::create(replica_count);
-        cluster.config.storage.checkpoint_interval_mib = Some(1);
-        cluster.config.storage.log_retention_mib = 1;
+    fn create_cluster(replica_count: u8) -> TestCluster<BlobStore> {
+        let mut cluster = TestCluster::create(replica_count, BlobStore::default).unwrap();
+        cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
+        cluster.get_config_mut().storage.log_retention_mib = 1;
         cluster
     }
 
-    async fn start_from(mut cluster: Cluster) -> Self {
-        cluster.start_machines(|_| BlobStore::default());
-        Self { client: BlobClient::new(cluster.connect_client().await), cluster }
+    async fn start_from(mut cluster: TestCluster<BlobStore>) -> Self {
+        cluster.start_stopped_replicas().unwrap();
+        Self { client: BlobClient::new(cluster.connect_client().await.unwrap()), cluster }
     }
 
     /// Returns the calls to the new state machines.
-    fn start_missing_replicas(&mut self) -> Arc<CallCounts> {
+    fn start_stopped_replicas(&mut self) -> Arc<CallCounts> {
         let call_counts = Arc::default();
-        self.cluster.start_machines(|_| BlobStore::new(&call_counts));
+        self.cluster.start_stopped_replicas_with(|_| BlobStore::new(&call_counts)).unwrap();
         call_counts
     }
 
     fn get_status(&self, id: ReplicaId) -> ReplicaStatus {
-        self.cluster.replicas[&id].get_status()
+        self.cluster.get_replica(id).get_status()
     }
 
     fn iter_statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
-        self.cluster.replicas.values().map(|replica| replica.get_status())
+        self.cluster.iter_replicas().map(|(_, replica)| replica.get_status())
     }
 
     /// Submits requests until no running replica has any earlier request in its log.
@@ -61,14 +62,14 @@ impl BlobCluster {
             assert!(
                 Instant::now() < deadline,
                 "op {op} is not trimmed: {:?}",
-                self.cluster.replicas
+                self.cluster
             );
             self.client.put_blobs([FILLER_KEY]).await;
         }
     }
 
     async fn assert_blobs(&self) {
-        for &id in self.cluster.replicas.keys() {
+        for (id, _) in self.cluster.iter_replicas() {
             self.client.assert_blobs(id).await;
         }
         assert!(self.iter_statuses().all(|status| status.divergence.is_none()));
@@ -96,8 +97,8 @@ impl BlobCluster {
     }
 
     fn find_backup(&self) -> ReplicaId {
-        let primary = self.cluster.find_primary();
-        *self.cluster.replicas.keys().find(|&&id| id != primary).unwrap()
+        let primary = self.cluster.wait_until_ready().unwrap();
+        self.cluster.iter_replicas().map(|(id, _)| id).find(|&id| id != primary).unwrap()
     }
 }
 
@@ -108,14 +109,14 @@ async fn cluster_restarts_from_checkpoints_and_applies_only_the_log_after_them()
         test.client.put_blobs(0..50).await;
         test.trim_logs().await;
         let trimmed_request_count = 50;
-        test.cluster.stop_all_replicas();
+        test.cluster.stop_all_replicas().unwrap();
 
         let mut log = vsrlog::read_log(test.cluster.get_data_directory(ReplicaId(0))).unwrap();
         assert!((OpNumber(50)..=log.get_checkpoint().head.op).contains(&log.get_trimmed_op()));
         assert_eq!(log.next().unwrap().unwrap().get_header().op, log.get_trimmed_op() + 1);
         drop(log);
 
-        let calls = test.start_missing_replicas();
+        let calls = test.start_stopped_replicas();
         test.assert_blobs().await;
         let max_apply_count = test.client.request_count - trimmed_request_count;
         assert!(
@@ -133,13 +134,13 @@ async fn lagging_and_erased_replicas_fetch_a_checkpoint_under_load() {
     test.client.put_blobs(0..100).await;
     for (id, is_erased) in [(0, false), (1, true), (2, false), (0, true)] {
         let id = ReplicaId(id);
-        test.cluster.stop_replica(id);
+        test.cluster.stop_replica(id).unwrap();
         if is_erased {
-            fs::remove_dir_all(test.cluster.get_data_directory(id)).unwrap();
+            test.cluster.erase_replica(id).unwrap();
         }
         test.client.put_blobs(50..100).await;
         test.trim_logs().await;
-        test.start_missing_replicas();
+        test.start_stopped_replicas();
         test.client.put_blobs(75..125).await;
         test.assert_blobs().await;
         wait_until("the replica is verified after a transfer", || {
@@ -152,15 +153,18 @@ async fn lagging_and_erased_replicas_fetch_a_checkpoint_under_load() {
 
 #[tokio::test]
 async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
-    let mut test = BlobCluster::start(6).await;
+    let mut cluster = BlobCluster::create_cluster(6);
+    // Three of six replicas commit, but cannot elect another primary.
+    disable_failure_detection(cluster.get_config_mut());
+    let mut test = BlobCluster::start_from(cluster).await;
     test.client.put_blobs(0..10).await;
     test.assert_blobs().await;
-    let primary = test.cluster.find_primary();
+    let primary = test.cluster.wait_until_ready().unwrap();
     let stopped_ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
-    stopped_ids.into_iter().for_each(|id| test.cluster.stop_replica(id));
+    stopped_ids.into_iter().for_each(|id| test.cluster.stop_replica(id).unwrap());
     test.client.put_blobs(0..100).await;
     test.trim_logs().await;
-    test.start_missing_replicas();
+    test.start_stopped_replicas();
     test.assert_blobs().await;
     let has_transferred = |&id: &ReplicaId| test.get_status(id).transfer_count > 0;
     wait_until("the transfers are reported", || stopped_ids.iter().all(has_transferred)).await;
@@ -169,15 +173,15 @@ async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
 #[tokio::test]
 async fn interrupted_transfer_resumes_after_a_restart() {
     let mut cluster = BlobCluster::create_cluster(3);
-    cluster.config.storage.transfer_rate_mib_s = 16;
+    cluster.get_config_mut().storage.transfer_rate_mib_s = 16;
     let mut test = BlobCluster::start_from(cluster).await;
     test.client.put_blobs(0..10).await;
     test.assert_blobs().await;
     let id = test.find_backup();
-    test.cluster.stop_replica(id);
+    test.cluster.stop_replica(id).unwrap();
     test.client.put_blobs(0..250).await;
     test.trim_logs().await;
-    test.start_missing_replicas();
+    test.start_stopped_replicas();
     wait_until("the transfer reports progress or has ended", || {
         let status = test.get_status(id);
         let Some(progress) = status.transfer else {
@@ -187,15 +191,15 @@ async fn interrupted_transfer_resumes_after_a_restart() {
         progress.total_bytes > 0 && progress.remaining_ms.is_some()
     })
     .await;
-    test.cluster.stop_replica(id);
-    test.start_missing_replicas();
+    test.cluster.stop_replica(id).unwrap();
+    test.start_stopped_replicas();
     test.assert_blobs().await;
 }
 
 #[tokio::test]
 async fn different_damaged_chunks_on_every_replica_are_repaired_on_demand() {
     let mut cluster = BlobCluster::create_cluster(3);
-    cluster.config.protocol.scrub_bytes_per_s = 1;
+    cluster.get_config_mut().protocol.scrub_bytes_per_s = 1;
     let mut test = BlobCluster::start_from(cluster).await;
     test.client.put_blobs(0..30).await;
     test.trim_logs().await;
@@ -213,7 +217,7 @@ async fn different_damaged_chunks_on_every_replica_are_repaired_on_demand() {
 #[tokio::test]
 async fn scrubber_repairs_a_chunk_that_nobody_reads() {
     let mut cluster = BlobCluster::create_cluster(3);
-    cluster.config.protocol.scrub_interval_ms = 10;
+    cluster.get_config_mut().protocol.scrub_interval_ms = 10;
     let mut test = BlobCluster::start_from(cluster).await;
     test.client.put_blobs(0..5).await;
     test.trim_logs().await;
@@ -228,9 +232,9 @@ async fn restore_waits_for_damaged_chunks_instead_of_starting_over() {
     test.client.put_blobs(0..40).await;
     test.trim_logs().await;
     let id = test.find_backup();
-    test.cluster.stop_replica(id);
+    test.cluster.stop_replica(id).unwrap();
     (0..40).for_each(|key| test.damage_blob(id, key));
-    let calls = test.start_missing_replicas();
+    let calls = test.start_stopped_replicas();
     test.assert_blobs().await;
     // Without the wait, each damaged chunk would cost one attempt. With it, only a timeout does.
     let restore_count = calls.restore_count.load(Ordering::Relaxed);
@@ -239,14 +243,14 @@ async fn restore_waits_for_damaged_chunks_instead_of_starting_over() {
 
 #[tokio::test]
 async fn disk_use_is_bounded_and_a_full_log_forces_a_checkpoint() {
-    let mut cluster = Cluster::create(3);
-    cluster.config.storage.max_log_size_mib = 8;
+    let mut cluster = TestCluster::create(3, BlobStore::default).unwrap();
+    cluster.get_config_mut().storage.max_log_size_mib = 8;
     let mut test = BlobCluster::start_from(cluster).await;
     let request_count = (128 << 20) / BLOB_SIZE;
     test.client.put_blobs((0..32).cycle().take(request_count)).await;
     test.assert_blobs().await;
-    for id in test.cluster.config.iter_replica_ids() {
-        test.cluster.stop_replica(id);
+    for id in test.cluster.get_config().iter_replica_ids() {
+        test.cluster.stop_replica(id).unwrap();
         let files = fs::read_dir(test.cluster.get_data_directory(id)).unwrap();
         let size: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
         assert!(size < 48 << 20, "replica {id} uses {size} bytes");

@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::fs;
 use std::time::Instant;
 
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, Divergence, FatalError, ReplicaError,
     ReplicaId, Snapshot, StateMachine,
 };
 
-use crate::fixture::{Cluster, TEST_TIMEOUT, get_count, wait_for_error, wait_until};
+use crate::fixture::{RequestCounter, assert_count, get_count, wait_for_error, wait_until};
 
 /// Counts each distinct request, and answers with the number of all requests. Its snapshot has the
 /// iteration order of the map.
@@ -54,42 +55,41 @@ async fn submit_until(client: &Client, count: &mut u64, is_satisfied: impl Fn() 
 
 #[tokio::test]
 async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
-    let mut cluster = Cluster::create(3);
-    cluster.config.storage.checkpoint_interval_mib = Some(1);
-    cluster.config.storage.log_retention_mib = 0;
-    cluster.start_machines(|_| HashedCounts::default());
-    let (client, mut count) = (cluster.connect_client().await, 0);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
+    let (client, mut count) = (cluster.connect_client().await.unwrap(), 0);
     submit_until(&client, &mut count, || {
-        let mut statuses = cluster.replicas.values().map(|replica| replica.get_status());
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
         statuses.all(|status| status.divergence.is_some() && status.trimmed_op.0 > 0)
     })
     .await;
-    let divergence = cluster.replicas[&ReplicaId(0)].get_status().divergence.unwrap();
+    let divergence = cluster.get_replica(ReplicaId(0)).get_status().divergence.unwrap();
     assert!(matches!(divergence, Divergence::Checkpoint { .. }), "{divergence}");
     assert!(divergence.to_string().contains("HashMap"), "{divergence}");
 
     // Only one peer has the chunks of any checkpoint.
-    cluster.stop_replica(ReplicaId(2));
-    fs::remove_dir_all(cluster.get_data_directory(ReplicaId(2))).unwrap();
-    cluster.start_machines(|_| HashedCounts::default());
-    cluster.assert_count(&client, count).await;
-    let checkpoint_count = || cluster.replicas[&ReplicaId(2)].get_status().checkpoint_count;
+    cluster.erase_replica(ReplicaId(2)).unwrap();
+    cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
+    assert_count(&cluster, &client, count).await;
+    let checkpoint_count = || cluster.get_replica(ReplicaId(2)).get_status().checkpoint_count;
     submit_until(&client, &mut count, || checkpoint_count() >= 2).await;
-    cluster.assert_count(&client, count).await;
+    assert_count(&cluster, &client, count).await;
 }
 
 #[tokio::test]
 async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() {
-    let mut cluster = Cluster::create(3);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine =
         |id: ReplicaId| HashedCounts { local_value: id.0 / 2, ..Default::default() };
-    cluster.start_machines(create_machine);
-    let client = cluster.connect_client().await;
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    let client = cluster.connect_client().await.unwrap();
     client.submit("").await.unwrap();
-    cluster.assert_count(&client, 1).await;
+    assert_count(&cluster, &client, 1).await;
     let op = client.submit("diverge").await.unwrap().op;
 
-    let error = wait_for_error(&cluster.replicas.remove(&ReplicaId(2)).unwrap()).await;
+    let error = wait_for_error(&mut cluster, ReplicaId(2)).await;
     let ReplicaError::Fatal(FatalError::Diverged(Divergence::Replies { first_op, last_op })) =
         error
     else {
@@ -98,21 +98,21 @@ async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() 
     assert!((first_op..=last_op).contains(&op), "{error}");
     assert!(error.to_string().contains("StateMachine::apply"), "{error}");
     client.submit("").await.unwrap();
-    cluster.assert_count(&client, 3).await;
+    assert_count(&cluster, &client, 3).await;
 }
 
 #[tokio::test]
 async fn replies_without_a_majority_are_reported_by_every_replica() {
-    let mut cluster = Cluster::create(3);
-    cluster.start_machines(|id| HashedCounts { local_value: id.0, ..Default::default() });
-    let client = cluster.connect_client().await;
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() }).unwrap();
+    let client = cluster.connect_client().await.unwrap();
     let op = client.submit("diverge").await.unwrap().op;
-    for replica in cluster.replicas.values() {
+    for (_, replica) in cluster.iter_replicas() {
         wait_until("the divergence is reported", || {
             matches!(replica.get_status().divergence, Some(Divergence::Replies { first_op, last_op })
                 if (first_op..=last_op).contains(&op))
         })
         .await;
     }
-    cluster.assert_count(&client, 1).await;
+    assert_count(&cluster, &client, 1).await;
 }

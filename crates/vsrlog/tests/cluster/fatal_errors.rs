@@ -6,15 +6,14 @@ use std::time::Duration;
 use std::{fs, io};
 
 use vsrlog::storage::{Block, Disk, FileDisk};
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Execution, Replica, ReplicaId, ReplicaOptions,
+    ApplyContext, Checkpoint, CheckpointError, Execution, ReplicaId, ReplicaOptions,
     Snapshot, StateMachine,
 };
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
-use crate::fixture::{
-    Cluster, RequestCounter, commit_requests, get_count, wait_for_error, wait_until,
-};
+use crate::fixture::{RequestCounter, assert_count, commit_requests, get_count, wait_for_error, wait_until};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -70,13 +69,13 @@ impl Disk for FaultyDisk {
 }
 
 /// Starts a cluster whose replica 0 has a faulty disk.
-fn start_with_faulty_disk(replica_count: u8) -> (Cluster, FaultSwitch) {
-    let mut cluster = Cluster::create(replica_count);
+fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, FaultSwitch) {
+    let mut cluster = TestCluster::create(replica_count, RequestCounter::default).unwrap();
     let fault = FaultSwitch::default();
     let inner = FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap();
     let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(&fault) });
-    cluster.start_replica(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() });
-    cluster.start_missing_replicas();
+    cluster.start_replica_with(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() }, RequestCounter::default()).unwrap();
+    cluster.start_stopped_replicas().unwrap();
     (cluster, fault)
 }
 
@@ -87,25 +86,25 @@ async fn failed_write_or_thread_panic_stops_only_that_replica() {
         (Fault::Panic, "panicked: injected panic"),
     ] {
         let (mut cluster, fault) = start_with_faulty_disk(3);
-        let client = cluster.connect_client().await;
+        let client = cluster.connect_client().await.unwrap();
         commit_requests(&client, 0, 10).await;
-        cluster.assert_count(&client, 10).await;
+        assert_count(&cluster, &client, 10).await;
         *fault.lock().unwrap() = Some(injected);
         commit_requests(&client, 10, 10).await;
 
         // The stopped replica is still alive as a value, and has released its port and directory.
-        let stopped_replica = cluster.replicas.remove(&ReplicaId(0)).unwrap();
-        let message = wait_for_error(&stopped_replica).await.to_string();
+        let stop = tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(ReplicaId(0)).wait_async());
+        let message = stop.await.unwrap().unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
-        cluster.start_missing_replicas();
-        cluster.assert_count(&client, 20).await;
+        cluster.start_replica(ReplicaId(0)).unwrap();
+        assert_count(&cluster, &client, 20).await;
     }
 }
 
 #[tokio::test]
 async fn full_disk_withholds_replies_until_space_returns() {
     let (mut cluster, fault) = start_with_faulty_disk(1);
-    let client = cluster.connect_client().await;
+    let client = cluster.connect_client().await.unwrap();
     commit_requests(&client, 0, 10).await;
     *fault.lock().unwrap() = Some(Fault::Error(io::ErrorKind::StorageFull));
     let error = client.with_timeout(Duration::from_secs(1)).submit("").await.unwrap_err();
@@ -114,15 +113,15 @@ async fn full_disk_withholds_replies_until_space_returns() {
     commit_requests(&client, count, 10).await;
 
     *fault.lock().unwrap() = Some(Fault::Error(io::ErrorKind::StorageFull));
-    cluster.stop_all_replicas();
-    cluster.start_missing_replicas();
-    cluster.assert_count(&client, count + 10).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    assert_count(&cluster, &client, count + 10).await;
 }
 
 #[tokio::test]
 async fn damaged_superblock_is_rewritten_while_the_replica_runs() {
-    let cluster = Cluster::start(1);
-    commit_requests(&cluster.connect_client().await, 0, 10).await;
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    commit_requests(&cluster.connect_client().await.unwrap(), 0, 10).await;
     let paths =
         SUPERBLOCK_FILE_NAMES.map(|name| cluster.get_data_directory(ReplicaId(0)).join(name));
     let are_copies_equal = || fs::read(&paths[0]).unwrap() == fs::read(&paths[1]).unwrap();
@@ -159,15 +158,13 @@ impl StateMachine for PanickingMachine {
 
 #[tokio::test]
 async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
-    let mut cluster = Cluster::create(1);
-    let replica =
-        Replica::start(&cluster.config, ReplicaId(0), Default::default(), PanickingMachine);
-    let client = cluster.connect_client().await;
+    let mut cluster = TestCluster::start(1, || PanickingMachine).unwrap();
+    let client = cluster.connect_client().await.unwrap();
     client.submit("").await.unwrap();
     let call = client.submit("request");
-    let error = wait_for_error(&replica.unwrap()).await;
+    let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
 
-    cluster.start_missing_replicas();
+    cluster.start_stopped_replicas_with(|_| RequestCounter::default()).unwrap();
     let reply = call.await.unwrap();
     assert_eq!(get_count(&reply), 2);
     let expected = format!("StateMachine::apply panicked at op {}: unexpected request", reply.op);
@@ -176,20 +173,13 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 
 #[tokio::test]
 async fn panic_in_read_names_the_method() {
-    let cluster = Cluster::create(1);
-    let start = |config| Replica::start(config, ReplicaId(0), Default::default(), PanickingMachine);
-    let replica = start(&cluster.config).unwrap();
-    let client = cluster.connect_client().await;
+    let mut cluster = TestCluster::start(1, || PanickingMachine).unwrap();
+    let client = cluster.connect_client().await.unwrap();
     let op = client.submit("").await.unwrap().op;
     let call = client.read("query");
-    let message = wait_for_error(&replica).await.to_string();
+    let message = wait_for_error(&mut cluster, ReplicaId(0)).await.to_string();
     assert_eq!(message, format!("StateMachine::read panicked at op {op}: unexpected query"));
 
-    let _replica = Replica::start(
-        &cluster.config,
-        ReplicaId(0),
-        Default::default(),
-        RequestCounter::default(),
-    );
+    cluster.start_stopped_replicas_with(|_| RequestCounter::default()).unwrap();
     assert_eq!(get_count(&call.await.unwrap()), 1);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vsrlog::testing::TestCluster;
 use vsrlog::{CallError, ClientError, OpNumber, ReplicaId, Subscription};
 
-use crate::fixture::{RequestCounter, commit_requests, get_count, wait_until};
+use crate::fixture::{RequestCounter, commit_requests, create_client_options, get_count, wait_until};
 
 /// Reached by calls that must not succeed.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
@@ -43,18 +43,19 @@ async fn requests_are_streamed_from_disk_and_across_a_failover() {
 
 #[tokio::test]
 async fn subscription_uses_the_replica_that_still_has_its_position() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = TestCluster::create(2, RequestCounter::default).unwrap();
+    // Every commit needs both replicas, so the first never has to skip ops by a state transfer.
     cluster.get_config_mut().protocol.checkpoint_interval_bytes = 4096;
     cluster.start_replica(ReplicaId(0)).unwrap();
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
     commit_requests(&client, 0, 100).await;
-    // Replica 0 has the whole log before its peers can trim what it lacks.
-    client.read_from(ReplicaId(0), "").await.unwrap();
-    let has_trimmed = |id| cluster.get_replica(ReplicaId(id)).get_status().trimmed_op > OpNumber(1);
-    wait_until("two replicas have trimmed", || has_trimmed(1) && has_trimmed(2)).await;
-    receive_requests(&mut client.subscribe(OpNumber(1)), 1..=100).await;
+    let replica = cluster.get_replica(ReplicaId(1));
+    wait_until("replica 1 has trimmed", || replica.get_status().trimmed_op > OpNumber(1)).await;
+    // This client asks replica 1 first.
+    let local_client = replica.connect_client(create_client_options()).unwrap();
+    receive_requests(&mut local_client.subscribe(OpNumber(1)), 1..=100).await;
 
     let error = client.subscribe(OpNumber(1)).with_replica(ReplicaId(1)).next_record().await;
     let Err(ClientError::Call(CallError::Trimmed { first_op })) = error else {

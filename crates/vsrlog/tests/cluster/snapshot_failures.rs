@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use vsrlog::testing::{TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, OpNumber,
     ReplicaId, Snapshot, StateMachine,
 };
 
-use crate::fixture::{Cluster, RequestCounter, commit_requests, wait_for_error, wait_until};
+use crate::fixture::{RequestCounter, assert_count, commit_requests, wait_for_error, wait_until};
 
 #[derive(Clone)]
 enum Fault {
@@ -55,11 +56,11 @@ impl StateMachine for FaultyMachine {
 }
 
 /// Starts one replica, for which a large request makes a checkpoint due.
-fn start_with_fault(fault: &Fault) -> Cluster {
-    let mut cluster = Cluster::create(1);
-    cluster.config.protocol.checkpoint_interval_bytes = 64 << 10;
-    cluster.config.storage.checkpoint_rate_mib_s = 1;
-    cluster.start_machines(|_| FaultyMachine(RequestCounter::default(), fault.clone()));
+fn start_with_fault(fault: &Fault) -> TestCluster<RequestCounter> {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 64 << 10;
+    cluster.get_config_mut().storage.checkpoint_rate_mib_s = 1;
+    cluster.start_stopped_replicas_with(|_| FaultyMachine(RequestCounter::default(), fault.clone())).unwrap();
     cluster
 }
 
@@ -78,18 +79,18 @@ async fn failed_capture_or_snapshot_is_named_and_a_fixed_machine_resumes() {
         ),
     ] {
         let mut cluster = start_with_fault(&fault);
-        let client = cluster.connect_client().await;
+        let client = cluster.connect_client().await.unwrap();
         let call = client.submit(create_large_request());
-        let error = wait_for_error(&cluster.replicas.remove(&ReplicaId(0)).unwrap()).await;
+        let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
 
-        cluster.start_missing_replicas();
+        cluster.start_stopped_replicas().unwrap();
         let checkpoint_op = call.await.unwrap().op + 1;
-        let get_status = || cluster.replicas[&ReplicaId(0)].get_status();
+        let get_status = || cluster.get_replica(ReplicaId(0)).get_status();
         wait_until("the checkpoint is saved", || get_status().checkpoint_count == 1).await;
         let op = get_status().checkpoint.head.op;
         assert!(op >= checkpoint_op);
         assert_eq!(error.to_string(), expected.replace("{op}", &op.to_string()));
-        cluster.assert_count(&client, 1).await;
+        assert_count(&cluster, &client, 1).await;
     }
 }
 
@@ -100,18 +101,18 @@ async fn failed_restore_is_named_and_a_fixed_machine_resumes() {
         (Fault::RestoreOtherType, "the checkpoint's value is not a alloc::string::String"),
     ] {
         let mut cluster = start_with_fault(&fault);
-        let client = cluster.connect_client().await;
+        let client = cluster.connect_client().await.unwrap();
         client.submit(create_large_request()).await.unwrap();
-        let get_status = || cluster.replicas[&ReplicaId(0)].get_status();
+        let get_status = || cluster.get_replica(ReplicaId(0)).get_status();
         wait_until("the checkpoint is saved", || get_status().checkpoint_count == 1).await;
         let op = get_status().checkpoint.head.op;
-        cluster.stop_all_replicas();
+        cluster.stop_all_replicas().unwrap();
 
-        cluster.start_machines(|_| FaultyMachine(RequestCounter::default(), fault.clone()));
-        let error = wait_for_error(&cluster.replicas.remove(&ReplicaId(0)).unwrap()).await;
+        cluster.start_stopped_replicas_with(|_| FaultyMachine(RequestCounter::default(), fault.clone())).unwrap();
+        let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
         assert!(error.to_string().contains(&expected.replace("{op}", &op.to_string())), "{error}");
-        cluster.start_missing_replicas();
-        cluster.assert_count(&client, 1).await;
+        cluster.start_stopped_replicas().unwrap();
+        assert_count(&cluster, &client, 1).await;
     }
 }
 
@@ -119,15 +120,15 @@ async fn failed_restore_is_named_and_a_fixed_machine_resumes() {
 async fn unfinished_checkpoint_delays_neither_requests_nor_shutdown() {
     let chunk_count = Arc::new(AtomicU64::new(0));
     let mut cluster = start_with_fault(&Fault::EndlessSnapshot(Arc::clone(&chunk_count)));
-    let client = cluster.connect_client().await;
+    let client = cluster.connect_client().await.unwrap();
     client.submit(create_large_request()).await.unwrap();
     wait_until("the snapshot is running", || chunk_count.load(Ordering::Relaxed) > 1).await;
     commit_requests(&client, 1, 2000).await;
-    cluster.stop_all_replicas();
+    cluster.stop_all_replicas().unwrap();
 
     let log = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0))).unwrap();
     assert_eq!(log.get_checkpoint().head.op, OpNumber(0));
     drop(log);
-    cluster.start_missing_replicas();
-    cluster.assert_count(&client, 2001).await;
+    cluster.start_stopped_replicas().unwrap();
+    assert_count(&cluster, &client, 2001).await;
 }

@@ -1,0 +1,92 @@
+//! Connects clients in the replica's process to it without the network.
+//!
+//! Their connection ids have the highest bit set, which the transport's never reach. The channels
+//! have no bound of their own: a client limits what it has in flight, and so what is queued here.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use vsrlog_core::message::Message;
+use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
+
+use super::protocol_host::Event;
+use super::protocol_runner::ProtocolRunner;
+
+const LOCAL_CONNECTION_BIT: u64 = 1 << 63;
+
+/// The replica's ends of the links. Dropping it, when the replica stops, closes them.
+pub(super) struct LocalClients {
+    replica: ReplicaId,
+    protocol: Weak<ProtocolRunner>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    senders: BTreeMap<ConnectionId, UnboundedSender<Message>>,
+    connection_count: u64,
+}
+
+impl LocalClients {
+    pub(super) fn new(replica: ReplicaId, protocol: &Arc<ProtocolRunner>) -> Arc<Self> {
+        Arc::new(Self { replica, protocol: Arc::downgrade(protocol), state: Mutex::default() })
+    }
+
+    /// Returns the client's end of a new link. `identity` must be that of its certificate, so that
+    /// its session also works over the network.
+    pub(super) fn open_link(&self, identity: ClientIdentity) -> (LocalLink, UnboundedReceiver<Message>) {
+        let (sender, receiver) = unbounded_channel();
+        let mut state = self.lock_state();
+        state.connection_count += 1;
+        let connection = ConnectionId(LOCAL_CONNECTION_BIT | state.connection_count);
+        state.senders.retain(|_, sender| !sender.is_closed());
+        state.senders.insert(connection, sender);
+        drop(state);
+        let link = LocalLink {
+            replica: self.replica,
+            address: ClientAddress { connection, identity },
+            protocol: Weak::clone(&self.protocol),
+        };
+        link.send_event(Event::LocalClientConnected(connection));
+        (link, receiver)
+    }
+
+    /// Delivers `message` if `connection` is local, and otherwise returns it.
+    pub(super) fn try_deliver(&self, connection: ConnectionId, message: Message) -> Option<Message> {
+        if connection.0 & LOCAL_CONNECTION_BIT == 0 {
+            return Some(message);
+        }
+        if let Some(sender) = self.lock_state().senders.get(&connection) {
+            let _ = sender.send(message);
+        }
+        None
+    }
+
+    pub(super) fn deliver_to_all(&self, message: &Message) {
+        self.lock_state().senders.retain(|_, sender| sender.send(message.clone()).is_ok());
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The sending half of a client's end.
+pub(crate) struct LocalLink {
+    pub(crate) replica: ReplicaId,
+    address: ClientAddress,
+    protocol: Weak<ProtocolRunner>,
+}
+
+impl LocalLink {
+    pub(crate) fn send_message(&self, message: Message) {
+        self.send_event(Event::LocalClientMessage(self.address, Box::new(message)));
+    }
+
+    fn send_event(&self, event: Event) {
+        if let Some(protocol) = self.protocol.upgrade() {
+            protocol.send_event(event);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Merging of concurrent calls.
+
+use std::time::Duration;
+
+use vsrlog::testing::TestCluster;
+use vsrlog::{CallError, ClientError, Coalescer, Connector, Execution, LogClient, PlainLog, Wait};
+
+use crate::fixture::{RequestCounter, create_client_options};
+
+/// The size of the count that precedes the request in a reply of `RequestCounter`.
+const COUNT_SIZE: usize = 8;
+
+#[test]
+fn calls_of_each_thread_keep_their_order_headers_and_items() {
+    let cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let coalescer = Coalescer::new(cluster.connect_client().wait().unwrap(), 100);
+    let run_thread = |thread_index: u8| {
+        let create_call = |number: u16| {
+            let header = [u8::from(number % 500 == 0)];
+            let item = [thread_index, number as u8, (number >> 8) as u8];
+            let items = item.repeat(1 + usize::from(number % 3));
+            (coalescer.submit(&header, items.len() / 3, &items), header, items)
+        };
+        let calls: Vec<_> = (0..5000).map(create_call).collect();
+        let mut positions = Vec::new();
+        for (call, header, items) in calls {
+            let reply = call.wait().unwrap();
+            let (actual_header, all_items) = reply.body[COUNT_SIZE..].split_at(1);
+            assert_eq!((actual_header, all_items.len()), (&header[..], 3 * reply.item_count));
+            assert!(all_items[3 * reply.first_index..].starts_with(&items));
+            assert!(reply.item_count <= 100);
+            positions.push((reply.op, reply.first_index));
+        }
+        assert!(positions.is_sorted_by(|earlier, later| earlier < later));
+    };
+    std::thread::scope(|scope| (0..4).for_each(|index| drop(scope.spawn(move || run_thread(index)))));
+}
+
+#[tokio::test]
+async fn idle_call_goes_alone_and_a_burst_is_encoded_once_even_if_its_callers_leave() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let coalescer = Coalescer::with_encoder(client, 100, |header, items| {
+        [header, &items.to_ascii_uppercase()].concat().into()
+    });
+    // The runtime has one thread, so the coalescer's task cannot run between these calls.
+    let [first, second, third] = [b"a", b"b", b"c"].map(|item| coalescer.submit(b"h", 1, item));
+    drop((second, coalescer));
+    assert_eq!(first.await.unwrap().body[COUNT_SIZE..], *b"hA");
+    let reply = third.await.unwrap();
+    assert_eq!((&reply.body[COUNT_SIZE..], reply.first_index), (&b"hBC"[..], 1));
+}
+
+#[test]
+fn calls_fail_at_their_own_timeout_and_when_the_runtime_ends() {
+    let cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let connector = Connector::new(cluster.get_config(), create_client_options()).unwrap();
+    let client = runtime.block_on(async { connector.connect_in_background().unwrap() });
+    let coalescer = Coalescer::new(client, 100);
+
+    let pending_call = coalescer.submit(b"", 1, b"a");
+    let call = coalescer.with_timeout(Duration::from_millis(10)).submit(b"", 1, b"b");
+    let error = call.wait().unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::Timeout { .. })), "{error}");
+    assert_eq!(error.get_execution(), Execution::NotExecuted);
+
+    drop(runtime);
+    for call in [pending_call, coalescer.submit(b"", 1, b"c")] {
+        let error = call.wait().unwrap_err();
+        assert!(matches!(error, ClientError::Call(CallError::Closed { .. })), "{error}");
+    }
+}
+
+#[test]
+fn producer_that_waits_for_capacity_is_never_refused() {
+    let mut cluster = TestCluster::create(1, PlainLog::default).unwrap();
+    cluster.get_config_mut().protocol.max_request_bytes = 10_000;
+    cluster.start_stopped_replicas().unwrap();
+    let mut options = create_client_options();
+    options.limits.max_pending_bytes = 50_000;
+    let connector = Connector::new(cluster.get_config(), options).unwrap();
+    let log = LogClient::new(connector.connect().wait().unwrap());
+    let append_record = |number: usize| {
+        log.wait_for_capacity().wait();
+        log.append(vec![0; number * 37 % 9000])
+    };
+    let appends: Vec<_> = (0..1000).map(append_record).collect();
+    let positions: Vec<_> = appends.into_iter().map(|append| append.wait().unwrap()).collect();
+    assert!(positions.is_sorted());
+}
