@@ -7,7 +7,7 @@ mod fixture;
 use std::fs::{self, File};
 
 use fixture::{RequestCounter, create_directory, wait_until};
-use vsrlog::testing::{TestCluster};
+use vsrlog::testing::TestCluster;
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
 
 /// Replies with a value that differs between replicas.

@@ -33,7 +33,10 @@ use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
-use vsrlog_transport::{Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
+use vsrlog_transport::{
+    Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
+    TransportStatistics,
+};
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
@@ -72,6 +75,7 @@ pub struct Replica {
     config: Config,
     local_clients: Weak<LocalClients>,
     role_watcher: RoleWatcher,
+    transport_counters: Arc<Counters>,
     _monitor: ThreadGroup,
 }
 
@@ -108,6 +112,7 @@ impl Replica {
         let protocol = ProtocolRunner::new(&lifecycle);
         let transport =
             Arc::new(start_transport(config, Arc::clone(&lifecycle), Arc::clone(&protocol))?);
+        let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
@@ -223,7 +228,7 @@ impl Replica {
             monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
             Ok(())
         })?;
-        Ok(Self { lifecycle, status, config: config.clone(), local_clients: weak_local_clients, role_watcher, _monitor: monitor })
+        Ok(Self { lifecycle, status, config: config.clone(), local_clients: weak_local_clients, role_watcher, transport_counters, _monitor: monitor })
     }
 
     /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.
@@ -249,6 +254,11 @@ impl Replica {
             client.attach_local_link(link, receiver);
         }
         Ok(client)
+    }
+
+    /// Returns the totals of damaged messages, refused connections and lost packets since the start.
+    pub fn get_transport_statistics(&self) -> TransportStatistics {
+        self.transport_counters.get_statistics()
     }
 
     /// Blocks until the replica has stopped and has released its port and its directory.

@@ -59,11 +59,7 @@ impl BlobCluster {
         let op = self.client.last_op;
         let deadline = Instant::now() + TEST_TIMEOUT;
         while self.iter_statuses().any(|status| status.trimmed_op < op) {
-            assert!(
-                Instant::now() < deadline,
-                "op {op} is not trimmed: {:?}",
-                self.cluster
-            );
+            assert!(Instant::now() < deadline, "op {op} is not trimmed: {:?}", self.cluster);
             self.client.put_blobs([FILLER_KEY]).await;
         }
     }

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vsrlog::testing::{TestCluster};
+use vsrlog::testing::TestCluster;
 use vsrlog::{
     CallError, ClientError, ClientOptions, Config, Connector, EntryKind, Execution,
     RejectionReason, ReplicaId,
 };
 
-use crate::fixture::{RequestCounter, assert_count, commit_requests, create_client_options, get_count, wait_until};
+use crate::fixture::{
+    RequestCounter, assert_count, commit_requests, create_client_options, get_count, wait_until,
+};
 
 #[tokio::test]
 async fn oversized_request_and_unknown_replica_are_refused_locally() {
@@ -29,7 +31,10 @@ async fn oversized_request_and_unknown_replica_are_refused_locally() {
 
 #[tokio::test]
 async fn wrong_cluster_id_or_certificate_is_named() {
-    let (cluster, other) = (TestCluster::start(3, RequestCounter::default).unwrap(), TestCluster::create(1, RequestCounter::default).unwrap());
+    let (cluster, other) = (
+        TestCluster::start(3, RequestCounter::default).unwrap(),
+        TestCluster::create(1, RequestCounter::default).unwrap(),
+    );
     let expect_error = async |change: &dyn Fn(&mut Config), expected: &str| {
         let mut config = cluster.get_config().clone();
         change(&mut config);
@@ -87,7 +92,8 @@ async fn full_queue_refuses_submit_and_delays_enqueue() {
     let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
     let mut options = create_client_options();
     options.limits.max_pending_bytes = 25_000;
-    let client = Connector::new(cluster.get_config(), options).unwrap().connect_in_background().unwrap();
+    let client =
+        Connector::new(cluster.get_config(), options).unwrap().connect_in_background().unwrap();
     let request = vec![0; 10_000];
     let mut calls = vec![client.submit(request.clone()), client.submit(request.clone())];
     let error = client.submit(request.clone()).await.unwrap_err();
@@ -107,7 +113,8 @@ async fn closing_or_dropping_a_client_frees_its_session() {
     let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.max_sessions = 1;
     cluster.start_stopped_replicas().unwrap();
-    let (first, second) = (cluster.connect_client().await.unwrap(), cluster.connect_client().await.unwrap());
+    let (first, second) =
+        (cluster.connect_client().await.unwrap(), cluster.connect_client().await.unwrap());
     commit_requests(&first, 0, 1).await;
     let error = loop {
         match second.with_timeout(Duration::from_millis(200)).submit("").await.unwrap_err() {

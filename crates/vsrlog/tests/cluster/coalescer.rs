@@ -33,7 +33,9 @@ fn calls_of_each_thread_keep_their_order_headers_and_items() {
         }
         assert!(positions.is_sorted_by(|earlier, later| earlier < later));
     };
-    std::thread::scope(|scope| (0..4).for_each(|index| drop(scope.spawn(move || run_thread(index)))));
+    std::thread::scope(|scope| {
+        (0..4).for_each(|index| drop(scope.spawn(move || run_thread(index))))
+    });
 }
 
 #[tokio::test]

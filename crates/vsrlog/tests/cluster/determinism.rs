@@ -104,7 +104,9 @@ async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() 
 #[tokio::test]
 async fn replies_without_a_majority_are_reported_by_every_replica() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
-    cluster.start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() }).unwrap();
+    cluster
+        .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
+        .unwrap();
     let client = cluster.connect_client().await.unwrap();
     let op = client.submit("diverge").await.unwrap().op;
     for (_, replica) in cluster.iter_replicas() {

@@ -45,7 +45,8 @@ async fn local_client_keeps_its_session_when_its_replica_stops_and_restarts() {
 async fn watchers_follow_a_shutdown_of_the_primary() {
     let cluster = TestCluster::start(3, RequestCounter::default).unwrap();
     let primary = cluster.wait_until_ready().unwrap();
-    let [old, backup] = [0, 1].map(|offset| cluster.get_replica(ReplicaId((primary.0 + offset) % 3)));
+    let [old, backup] =
+        [0, 1].map(|offset| cluster.get_replica(ReplicaId((primary.0 + offset) % 3)));
     let (mut old_watcher, mut watcher) = (old.watch_role(), backup.watch_role());
     let mut state = watcher.next_state().await.unwrap();
 

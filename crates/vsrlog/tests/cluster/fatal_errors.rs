@@ -8,12 +8,14 @@ use std::{fs, io};
 use vsrlog::storage::{Block, Disk, FileDisk};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Execution, ReplicaId, ReplicaOptions,
-    Snapshot, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Execution, ReplicaId, ReplicaOptions, Snapshot,
+    StateMachine,
 };
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
-use crate::fixture::{RequestCounter, assert_count, commit_requests, get_count, wait_for_error, wait_until};
+use crate::fixture::{
+    RequestCounter, assert_count, commit_requests, get_count, wait_for_error, wait_until,
+};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -74,7 +76,13 @@ fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, Fa
     let fault = FaultSwitch::default();
     let inner = FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap();
     let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(&fault) });
-    cluster.start_replica_with(ReplicaId(0), ReplicaOptions { disk: Some(disk), ..Default::default() }, RequestCounter::default()).unwrap();
+    cluster
+        .start_replica_with(
+            ReplicaId(0),
+            ReplicaOptions { disk: Some(disk), ..Default::default() },
+            RequestCounter::default(),
+        )
+        .unwrap();
     cluster.start_stopped_replicas().unwrap();
     (cluster, fault)
 }
@@ -93,7 +101,8 @@ async fn failed_write_or_thread_panic_stops_only_that_replica() {
         commit_requests(&client, 10, 10).await;
 
         // The stopped replica is still alive as a value, and has released its port and directory.
-        let stop = tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(ReplicaId(0)).wait_async());
+        let stop =
+            tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(ReplicaId(0)).wait_async());
         let message = stop.await.unwrap().unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
         cluster.start_replica(ReplicaId(0)).unwrap();

@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config,
-    EntryKind, ReplicaError, ReplicaId, Reply, Snapshot,
-    StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config, EntryKind,
+    ReplicaError, ReplicaId, Reply, Snapshot, StateMachine,
 };
 
 /// Counts requests, and answers with the count followed by the request.

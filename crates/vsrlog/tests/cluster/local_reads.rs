@@ -6,7 +6,9 @@ use std::time::Duration;
 use vsrlog::testing::TestCluster;
 use vsrlog::{CallError, ClientError, OpNumber, ReplicaId, Subscription};
 
-use crate::fixture::{RequestCounter, commit_requests, create_client_options, get_count, wait_until};
+use crate::fixture::{
+    RequestCounter, commit_requests, create_client_options, get_count, wait_until,
+};
 
 /// Reached by calls that must not succeed.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(600);

@@ -3,12 +3,12 @@
 mod blob_store;
 mod checkpoints;
 mod client;
+mod coalescer;
 mod creation;
 mod determinism;
+mod embedding;
 mod fatal_errors;
 mod fixture;
-mod coalescer;
-mod embedding;
 mod local_reads;
 mod plain_log;
 mod replication;

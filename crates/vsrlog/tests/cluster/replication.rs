@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use vsrlog::testing::{TestCluster};
+use vsrlog::testing::TestCluster;
 use vsrlog::{Execution, ReplicaId, ReplicaOptions, Standing};
 
-use crate::fixture::{RequestCounter, assert_count, commit_requests, get_count, read_requests, wait_until};
+use crate::fixture::{
+    RequestCounter, assert_count, commit_requests, get_count, read_requests, wait_until,
+};
 
 async fn check_commit_and_full_restart(replica_count: u8) {
     let mut cluster = TestCluster::start(replica_count, RequestCounter::default).unwrap();
@@ -44,7 +46,8 @@ async fn six_replicas_commit_and_restart() {
 #[tokio::test]
 async fn read_on_any_replica_sees_the_last_reply() {
     let cluster = TestCluster::start(6, RequestCounter::default).unwrap();
-    let (writer, reader) = (cluster.connect_client().await.unwrap(), cluster.connect_client().await.unwrap());
+    let (writer, reader) =
+        (cluster.connect_client().await.unwrap(), cluster.connect_client().await.unwrap());
     for count in 1..=120 {
         let write = writer.submit("").await.unwrap();
         let read = reader.read_from(ReplicaId(count % 6), "query").await.unwrap();
@@ -120,14 +123,20 @@ async fn restarted_majority_waits_unless_its_disks_are_trusted() {
     cluster.stop_all_replicas().unwrap();
 
     let majority = [ReplicaId(0), ReplicaId(1)];
-    majority.iter().for_each(|&id| cluster.start_replica_with(id, ReplicaOptions::default(), RequestCounter::default()).unwrap());
+    majority.iter().for_each(|&id| {
+        cluster
+            .start_replica_with(id, ReplicaOptions::default(), RequestCounter::default())
+            .unwrap()
+    });
     assert_eq!(client.get_status(ReplicaId(0)).await.unwrap().standing, Standing::Unverified);
     let error = client.with_timeout(Duration::from_secs(1)).read("").await.unwrap_err();
     assert_eq!(error.get_execution(), Execution::NotExecuted);
     cluster.stop_all_replicas().unwrap();
 
     let options = ReplicaOptions { trust_disk: true, ..Default::default() };
-    majority.iter().for_each(|&id| cluster.start_replica_with(id, options.clone(), RequestCounter::default()).unwrap());
+    majority.iter().for_each(|&id| {
+        cluster.start_replica_with(id, options.clone(), RequestCounter::default()).unwrap()
+    });
     commit_requests(&client, 10, 10).await;
     let replica = cluster.get_replica(ReplicaId(0));
     wait_until("the local status is verified", || {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use vsrlog::testing::{TestCluster};
+use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, OpNumber,
     ReplicaId, Snapshot, StateMachine,
@@ -60,7 +60,9 @@ fn start_with_fault(fault: &Fault) -> TestCluster<RequestCounter> {
     let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.checkpoint_interval_bytes = 64 << 10;
     cluster.get_config_mut().storage.checkpoint_rate_mib_s = 1;
-    cluster.start_stopped_replicas_with(|_| FaultyMachine(RequestCounter::default(), fault.clone())).unwrap();
+    cluster
+        .start_stopped_replicas_with(|_| FaultyMachine(RequestCounter::default(), fault.clone()))
+        .unwrap();
     cluster
 }
 
@@ -108,7 +110,11 @@ async fn failed_restore_is_named_and_a_fixed_machine_resumes() {
         let op = get_status().checkpoint.head.op;
         cluster.stop_all_replicas().unwrap();
 
-        cluster.start_stopped_replicas_with(|_| FaultyMachine(RequestCounter::default(), fault.clone())).unwrap();
+        cluster
+            .start_stopped_replicas_with(|_| {
+                FaultyMachine(RequestCounter::default(), fault.clone())
+            })
+            .unwrap();
         let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
         assert!(error.to_string().contains(&expected.replace("{op}", &op.to_string())), "{error}");
         cluster.start_stopped_replicas().unwrap();

@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::process::Command;
 
 use vsrlog::storage::StorageError;
-use vsrlog::testing::{TestCluster};
+use vsrlog::testing::TestCluster;
 use vsrlog::{Config, Replica, ReplicaError, ReplicaId};
 
 use crate::fixture::{RequestCounter, commit_requests, compute_checksums};
@@ -29,7 +29,11 @@ async fn port_in_use_changes_nothing_on_disk() {
     assert_eq!(compute_checksums(cluster.get_directory()), checksums);
 
     let options = vsrlog::ReplicaOptions { trust_disk: true, ..Default::default() };
-    [0, 1].into_iter().for_each(|id| cluster.start_replica_with(ReplicaId(id), options.clone(), RequestCounter::default()).unwrap());
+    [0, 1].into_iter().for_each(|id| {
+        cluster
+            .start_replica_with(ReplicaId(id), options.clone(), RequestCounter::default())
+            .unwrap()
+    });
     commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
 }
 
