@@ -47,7 +47,11 @@ enum Interface {
 
 #[derive(Parser)]
 struct Arguments {
-    #[arg(long, value_delimiter = ',', default_value = "append,subscribe,submit,submit-local,submit-typed,read-primary,read-backup,read-stale")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "append,subscribe,submit,submit-local,submit-typed,read-primary,read-backup,read-stale"
+    )]
     interfaces: Vec<Interface>,
     #[arg(long, value_delimiter = ',', default_value = "3,6")]
     replicas: Vec<u8>,
@@ -126,8 +130,10 @@ impl Run<'_> {
             Interface::Append | Interface::Subscribe => self.measure_log().await,
             Interface::SubmitTyped => {
                 let (_cluster, client) = self.start_cluster(|| SizeEcho).await?;
-                let (client, request) = (TypedClient::<SizeEcho>::new(client), "x".repeat(self.size));
-                let check_size = |reply: vsrlog::TypedReply<usize>| assert_eq!(reply.value, self.size);
+                let (client, request) =
+                    (TypedClient::<SizeEcho>::new(client), "x".repeat(self.size));
+                let check_size =
+                    |reply: vsrlog::TypedReply<usize>| assert_eq!(reply.value, self.size);
                 self.measure_calls(|| client.submit(&request), check_size).await
             }
             Interface::Submit | Interface::SubmitLocal => {
@@ -161,7 +167,8 @@ impl Run<'_> {
         let (cluster, client) = self.start_cluster(PlainLog::default).await?;
         let log = LogClient::new(client);
         for _ in 0..self.arguments.subscribers {
-            let mut subscription = LogClient::new(cluster.connect_client().await?).subscribe(OpNumber(1));
+            let mut subscription =
+                LogClient::new(cluster.connect_client().await?).subscribe(OpNumber(1));
             tokio::spawn(async move { while subscription.next_batch().await.is_ok() {} });
         }
         let (mut record, mut numbers) = (vec![1; self.size], 0_u64..);
@@ -185,7 +192,8 @@ impl Run<'_> {
             return Ok(measurement);
         }
         let mut last_position = Position::default();
-        let check_order = |position| assert!(std::mem::replace(&mut last_position, position) < position);
+        let check_order =
+            |position| assert!(std::mem::replace(&mut last_position, position) < position);
         let appends = self.measure_calls(append_record, check_order).await?;
         let start_time = Instant::now();
         let mut call_time = start_time;
@@ -221,7 +229,10 @@ impl Run<'_> {
     }
 
     fn can_continue(&self, elapsed: Duration, call_count: usize) -> bool {
-        let is_read = matches!(self.interface, Interface::ReadPrimary | Interface::ReadBackup | Interface::ReadStale);
+        let is_read = matches!(
+            self.interface,
+            Interface::ReadPrimary | Interface::ReadBackup | Interface::ReadStale
+        );
         elapsed < Duration::from_millis(self.arguments.duration_ms)
             && (is_read || call_count * self.size < self.arguments.max_mib << 20)
     }
@@ -251,7 +262,8 @@ impl Run<'_> {
         let Self { interface, replica_count, size, in_flight_count, .. } = self;
         let rate = latencies.len() as f64 / duration.as_secs_f64();
         let mib_s = rate * *size as f64 / f64::from(1 << 20);
-        let [p50, p99] = [0.5, 0.99].map(|quantile| latencies.value_at_quantile(quantile) as f64 / 1e6);
+        let [p50, p99] =
+            [0.5, 0.99].map(|quantile| latencies.value_at_quantile(quantile) as f64 / 1e6);
         println!(
             "| {interface:?} | {replica_count} | {size} | {in_flight_count} | {rate:.0} | {mib_s:.1} | {p50:.3} | {p99:.3} |"
         );
@@ -276,7 +288,8 @@ fn main() -> Result<(), Error> {
     for &interface in &arguments.interfaces {
         for &replica_count in &arguments.replicas {
             for size in arguments.bytes.iter().map(|&size| size as usize) {
-                let mut counts: Vec<_> = arguments.in_flight.iter().map(|&it| it as usize).collect();
+                let mut counts: Vec<_> =
+                    arguments.in_flight.iter().map(|&it| it as usize).collect();
                 if counts.is_empty() {
                     counts = vec![1, PIPELINE_CALL_COUNT.min(PIPELINE_BYTES / size)];
                 }
@@ -286,7 +299,11 @@ fn main() -> Result<(), Error> {
                         vsrlog::Wait::wait(run.measure_interface())?
                     } else {
                         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-                        runtime.worker_threads(4).enable_all().build()?.block_on(run.measure_interface())?
+                        runtime
+                            .worker_threads(4)
+                            .enable_all()
+                            .build()?
+                            .block_on(run.measure_interface())?
                     });
                 }
             }

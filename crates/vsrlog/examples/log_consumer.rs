@@ -10,7 +10,11 @@ struct Progress {
     position: Position,
 }
 
-async fn consume_events(log: &LogClient, progress: &mut Progress, event_count: usize) -> Result<(), ClientError> {
+async fn consume_events(
+    log: &LogClient,
+    progress: &mut Progress,
+    event_count: usize,
+) -> Result<(), ClientError> {
     let mut subscription = log.subscribe(progress.position);
     while progress.events.len() < event_count {
         let record = subscription.next_record().await?;

@@ -1,11 +1,19 @@
 //! A replicated, ordered, durable log on Viewstamped Replication.
 //!
-//! Implement [`StateMachine`], create a cluster with [`create_cluster`], run a [`Replica`] on each
-//! machine, and submit requests through a [`Client`]. Every replica applies the same requests in
-//! the same order. A reply means that the request is synced to disk on a quorum.
+//! Every replica applies the same requests in the same order, and a reply means that the request is
+//! synced to disk on a quorum. Create a cluster with [`create_cluster`], and run a [`Replica`] on
+//! each machine, with one of these:
+//!
+//! | For | State machine | Client |
+//! |---|---|---|
+//! | A log of opaque records | [`PlainLog`] | [`LogClient`] |
+//! | A `serde` state that fits in memory | Your [`TypedStateMachine`] | [`TypedClient`] |
+//! | Any state and any encoding | Your [`StateMachine`] | [`Client`] |
+//!
+//! Clients are async, and [`Wait`] makes them blocking. [`testing`] tests your state machine.
 //!
 //! ```
-#![doc = include_str!("../examples/counter.rs")]
+#![doc = include_str!("../examples/key_value.rs")]
 //! ```
 
 mod client;
@@ -64,7 +72,18 @@ pub mod storage {
     pub use vsrlog_storage::{BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, StorageError};
 }
 
-/// Compiles the examples of the guide.
+/// Runs the other examples, and the code in the manual. `docs/` holds links to its pages.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/guide.md")]
-struct Guide;
+mod examples {
+    #[doc = concat!("```\n", include_str!("../examples/counter.rs"), "```")]
+    struct Counter;
+
+    #[doc = concat!("```\n", include_str!("../examples/log_consumer.rs"), "```")]
+    struct LogConsumer;
+
+    #[doc = include_str!("../docs/guide.md")]
+    struct Guide;
+
+    #[doc = include_str!("../docs/state-machines.md")]
+    struct StateMachines;
+}

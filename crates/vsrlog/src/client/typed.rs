@@ -52,6 +52,11 @@ impl<S: TypedStateMachine> TypedClient<S> {
         Self::new(self.client.with_timeout(timeout))
     }
 
+    /// Waits until the client has room for another call. See [`Client::wait_for_capacity`].
+    pub async fn wait_for_capacity(&self) {
+        self.client.wait_for_capacity().await;
+    }
+
     /// Submits a request. Requests execute at most once, in the order of the calls.
     pub fn submit(
         &self,
