@@ -18,6 +18,7 @@ use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::workload::{Rng, Workload};
 
 use crate::checker::history::CallKind;
+use crate::cluster::POLL_CALL;
 use crate::driver::{Verbosity, run_application_seed};
 use crate::runner::{Failure, catch_failure};
 use crate::state_machine::{CallId, decode_reply};
@@ -180,6 +181,9 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     }
 
     fn answer_call(&mut self, call: CallId, version: u64) {
+        if call == POLL_CALL {
+            return;
+        }
         let tables = &mut *lock_tables(&self.tables);
         let (query, (checkpoint, _)) =
             (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);

@@ -22,6 +22,7 @@ use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::checkpoints::Workers;
 use super::control::Stage;
+use super::local_reads::POLL_CONNECTION;
 use super::{Cluster, Event, describe_status};
 use crate::checker::bounds::check_bound;
 use crate::clock::Clock;
@@ -402,7 +403,9 @@ impl Cluster {
     }
 
     fn send_to_client(&mut self, replica: ReplicaId, connection: ConnectionId, message: Message) {
-        if let Some(client) = self.find_client(replica, connection) {
+        if connection == POLL_CONNECTION {
+            self.check_poll_reply(replica, message);
+        } else if let Some(client) = self.find_client(replica, connection) {
             self.send_message(replica, client, message);
         }
     }

@@ -11,6 +11,7 @@
 //! | `control` | Crashes, restarts, pauses, stalls, clocks and disks |
 //! | `links` | Cuts, and rules that drop, hold and copy packets |
 //! | `client` | Calls and connections |
+//! | `local_reads` | Stale reads and subscribers |
 
 mod checkpoints;
 mod client;
@@ -18,6 +19,7 @@ mod control;
 mod host;
 mod injection;
 mod links;
+mod local_reads;
 mod options;
 
 use std::fmt;
@@ -35,6 +37,7 @@ pub use self::client::{Answer, CallOptions};
 pub use self::control::{BootFailure, Stage};
 pub(crate) use self::host::Milestone;
 use self::host::{Host, Task};
+pub(crate) use self::local_reads::POLL_CALL;
 pub use self::options::{ClusterOptions, HostDelays};
 use crate::checker::history::HistoryChecker;
 use crate::checker::protocol::ProtocolChecker;

@@ -164,6 +164,7 @@ impl Driver {
         match step {
             Step::StartCalls => {
                 self.start_calls();
+                self.start_polls();
                 let interval = self.parameters.workload.interval;
                 let delay = self.rng.draw_duration(interval / 8, interval * 4);
                 self.schedule_step(delay, Step::StartCalls);

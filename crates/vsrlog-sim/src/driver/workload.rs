@@ -67,6 +67,13 @@ impl Driver {
         }
     }
 
+    /// Polls one replica for an op near the commit number, or for any earlier one.
+    pub(super) fn start_polls(&mut self) {
+        let (replica, last_op) = (self.draw_replica(), self.cluster.get_commit() + 3);
+        let op = last_op - (self.rng.draw_scaled(1, last_op.0) - 1);
+        self.cluster.start_polls(replica, op);
+    }
+
     /// Reads from every replica at once, so that any stale one is asked.
     pub(super) fn read_from_all_replicas(&mut self) {
         let client = self.draw_client();
