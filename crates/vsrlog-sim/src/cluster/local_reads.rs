@@ -36,7 +36,10 @@ impl Cluster {
         let name = Node::from(replica);
         match message.payload {
             Payload::ReadReply(reply, body) => {
-                assert!(reply.op.0 >= reply.read_id, "{name} reads before the requested op: {reply:?}");
+                assert!(
+                    reply.op.0 >= reply.read_id,
+                    "{name} reads before the requested op: {reply:?}"
+                );
                 self.history.check_restored_state(reply.op, decode_reply(body.get_bytes()).1);
                 self.coverage.record_mark("poll: StaleRead");
             }
@@ -45,7 +48,10 @@ impl Cluster {
                 assert!(is_verified, "{name} sends entries to a subscriber before it is verified");
                 let committed = self.get_committed_log().iter().skip(reply.read_id as usize - 1);
                 assert!(
-                    entries.iter().map(|entry| entry.get_header()).eq(committed.take(entries.len())),
+                    entries
+                        .iter()
+                        .map(|entry| entry.get_header())
+                        .eq(committed.take(entries.len())),
                     "{name} sends {entries:?} to a subscriber, which are not the committed entries \
                      from op {} on",
                     reply.read_id

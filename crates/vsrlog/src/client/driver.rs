@@ -282,7 +282,8 @@ impl Driver {
         let mut is_close_delivered = false;
         self.update_state(|state, now| {
             for message in messages {
-                is_close_delivered |= matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
+                is_close_delivered |=
+                    matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
                 state.core.handle_message(now, message);
             }
         });
@@ -311,7 +312,8 @@ impl Driver {
                 driver.handle_messages(messages.drain(..));
             }
             driver.update_state(|state, now| {
-                let (_, hidden_link) = state.local.take().expect("only this task detaches the link");
+                let (_, hidden_link) =
+                    state.local.take().expect("only this task detaches the link");
                 state.set_link(now, replica, hidden_link);
             });
         });

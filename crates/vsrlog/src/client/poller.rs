@@ -167,7 +167,8 @@ impl Poller {
 
     fn leave_primary(&mut self) {
         let driver = &self.client.owner.driver;
-        if self.replica == driver.get_primary() && Some(self.replica) != driver.find_local_replica() {
+        if self.replica == driver.get_primary() && Some(self.replica) != driver.find_local_replica()
+        {
             self.select_next_replica();
         }
     }

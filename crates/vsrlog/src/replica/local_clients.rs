@@ -35,7 +35,10 @@ impl LocalClients {
 
     /// Returns the client's end of a new link. `identity` must be that of its certificate, so that
     /// its session also works over the network.
-    pub(super) fn open_link(&self, identity: ClientIdentity) -> (LocalLink, UnboundedReceiver<Message>) {
+    pub(super) fn open_link(
+        &self,
+        identity: ClientIdentity,
+    ) -> (LocalLink, UnboundedReceiver<Message>) {
         let (sender, receiver) = unbounded_channel();
         let mut state = self.lock_state();
         state.connection_count += 1;
@@ -53,7 +56,11 @@ impl LocalClients {
     }
 
     /// Delivers `message` if `connection` is local, and otherwise returns it.
-    pub(super) fn try_deliver(&self, connection: ConnectionId, message: Message) -> Option<Message> {
+    pub(super) fn try_deliver(
+        &self,
+        connection: ConnectionId,
+        message: Message,
+    ) -> Option<Message> {
         if connection.0 & LOCAL_CONNECTION_BIT == 0 {
             return Some(message);
         }

@@ -228,7 +228,15 @@ impl Replica {
             monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
             Ok(())
         })?;
-        Ok(Self { lifecycle, status, config: config.clone(), local_clients: weak_local_clients, role_watcher, transport_counters, _monitor: monitor })
+        Ok(Self {
+            lifecycle,
+            status,
+            config: config.clone(),
+            local_clients: weak_local_clients,
+            role_watcher,
+            transport_counters,
+            _monitor: monitor,
+        })
     }
 
     /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.

@@ -125,7 +125,9 @@ impl ProtocolHost {
             }
             Event::Transport(_) => {}
             Event::LocalClientConnected(id) => self.replica.handle_client_connected(id),
-            Event::LocalClientMessage(client, message) => self.handle_client_message(client, *message),
+            Event::LocalClientMessage(client, message) => {
+                self.handle_client_message(client, *message)
+            }
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
             Event::LogSpace(has_space) => self.replica.handle_log_space(has_space),
@@ -170,9 +172,9 @@ impl ProtocolHost {
                     self.send_to_client(connection, message, pending);
                 }
                 Action::SendToAllClients(message) => {
-self.local_clients.deliver_to_all(&message);
-self.transport.send_to_all_clients(message);
-}
+                    self.local_clients.deliver_to_all(&message);
+                    self.transport.send_to_all_clients(message);
+                }
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),
                 Action::Write(command) => drop(self.writes.send(command)),
                 Action::Read(command) => drop(self.reads.send(command)),

@@ -60,6 +60,8 @@ impl RolePublisher {
     }
 }
 
-fn to_role_state(&ReplicaStatus { view, primary, role, standing, .. }: &ReplicaStatus) -> RoleState {
+fn to_role_state(
+    &ReplicaStatus { view, primary, role, standing, .. }: &ReplicaStatus,
+) -> RoleState {
     RoleState { view, primary, role, standing }
 }

@@ -4,14 +4,14 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use vsrlog::storage::{BLOCK_SIZE, CHUNK_FILE_NAME};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{OpNumber, ReplicaId, ReplicaStatus, Standing};
 
 use crate::blob_store::{BLOB_SIZE, BlobClient, BlobStore, CallCounts};
-use crate::fixture::{disable_failure_detection, wait_until};
+use crate::fixture::wait_until;
 
 /// Tests rewrite this key to advance the log without changing the other blobs.
 const FILLER_KEY: u8 = 255;
@@ -149,15 +149,21 @@ async fn lagging_and_erased_replicas_fetch_a_checkpoint_under_load() {
 
 #[tokio::test]
 async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
-    let mut cluster = BlobCluster::create_cluster(6);
-    // Three of six replicas commit, but cannot elect another primary.
-    disable_failure_detection(cluster.get_config_mut());
-    let mut test = BlobCluster::start_from(cluster).await;
+    let mut test = BlobCluster::start(6).await;
     test.client.put_blobs(0..10).await;
     test.assert_blobs().await;
-    let primary = test.cluster.wait_until_ready().unwrap();
-    let stopped_ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
-    stopped_ids.into_iter().for_each(|id| test.cluster.stop_replica(id).unwrap());
+    // Three of six replicas commit, but cannot change the view. So the setup is repeated if a view
+    // change began while the others stopped.
+    let stopped_ids = loop {
+        let primary = test.cluster.wait_until_ready().unwrap();
+        let ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
+        ids.into_iter().for_each(|id| test.cluster.stop_replica(id).unwrap());
+        let client = test.cluster.connect_client().await.unwrap();
+        if client.with_timeout(Duration::from_secs(5)).read("").await.is_ok() {
+            break ids;
+        }
+        test.start_stopped_replicas();
+    };
     test.client.put_blobs(0..100).await;
     test.trim_logs().await;
     test.start_stopped_replicas();

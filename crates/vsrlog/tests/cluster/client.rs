@@ -182,7 +182,7 @@ fn calls_work_outside_the_runtime_and_fail_when_it_ends() {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let other_runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let client = runtime.block_on(cluster.connect_client());
+    let client = runtime.block_on(cluster.connect_client()).unwrap();
     let call = client.submit("");
     assert_eq!(get_count(&other_runtime.block_on(call).unwrap()), 1);
 

@@ -16,7 +16,7 @@ fn calls_of_each_thread_keep_their_order_headers_and_items() {
     let coalescer = Coalescer::new(cluster.connect_client().wait().unwrap(), 100);
     let run_thread = |thread_index: u8| {
         let create_call = |number: u16| {
-            let header = [u8::from(number % 500 == 0)];
+            let header = [u8::from(number.is_multiple_of(500))];
             let item = [thread_index, number as u8, (number >> 8) as u8];
             let items = item.repeat(1 + usize::from(number % 3));
             (coalescer.submit(&header, items.len() / 3, &items), header, items)

@@ -1,7 +1,6 @@
 //! State machines that give different results on different replicas.
 
 use std::collections::HashMap;
-use std::fs;
 use std::time::Instant;
 
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};

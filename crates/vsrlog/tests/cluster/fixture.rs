@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, Config, EntryKind,
+    ApplyContext, Checkpoint, CheckpointError, Checksum, Client, ClientOptions, EntryKind,
     ReplicaError, ReplicaId, Reply, Snapshot, StateMachine,
 };
 
@@ -76,14 +76,6 @@ pub(crate) async fn wait_for_error<S>(cluster: &mut TestCluster<S>, id: ReplicaI
 
 pub(crate) fn create_client_options() -> ClientOptions {
     ClientOptions { timeout: TEST_TIMEOUT, connect_timeout: TEST_TIMEOUT, ..Default::default() }
-}
-
-/// Keeps the first primary in place, however slow the machine is.
-pub(crate) fn disable_failure_detection(config: &mut Config) {
-    const ONE_DAY_MS: u64 = 86_400_000;
-    config.protocol.suspicion_timeout_ms = ONE_DAY_MS;
-    config.protocol.lag_timeout_ms = ONE_DAY_MS;
-    config.protocol.handover_interval_ms = ONE_DAY_MS;
 }
 
 /// Checks that every running replica is verified and has applied exactly `expected` requests.

@@ -1,6 +1,5 @@
 //! Starts that must fail, and must leave the disk and the running cluster as they were.
 
-use std::fs;
 use std::net::UdpSocket;
 use std::process::Command;
 
