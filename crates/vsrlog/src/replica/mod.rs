@@ -45,6 +45,7 @@ use self::lifecycle::{Lifecycle, ThreadGroup};
 use self::local_clients::LocalClients;
 pub(crate) use self::local_clients::LocalLink;
 use self::paced_disk::PacedDisk;
+pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use self::role_watcher::RolePublisher;

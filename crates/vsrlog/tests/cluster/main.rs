@@ -9,6 +9,7 @@ mod determinism;
 mod embedding;
 mod fatal_errors;
 mod fixture;
+mod handover;
 mod local_reads;
 mod plain_log;
 mod replication;
