@@ -159,7 +159,7 @@ async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
         let ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
         ids.into_iter().for_each(|id| test.cluster.stop_replica(id).unwrap());
         let client = test.cluster.connect_client().await.unwrap();
-        if client.with_timeout(Duration::from_secs(5)).read("").await.is_ok() {
+        if client.with_timeout(Duration::from_secs(5)).read(vec![0]).await.is_ok() {
             break ids;
         }
         test.start_stopped_replicas();

@@ -2,9 +2,10 @@
 
 use std::time::Instant;
 
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{Client, ClientError, Connector, OperatorError, ReplicaId};
 
-use crate::fixture::{Cluster, TEST_TIMEOUT, commit_requests, create_client_options};
+use crate::fixture::{RequestCounter, assert_count, commit_requests, create_client_options};
 
 /// Repeats the handover while a delayed heartbeat or an unplanned view change interferes with it.
 async fn hand_over_to(operator: &Client, successor: ReplicaId) {
@@ -19,9 +20,10 @@ async fn hand_over_to(operator: &Client, successor: ReplicaId) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_moves_the_primary_under_load_and_a_client_may_not() {
-    let cluster = Cluster::start(3);
-    let client = cluster.connect_client().await;
-    let connector = Connector::new(&cluster.config.to_operator_config(), create_client_options());
+    let cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let connector =
+        Connector::new(&cluster.get_config().to_operator_config(), create_client_options());
     let operator = connector.unwrap().connect().await.unwrap();
     commit_requests(&client, 0, 1).await;
 
@@ -30,7 +32,7 @@ async fn operator_moves_the_primary_under_load_and_a_client_may_not() {
         tokio::join!(requests, hand_over_to(&operator, successor));
     }
 
-    cluster.assert_count(&client, 5_001).await;
+    assert_count(&cluster, &client, 5_001).await;
     let error = client.hand_over_primary(None).await.unwrap_err();
     assert!(matches!(error, ClientError::Operator(OperatorError::NotPermitted)), "{error}");
 }
