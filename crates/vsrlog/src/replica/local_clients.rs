@@ -1,9 +1,10 @@
 //! Connects clients in the replica's process to it without the network.
 //!
-//! Their connection ids have the highest bit set, which the transport's never reach. The channels
-//! have no bound of their own: a client limits what it has in flight, and so what is queued here.
+//! To the protocol, such a client is a connection like any other. The channels have no bound of
+//! their own: a client limits what it has in flight, and so what is queued here.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -13,7 +14,8 @@ use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId}
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 
-const LOCAL_CONNECTION_BIT: u64 = 1 << 63;
+/// The transport's ids are below this range, and those of relayed connections above it.
+const LOCAL_CONNECTION_IDS: Range<u64> = 1 << 55..1 << 56;
 
 /// The replica's ends of the links. Dropping it, when the replica stops, closes them.
 pub(super) struct LocalClients {
@@ -42,7 +44,7 @@ impl LocalClients {
         let (sender, receiver) = unbounded_channel();
         let mut state = self.lock_state();
         state.connection_count += 1;
-        let connection = ConnectionId(LOCAL_CONNECTION_BIT | state.connection_count);
+        let connection = ConnectionId(LOCAL_CONNECTION_IDS.start + state.connection_count);
         state.senders.retain(|_, sender| !sender.is_closed());
         state.senders.insert(connection, sender);
         drop(state);
@@ -61,7 +63,7 @@ impl LocalClients {
         connection: ConnectionId,
         message: Message,
     ) -> Option<Message> {
-        if connection.0 & LOCAL_CONNECTION_BIT == 0 {
+        if !LOCAL_CONNECTION_IDS.contains(&connection.0) {
             return Some(message);
         }
         if let Some(sender) = self.lock_state().senders.get(&connection) {
