@@ -7,7 +7,7 @@ use fernhollow::{
     Account, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits, Transfer,
     TransferExport, TransferState, WriteBatch, compose_transfer_id, generate_transfer_id,
 };
-use vsrlog::testing::TestCluster;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{OpNumber, ReplicaId};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -72,7 +72,8 @@ async fn concurrent_calls_share_ops_and_keep_their_order_and_results() {
 #[tokio::test]
 async fn open_chains_and_encoded_batches_are_sent_alone_and_in_order() {
     let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
-    let submit_valid = || client.create_transfers(&[build_transfer([1, 2], 1)]);
+    let other_clone = client.with_timeout(2 * TEST_TIMEOUT);
+    let submit_valid = || other_clone.create_transfers(&[build_transfer([1, 2], 1)]);
     let open_chain = [Transfer { flags: Transfer::LINKED, ..build_transfer([1, 2], 1) }];
     let encoded = WriteBatch::from_transfers(&[build_transfer([1, 2], 1)]).unwrap();
     let calls =
@@ -167,6 +168,9 @@ async fn forgotten_outcome_is_reported_and_not_guessed() {
     let forgotten = build_old_transfer(HOUR_MS, [1, 2]);
     let op = client.create_transfers(&[forgotten]).await.unwrap().op;
     client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    // A replica that had not applied the second transfer would still know the first.
+    let client = client.with_read_replica(Some(ReplicaId(0)));
+    client.get_summary().await.unwrap();
     let exported = collect_transfers(&mut client.export_transfers(op), 2).await;
     assert_eq!([exported[0].result, exported[1].result], [None, Some(Ok)]);
     let error = client.lookup_accounts_at(OpNumber(op.0 - 1), &[1]).await.unwrap_err();

@@ -8,7 +8,7 @@ mod old_ids;
 mod writer;
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog::{Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
@@ -121,7 +121,7 @@ impl WriteBatch<TransferResult> {
 #[derive(Clone, Debug)]
 pub struct LedgerClient {
     client: Client,
-    writer: Arc<Writer>,
+    writer: Writer,
     read_replica: Option<ReplicaId>,
 }
 
@@ -133,12 +133,19 @@ impl LedgerClient {
 
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
-        Self { writer: Arc::new(Writer::new(client.clone())), client, read_replica: None }
+        Self { writer: Writer::new(client.clone()), client, read_replica: None }
     }
 
     /// Returns the underlying client, which reports the replicas' status and closes the session.
     pub fn get_log_client(&self) -> &Client {
         &self.client
+    }
+
+    /// Returns a clone whose requests fail after `timeout`. Its writes keep their order with those of `self`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        let (client, writer) =
+            (self.client.with_timeout(timeout), self.writer.with_timeout(timeout));
+        Self { client, writer, read_replica: self.read_replica }
     }
 
     /// Returns a clone whose reads only `replica` answers, or any replica for `None`. Reads are

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -23,12 +24,13 @@ use crate::wire::{Operation, compute_max_batch_size, encode_request, encode_tran
 const MAX_COALESCED_BATCH_SIZE: usize = 1_000;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
-#[derive(Debug)]
+/// Clones share the order of their writes.
+#[derive(Clone, Debug)]
 pub(super) struct Writer {
     coalescer: Coalescer,
     max_coalesced_size: usize,
     /// It exists while its thread runs.
-    backlog: Mutex<Option<Backlog>>,
+    backlog: Arc<Mutex<Option<Backlog>>>,
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +41,8 @@ struct Backlog {
 
 #[derive(Debug)]
 struct WaitingWrite {
+    /// It has the timeout of the caller.
+    coalescer: Coalescer,
     prefetch_requests: Vec<Vec<u8>>,
     request: Bytes,
     call_sender: oneshot::Sender<Call>,
@@ -61,11 +65,11 @@ pub(super) struct WriteReply {
     pub(super) item_indexes: Range<usize>,
 }
 
-fn encode_coalesced_transfers(records: &[u8]) -> Vec<u8> {
+fn encode_coalesced_transfers(_header: &[u8], records: &[u8]) -> Bytes {
     let records = records.chunks_exact(size_of::<Transfer>());
     let transfers =
         records.map(|record| Transfer::read_from_bytes(record).expect("the size is exact"));
-    encode_transfers(&transfers.collect::<Vec<_>>())
+    encode_transfers(&transfers.collect::<Vec<_>>()).into()
 }
 
 impl Writer {
@@ -74,12 +78,16 @@ impl Writer {
         Self {
             coalescer: Coalescer::with_encoder(client, max_batch_size, encode_coalesced_transfers),
             max_coalesced_size: max_batch_size.min(MAX_COALESCED_BATCH_SIZE),
-            backlog: Mutex::default(),
+            backlog: Arc::default(),
         }
     }
 
+    pub(super) fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { coalescer: self.coalescer.with_timeout(timeout), ..self.clone() }
+    }
+
     /// Submits a batch whose size is valid.
-    pub(super) fn submit_transfers(self: &Arc<Self>, transfers: &[Transfer]) -> PendingWrite {
+    pub(super) fn submit_transfers(&self, transfers: &[Transfer]) -> PendingWrite {
         let parts = split_old_ids(transfers, |transfer| transfer.id);
         if parts.len() > 1 {
             let encode_prefetch = |part: &[Transfer]| {
@@ -100,7 +108,7 @@ impl Writer {
 
     /// Submits `request` as an op of its own, once `prefetch_requests` have been answered in turn.
     pub(super) fn submit_request(
-        self: &Arc<Self>,
+        &self,
         request: Bytes,
         prefetch_requests: Vec<Vec<u8>>,
     ) -> PendingWrite {
@@ -109,7 +117,7 @@ impl Writer {
             if prefetch_requests.is_empty() {
                 return PendingWrite::Alone(self.coalescer.submit_alone(request));
             }
-            let (writer, builder) = (Arc::clone(self), std::thread::Builder::new());
+            let (writer, builder) = (self.clone(), std::thread::Builder::new());
             let builder = builder.name("ledger-backlog".into());
             if let Err(error) = builder.spawn(move || writer.submit_backlog()) {
                 return PendingWrite::Failed(ClientError::ThreadSpawn(error.into()));
@@ -120,18 +128,25 @@ impl Writer {
             return PendingWrite::Failed(CallError::QueueFull { limit: MAX_BACKLOG_BYTES }.into());
         }
         let (call_sender, call_receiver) = oneshot::channel();
+        let coalescer = self.coalescer.clone();
         backlog.size += request.len();
-        backlog.writes.push_back(WaitingWrite { prefetch_requests, request, call_sender });
+        backlog.writes.push_back(WaitingWrite {
+            coalescer,
+            prefetch_requests,
+            request,
+            call_sender,
+        });
         PendingWrite::Waiting(call_receiver)
     }
 
     fn submit_backlog(&self) {
-        while let Some(WaitingWrite { prefetch_requests, request, call_sender }) = self.take_write()
+        while let Some(WaitingWrite { coalescer, prefetch_requests, request, call_sender }) =
+            self.take_write()
         {
             // A prefetch affects only speed. After an error, the request reports its own.
             let _ = (prefetch_requests.into_iter())
-                .try_for_each(|prefetch| self.coalescer.submit_alone(prefetch).wait().map(drop));
-            let _ = call_sender.send(self.coalescer.submit_alone(request));
+                .try_for_each(|prefetch| coalescer.submit_alone(prefetch).wait().map(drop));
+            let _ = call_sender.send(coalescer.submit_alone(request));
         }
     }
 

@@ -49,14 +49,16 @@ pub struct CoalescedReply {
     pub item_count: usize,
 }
 
+/// Turns a header and the concatenated items of the merged calls into a request.
+pub type RequestEncoder = fn(header: &[u8], items: &[u8]) -> Bytes;
+
 /// Tells the task when the last clone of the coalescer is gone.
 struct SharedOwner(Arc<Shared>);
-
-type RequestEncoder = fn(&[u8]) -> Vec<u8>;
 
 struct Shared {
     client: Client,
     max_item_count: usize,
+    /// `None` sends the header and the items as they are.
     encode_request: Option<RequestEncoder>,
     state: Mutex<State>,
 }
@@ -111,27 +113,23 @@ impl Coalescer {
     /// Creates a coalescer that merges calls up to `max_item_count` items and the cluster's request
     /// size limit. It uses the session and the timeout of `client`.
     pub fn new(client: Client, max_item_count: usize) -> Self {
-        Self::start_task(client, max_item_count, None)
+        Self::start_task(Shared {
+            client,
+            max_item_count,
+            encode_request: None,
+            state: Mutex::default(),
+        })
     }
 
-    /// Like [`Coalescer::new`], but sends what `encode_request` returns for the header and the items of
-    /// each request, for example a compressed form. `max_item_count` must keep that within the size limit.
-    pub fn with_encoder(
-        client: Client,
-        max_item_count: usize,
-        encode_request: fn(&[u8]) -> Vec<u8>,
-    ) -> Self {
-        Self::start_task(client, max_item_count, Some(encode_request))
+    /// Like [`Coalescer::new`], but passes each request through `encoder`, for example to compress
+    /// it. The size limit applies both before and after that.
+    pub fn with_encoder(client: Client, max_item_count: usize, encoder: RequestEncoder) -> Self {
+        let encode_request = Some(encoder);
+        Self::start_task(Shared { client, max_item_count, encode_request, state: Mutex::default() })
     }
 
-    fn start_task(
-        client: Client,
-        max_item_count: usize,
-        encode_request: Option<RequestEncoder>,
-    ) -> Self {
-        let timeout = client.timeout;
-        let shared =
-            Arc::new(Shared { client, max_item_count, encode_request, state: Mutex::default() });
+    fn start_task(shared: Shared) -> Self {
+        let (timeout, shared) = (shared.client.timeout, Arc::new(shared));
         let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
         let runtime = &shared.client.owner.driver.runtime;
         runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
@@ -218,12 +216,15 @@ impl Coalescer {
 impl Shared {
     fn send_open_batch(&self, state: &mut State) {
         let Some(batch) = state.open_batch.take() else { return };
-        let OpenBatch { request, item_count, start_time, timeout, completer, .. } = batch;
-        let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
-        let call = match self.encode_request {
-            Some(encode_request) => client.submit(encode_request(&request)),
-            None => client.submit(request),
+        let OpenBatch { request, header_size, item_count, start_time, timeout, completer } = batch;
+        let request = match self.encode_request {
+            Some(encode_request) => {
+                encode_request(&request[..header_size], &request[header_size..])
+            }
+            None => request.into(),
         };
+        let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
+        let call = client.submit(request);
         state.sent_batches.push_back(SentBatch { call, item_count, completer });
         state.in_flight_count += 1;
     }

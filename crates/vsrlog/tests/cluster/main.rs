@@ -3,8 +3,10 @@
 mod blob_store;
 mod checkpoints;
 mod client;
+mod coalescer;
 mod creation;
 mod determinism;
+mod embedding;
 mod fatal_errors;
 mod fixture;
 mod handover;
@@ -13,3 +15,4 @@ mod plain_log;
 mod replication;
 mod snapshot_failures;
 mod startup;
+mod typed;
