@@ -67,6 +67,8 @@ class TransferResult(IntEnum):
     LEDGER_MISMATCH = 10
     OVERFLOW = 11
     EXCEEDS_CREDITS = 12
+    LINKED_TRANSFER_FAILED = 13
+    LINKED_CHAIN_OPEN = 14
 
 
 class AccountState(NamedTuple):
