@@ -9,6 +9,9 @@ use vsrlog::{CONFIG_FILE_NAME, Client, ClientOptions, Config, ConfigError, Conne
 
 use crate::process::{get_program_name, install_logger, run_async};
 
+/// Sets the default of `--timeout-ms`.
+pub(crate) const TIMEOUT_VARIABLE: &str = "VSRLOG_TIMEOUT_MS";
+
 /// The option `--config`.
 #[derive(clap::Args)]
 #[command(about = None)]
@@ -31,7 +34,7 @@ impl ConfigArguments {
                 let program = get_program_name();
                 anyhow!("{error}; pass --config, or create a cluster with `{program} init`")
             }
-            _ => anyhow!(remove_source_excerpt(&error.to_string())),
+            _ => anyhow!(error),
         })
     }
 
@@ -47,7 +50,7 @@ pub struct ClientArguments {
     #[command(flatten)]
     pub(crate) config: ConfigArguments,
     /// How long to wait for a connection, and then for each reply.
-    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
 }
 
@@ -101,18 +104,4 @@ pub(crate) fn format_command(arguments: &str, config_path: &Path) -> String {
     } else {
         format!("{command} --config {config_path:?}")
     }
-}
-
-/// Joins a message into one line, without the `12 | text` lines with which the TOML parser quotes its
-/// input. The first line has the position.
-fn remove_source_excerpt(message: &str) -> String {
-    let is_excerpt = |line: &str| {
-        line.trim_start_matches(|character: char| character == ' ' || character.is_ascii_digit())
-            .starts_with('|')
-    };
-    message
-        .lines()
-        .filter(|line| !line.is_empty() && !is_excerpt(line))
-        .collect::<Vec<_>>()
-        .join(": ")
 }

@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use vsrlog::backup::{BackupOptions, Repository, create_backup, prune_backups, restore_backup};
 use vsrlog::{Client, Config, OpNumber, Role, View};
 
-use crate::arguments::{CLIENT_LOG_FILTER, create_connector};
+use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{LayoutArguments, print_new_cluster};
 use crate::inspect::DirectoryArguments;
 use crate::output::{create_header, format_head, format_mib, format_table};
@@ -57,7 +57,7 @@ pub struct CreateArguments {
     #[arg(long)]
     offline: bool,
     /// How long to wait for the cluster's answer.
-    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000)]
     timeout_ms: u32,
 }
 

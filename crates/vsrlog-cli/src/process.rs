@@ -30,7 +30,10 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::from(CLOSED_PIPE_EXIT_CODE);
     }
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    let mut messages: Vec<_> = error.chain().map(ToString::to_string).collect();
+    // Many errors quote their source themselves.
+    messages.dedup_by(|source, previous| previous.ends_with(source.as_str()));
+    let _ = writeln!(io::stderr(), "error: {}", messages.join(": "));
     if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
 }
 

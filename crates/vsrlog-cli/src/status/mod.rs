@@ -12,7 +12,7 @@ use vsrlog::{Client, Config};
 
 pub(crate) use self::readiness::ReadinessTracker;
 pub(crate) use self::report::ClusterStatus;
-use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, create_connector};
+use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, TIMEOUT_VARIABLE, create_connector};
 use crate::process::{install_logger, run_async};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", conflicts_with = "watch")]
     wait_s: Option<u32>,
     /// How long to wait for the replicas' answers.
-    #[arg(long, value_name = "MS", default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
 }
 

@@ -96,6 +96,28 @@ fn unusable_certificate_is_explained_at_the_start() {
 }
 
 #[test]
+fn pem_files_may_be_indented_or_saved_on_windows() {
+    let cluster = TestCluster::create(1);
+    let expected = run_command(&cluster, "certificate list");
+    let rewrite_file = |path: &Path, convert: fn(String) -> Vec<u8>| {
+        fs::write(path, convert(fs::read_to_string(path).unwrap())).unwrap();
+    };
+    let config = &cluster.config;
+    rewrite_file(&config.authority_certificate, |text| {
+        format!("\u{feff}{text}").replace('\n', "\r\n").into()
+    });
+    rewrite_file(&config.client_certificate, |text| {
+        format!("subject=x\n{text}").replace('\n', " \n    ").into()
+    });
+    rewrite_file(&config.client_key, |text| {
+        format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()
+    });
+    assert_eq!(run_command(&cluster, "certificate list"), expected);
+    fs::write(&config.client_key, "-----BEGIN ENCRYPTED PRIVATE KEY-----\n").unwrap();
+    expect_error(&mut cluster.build_command("certificate list"), "remove the passphrase");
+}
+
+#[test]
 fn issued_certificate_connects_and_nothing_is_overwritten() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();

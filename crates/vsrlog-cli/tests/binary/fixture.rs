@@ -17,7 +17,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) fn create_command() -> Command {
     let mut command = Command::new(crate::PROGRAM_PATH);
-    command.env_remove("RUST_LOG").env_remove("VSRLOG_CONFIG");
+    command.env_remove("RUST_LOG").env_remove("VSRLOG_CONFIG").env_remove("VSRLOG_TIMEOUT_MS");
     command
 }
 

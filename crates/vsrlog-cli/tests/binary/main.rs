@@ -2,6 +2,7 @@
 
 mod backup;
 mod certificates;
+mod documentation;
 mod fixture;
 mod log_fixture;
 mod monitoring;

@@ -81,6 +81,18 @@ fn occupied_http_port_stops_a_replica_only_if_it_was_requested() {
 }
 
 #[test]
+fn limited_socket_buffers_cause_one_warning() {
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.network.socket_buffer_bytes = 1 << 29);
+    let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").ok();
+    let limit_bytes = limit.and_then(|text| text.trim().parse::<u64>().ok()).unwrap_or(0);
+    let processes = cluster.start_replicas();
+    cluster.append_record("a");
+    let warning_count = processes.read_log_tail(0).matches("sysctl -w net.core.rmem_max").count();
+    assert_eq!(warning_count, usize::from(limit_bytes < 1 << 29));
+}
+
+#[test]
 fn healthy_replica_logs_nothing_about_requests_and_checkpoints() {
     let mut cluster = TestCluster::create(1);
     cluster.trim_log_early();

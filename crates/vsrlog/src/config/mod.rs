@@ -4,11 +4,11 @@
 //! all present and absolute.
 
 mod address;
+mod syntax;
 #[cfg(test)]
 mod tests;
 mod tuning;
 
-use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,25 +32,25 @@ pub(crate) const CERTIFICATE_DIRECTORY: &str = "certificates";
 #[non_exhaustive]
 pub struct Config {
     /// The id that [`create_cluster`](crate::create_cluster) drew.
-    #[serde(with = "hexadecimal")]
+    #[serde(with = "syntax::hexadecimal")]
     pub cluster_id: ClusterId,
     /// The certificate of the authority that signs all other certificates.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub authority_certificate: PathBuf,
     /// The private key of that authority. Only the commands that issue certificates read it.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub authority_key: PathBuf,
     /// The certificate that clients present.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub client_certificate: PathBuf,
     /// The private key of `client_certificate`.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub client_key: PathBuf,
     /// The certificate for the calls that only an operator may make.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub operator_certificate: PathBuf,
     /// The private key of `operator_certificate`.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub operator_key: PathBuf,
     /// The replicas. The id of a replica is its index.
     pub replicas: Vec<ReplicaConfig>,
@@ -90,13 +90,13 @@ pub struct ReplicaConfig {
     /// The address to bind, if it is not `address`.
     pub listen_address: Option<String>,
     /// The directory of the replica's log.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub data_directory: PathBuf,
     /// The certificate that the replica presents.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub certificate: PathBuf,
     /// The private key of `certificate`.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub key: PathBuf,
 }
 
@@ -197,8 +197,7 @@ impl Config {
     }
 
     fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
-        let mut config: Self =
-            toml::from_str(&decode_text(bytes)?).map_err(|error| error.to_string())?;
+        let mut config: Self = syntax::parse_toml(bytes)?;
         config.complete_paths(directory);
         config.check_values()?;
         Ok(config)
@@ -291,35 +290,4 @@ fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
     let mut path = std::path::absolute(path)?;
     path.pop();
     Ok(path)
-}
-
-/// Accepts UTF-8 with or without a byte order mark, and UTF-16 with one, as Windows tools write it.
-fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, String> {
-    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
-    if has_errors {
-        let valid_text = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
-        let line_number = valid_text.split('\n').count();
-        return Err(format!("line {line_number} is not valid {}", encoding.name()));
-    }
-    Ok(text)
-}
-
-/// TOML integers have 64 bits, so a cluster id is a string.
-mod hexadecimal {
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-    use vsrlog_core::types::ClusterId;
-
-    pub(super) fn serialize<S: Serializer>(id: &ClusterId, output: S) -> Result<S::Ok, S::Error> {
-        output.collect_str(id)
-    }
-
-    pub(super) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<ClusterId, D::Error> {
-        let text = String::deserialize(input)?;
-        let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let id = u128::from_str_radix(&text, 16).ok().filter(|_| is_valid).map(ClusterId::from);
-        id.ok_or_else(|| {
-            Error::custom(format!("cluster_id = {text:?} is not 32 hexadecimal digits"))
-        })
-    }
 }

@@ -96,6 +96,10 @@ fn errors_name_the_file_the_key_and_the_value() {
         ),
         (append("[storage]\ntransfer_rate_mib_s = 1"), "storage.transfer_rate_mib_s is 1"),
         (append("[network]\nudp_payload_bytes = 576"), "network.udp_payload_bytes is 576"),
+        (replace("data/first", "~/data"), r#"line 6 (`data_directory = "~/data"`): `~` and"#),
+        (replace("data/first", ""), "the path is empty"),
+        (replace("zone = 1", "zone =\u{a0}1"), r"line 10 (`zone =\u{a0}1`)"),
+        (replace("zone = 1", "zone = '1'"), "`zone = '1'`): invalid type: string"),
         (String::new(), "missing field `cluster_id`"),
     ];
     for (text, expected) in cases {

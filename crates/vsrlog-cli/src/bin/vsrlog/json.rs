@@ -3,7 +3,7 @@
 
 use std::io::Write;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use vsrlog::Record;
@@ -21,7 +21,6 @@ struct OutputLine<'a> {
 
 /// Other fields are ignored, so that one log's output is another's input.
 #[derive(Deserialize)]
-#[serde(expecting = "an object with the field `text` or `base64`")]
 struct InputLine {
     text: Option<String>,
     base64: Option<String>,
@@ -46,7 +45,11 @@ pub(crate) fn parse_record(line: &[u8]) -> anyhow::Result<Option<Vec<u8>>> {
     if line.is_empty() {
         return Ok(None);
     }
-    Ok(Some(match serde_json::from_slice(line).context("it is not one object of UTF-8 JSON")? {
+    ensure!(line.starts_with(b"{"), "it is not a JSON object in UTF-8");
+    // The parser sees only this line, and would call it line 1.
+    let convert_error =
+        |error: serde_json::Error| anyhow!(error.to_string().replace("line 1 ", ""));
+    Ok(Some(match serde_json::from_slice(line).map_err(convert_error)? {
         InputLine { text: Some(text), base64: None } => text.into_bytes(),
         InputLine { text: None, base64: Some(base64) } => {
             BASE64_STANDARD.decode(base64).context("its field `base64` is invalid")?

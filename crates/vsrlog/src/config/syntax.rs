@@ -1,0 +1,74 @@
+//! From the bytes of a configuration file to values, with errors of one line that quote the file.
+
+use std::borrow::Cow;
+use std::path::PathBuf;
+
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
+
+const MAX_QUOTED_CHARACTER_COUNT: usize = 100;
+
+pub(super) fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let text = decode_text(bytes)?;
+    toml::from_str(&text).map_err(|error| {
+        let message = error.message().trim().replace('\n', "; ");
+        // A missing key of the top level has an empty span at the start.
+        let Some(span) = error.span().filter(|span| span.end > 0) else { return message };
+        let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+        let line = text.lines().nth(line_index).unwrap_or_default();
+        format!("line {} (`{}`): {message}", line_index + 1, quote_line(line))
+    })
+}
+
+/// Makes invisible characters visible, because a pasted no-break space is a common cause of an error.
+fn quote_line(line: &str) -> String {
+    let format_character = |character: char| match character {
+        '"' | '\'' | '\\' => character.to_string(),
+        _ => character.escape_debug().to_string(),
+    };
+    line.chars().take(MAX_QUOTED_CHARACTER_COUNT).map(format_character).collect()
+}
+
+/// Refuses what a shell or a template left unexpanded. Taken as a relative path, it would start a replica
+/// on a new, empty directory.
+pub(super) fn deserialize_path<'a, D: Deserializer<'a>>(input: D) -> Result<PathBuf, D::Error> {
+    let path = String::deserialize(input)?;
+    if path.is_empty() {
+        return Err(Error::custom("the path is empty; omit the key to get its default"));
+    }
+    if path.starts_with(['~', '$']) {
+        return Err(Error::custom("`~` and variables are not expanded; write the whole path"));
+    }
+    Ok(path.into())
+}
+
+/// Accepts UTF-8 with or without a byte order mark, and UTF-16 with one, as Windows tools write it.
+fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, String> {
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
+    if has_errors {
+        let valid_text = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
+        let line_number = valid_text.split('\n').count();
+        return Err(format!("line {line_number} is not valid {}", encoding.name()));
+    }
+    Ok(text)
+}
+
+/// TOML integers have 64 bits, so a cluster id is a string.
+pub(super) mod hexadecimal {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use vsrlog_core::types::ClusterId;
+
+    pub(crate) fn serialize<S: Serializer>(id: &ClusterId, output: S) -> Result<S::Ok, S::Error> {
+        output.collect_str(id)
+    }
+
+    pub(crate) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<ClusterId, D::Error> {
+        let text = String::deserialize(input)?;
+        let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let id = u128::from_str_radix(&text, 16).ok().filter(|_| is_valid).map(ClusterId::from);
+        id.ok_or_else(|| {
+            Error::custom(format!("cluster_id = {text:?} is not 32 hexadecimal digits"))
+        })
+    }
+}
