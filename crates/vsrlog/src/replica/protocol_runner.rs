@@ -134,7 +134,10 @@ impl ProtocolRunner {
         if self.lifecycle.is_stopping() {
             return pending;
         }
-        match state.host.run_step(self.events.try_iter(), &mut pending) {
+        // The step reads the clock once. A heartbeat that arrived after that would seem to have been
+        // faster than the network, and the lowest round trip decides where the primary is placed.
+        let events = self.events.try_iter().take(self.events.len());
+        match state.host.run_step(events, &mut pending) {
             Ok(client_message_count) => state.moderator.record_events(client_message_count),
             // A stop cancels the running checkpoint, which the core takes for a failure.
             Err(_) if self.lifecycle.is_stopping() => {}
