@@ -10,7 +10,7 @@ use vsrlog_core::types::ClusterId;
 
 use super::Context;
 use super::forwarding::{ReceivedBodies, RequestSplitter, SentBodies};
-use super::reassembly::{PartialMessage, STALL_TIMEOUT};
+use super::reassembly::{PartialMessage, STALL_TIMEOUT, StallTimer};
 use crate::profile::get_lane_limits;
 
 /// The error code of a stream that failed a check.
@@ -31,7 +31,7 @@ pub(super) enum FramingError {
     WrongLane { expected: Lane, actual: Lane },
     #[error("the stream ended inside a message")]
     Truncated,
-    #[error("the body of a message made no progress for {STALL_TIMEOUT:?}")]
+    #[error("an incomplete message made no progress for {STALL_TIMEOUT:?}")]
     Stalled,
 }
 
@@ -125,6 +125,7 @@ pub(super) struct StreamDecoder {
     header_bytes: [u8; HEADER_SIZE],
     header_size: usize,
     pub(super) partial_message: Option<PartialMessage>,
+    pub(super) stall_timer: StallTimer,
     /// Present while `partial_message` is a request that is forwarded.
     splitter: Option<RequestSplitter>,
     received_bodies: ReceivedBodies,
@@ -137,6 +138,7 @@ impl StreamDecoder {
             header_bytes: [0; HEADER_SIZE],
             header_size: 0,
             partial_message: None,
+            stall_timer: StallTimer::default(),
             splitter: None,
             received_bodies: ReceivedBodies::default(),
         }
@@ -207,6 +209,7 @@ impl StreamDecoder {
             let message = require_lane(Message::decode_body(header, body)?, lane)?;
             let wire_size = HEADER_SIZE + header.get_body_size();
             self.partial_message = None;
+            self.stall_timer.stop_timer();
             if let Some(message) = self.received_bodies.restore_bodies(message, context)? {
                 *message_bytes += wire_size.max(message.estimate_size());
                 messages.extend(last_part.into_iter().chain([message]));

@@ -4,7 +4,7 @@
 //! are therefore charged to a budget of the driver. While that is exhausted, a stream is not read
 //! beyond such a header, and flow control stops its sender; small messages are not affected.
 //!
-//! A body that stops arriving is rejected. That frees the budget from a stalled sender, and frees a
+//! A message that stops arriving is rejected. That frees the budget from a stalled sender, and frees a
 //! stream from a truncated message or a wrong `body_size`, which would otherwise consume the
 //! following messages for as long as it takes them to fill the body.
 
@@ -17,7 +17,7 @@ use super::Context;
 use super::credit::Charge;
 use crate::profile::MIN_CLIENT_WINDOW_BYTES;
 
-/// A body is rejected unless [`MIN_PROGRESS_BYTES`] more of it arrive within this time. It equals the
+/// A message is rejected unless [`MIN_PROGRESS_BYTES`] more of it arrive within this time. It equals the
 /// silence that ends a connection, so an outage alone causes no rejection.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
@@ -28,8 +28,6 @@ pub(super) struct PartialMessage {
     pub(super) header: Header,
     pub(super) body: Vec<u8>,
     memory: Memory,
-    /// The size of `body` at the last progress, and when that was.
-    progress: Option<(usize, Instant)>,
 }
 
 enum Memory {
@@ -45,8 +43,7 @@ enum Memory {
 
 impl PartialMessage {
     pub(super) fn new(header: Header, context: &Context) -> Self {
-        let mut message =
-            Self { header, body: Vec::new(), memory: Memory::Awaited, progress: None };
+        let mut message = Self { header, body: Vec::new(), memory: Memory::Awaited };
         message.try_allocate(context);
         message
     }
@@ -84,20 +81,25 @@ impl PartialMessage {
             quic.set_receive_window(VarInt::from_u32(window));
         }
     }
+}
 
-    /// Returns whether the body has stopped arriving although its stream is being read.
-    pub(super) fn poll_stalled(&mut self, now: Instant) -> bool {
-        let size = self.body.len();
-        self.progress.take_if(|(progress_size, _)| size >= *progress_size + MIN_PROGRESS_BYTES);
-        now >= self.progress.get_or_insert((size, now)).1 + STALL_TIMEOUT
+/// The size of a stream's incomplete message at its last progress, and when that was.
+#[derive(Default)]
+pub(super) struct StallTimer(Option<(usize, Instant)>);
+
+impl StallTimer {
+    /// Returns whether the message, of which `size` bytes have arrived, has stopped arriving.
+    pub(super) fn poll_stalled(&mut self, now: Instant, size: usize) -> bool {
+        self.0.take_if(|(previous_size, _)| size >= *previous_size + MIN_PROGRESS_BYTES);
+        now >= self.0.get_or_insert((size, now)).1 + STALL_TIMEOUT
     }
 
-    /// Stops the stall timer while the local end does not read the stream.
-    pub(super) fn suspend_stall_timer(&mut self) {
-        self.progress = None;
+    /// Stops the timer, because the message is complete or the local end does not read the stream.
+    pub(super) fn stop_timer(&mut self) {
+        self.0 = None;
     }
 
-    pub(super) fn get_stall_deadline(&self) -> Option<Instant> {
-        self.progress.map(|(_, progress_at)| progress_at + STALL_TIMEOUT)
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        self.0.map(|(_, progress_at)| progress_at + STALL_TIMEOUT)
     }
 }

@@ -10,7 +10,6 @@ use vsrlog_core::types::ClusterId;
 use super::Context;
 use super::credit::{Budget, MessageBatch};
 use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_lane};
-use super::reassembly::PartialMessage;
 use crate::profile::get_lane_limits;
 
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
@@ -73,9 +72,11 @@ impl Receiver {
         for index in (0..self.streams.len()).rev() {
             let lane = self.streams[index].1.get_lane();
             let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room());
-            let mut partial = self.streams[index].1.partial_message.as_mut();
-            if is_full || partial.as_mut().is_some_and(|it| !it.try_allocate(context)) {
-                partial.into_iter().for_each(PartialMessage::suspend_stall_timer);
+            let decoder = &mut self.streams[index].1;
+            if is_full
+                || decoder.partial_message.as_mut().is_some_and(|it| !it.try_allocate(context))
+            {
+                decoder.stall_timer.stop_timer();
                 backlog.is_blocked = true;
                 continue;
             }
@@ -93,8 +94,7 @@ impl Receiver {
     }
 
     pub(super) fn get_stall_deadline(&self) -> Option<Instant> {
-        let partials = self.streams.iter().filter_map(|(_, it)| it.partial_message.as_ref());
-        partials.filter_map(PartialMessage::get_stall_deadline).min()
+        self.streams.iter().filter_map(|(_, decoder)| decoder.stall_timer.get_deadline()).min()
     }
 
     fn read_stream(
@@ -135,9 +135,13 @@ impl Receiver {
         let _ = chunks.finalize();
         if let Some(partial) = &mut decoder.partial_message {
             self.window_bytes.inspect(|&window| partial.extend_window(quic, window));
-            if partial.poll_stalled(Instant::now()) && matches!(state, StreamState::Drained) {
-                state = StreamState::Failed(FramingError::Stalled);
-            }
+        }
+        let body_size = decoder.partial_message.as_ref().map_or(0, |partial| partial.body.len());
+        if decoder.has_partial_message()
+            && decoder.stall_timer.poll_stalled(Instant::now(), body_size)
+            && matches!(state, StreamState::Drained)
+        {
+            state = StreamState::Failed(FramingError::Stalled);
         }
         self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.is_awaiting_remainder();
         if let Some(part) = decoder.split_request_part() {

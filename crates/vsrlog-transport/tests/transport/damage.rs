@@ -65,15 +65,16 @@ fn stream_that_ends_inside_a_message_is_counted() {
 }
 
 #[test]
-fn body_that_never_completes_is_rejected_and_the_connection_survives() {
+fn message_that_never_completes_is_rejected_and_the_connection_survives() {
     let cluster = Cluster::new();
     let replica = cluster.start_replica(0, &[]);
     let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
     let header = &create_request(0, 1 << 20).encode(cluster.id)[..HEADER_SIZE];
     let valid = create_request(1, 100).encode(cluster.id);
-    let stream = client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], header, &valid]);
-    client.wait_until_stopped(stream);
-    assert_eq!(replica.transport.get_statistics().rejected_message_count, 1);
+    let streams = [&[header, &valid].concat(), &header[..10]]
+        .map(|bytes| client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], bytes]));
+    streams.into_iter().for_each(|stream| client.wait_until_stopped(stream));
+    assert_eq!(replica.transport.get_statistics().rejected_message_count, 2);
     client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &valid]);
     client.run_until(|_| replica.events.len() == 2);
     assert_eq!(replica.receive_messages(1), [create_request(1, 100)]);

@@ -35,12 +35,13 @@ fn full_lanes_drop_the_excess_and_do_not_block_control() {
     let get_dropped_count = || sender.transport.get_statistics().dropped_message_count;
 
     // Nothing is taken from `receiver.events`, so it stops reading.
-    for (lane, burst_mib) in [(Lane::Replication, 100), (Lane::Bulk, 50)] {
-        let (message, dropped_count) = (create_prepare(lane, 0, MIB), get_dropped_count());
+    // The counts are totals, because one lane may still be dropping when the next one starts.
+    for (lane, min_count, max_count) in [(Lane::Replication, 100, 200), (Lane::Bulk, 300, 450)] {
+        let message = create_prepare(lane, 0, MIB);
         (0..300).for_each(|number| send(Message { view: View(number), ..message.clone() }));
         // The receiver's limit, the stream's window and the sender's limit total below 200 MiB.
-        wait_until(|| get_dropped_count() >= dropped_count + 100);
-        assert!(get_dropped_count() <= dropped_count + 300 - burst_mib);
+        wait_until(|| get_dropped_count() >= min_count);
+        assert!(get_dropped_count() <= max_count);
     }
     send(create_prepare_ok(7));
     let (mut batches, mut views) = (Vec::new(), Vec::new());

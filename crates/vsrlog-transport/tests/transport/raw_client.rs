@@ -77,7 +77,10 @@ impl RawClient {
 
     /// Waits until the replica rejects `stream`, and resets it.
     pub(crate) fn wait_until_stopped(&mut self, stream: StreamId) {
-        self.run_until(|event| matches!(event, Some(Event::Stream(StreamEvent::Stopped { .. }))));
+        wait_until(|| {
+            self.run_until(|_| true);
+            self.connection.send_stream(stream).stopped().unwrap().is_some()
+        });
         self.connection.send_stream(stream).reset(1u32.into()).unwrap();
     }
 
