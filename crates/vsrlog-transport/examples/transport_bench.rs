@@ -1,110 +1,34 @@
 //! Measures the transport alone, on loopback. Pass the names of measurements to run only those:
 //!
-//! `cargo run --release -p vsrlog-transport --example transport_bench -- hops lossy`
+//! `cargo run --release -p vsrlog-transport --example transport_bench -- hops small`
 
-#[path = "../tests/transport/support.rs"]
-mod support;
-
-#[path = "../tests/transport/relay.rs"]
-mod relay;
+mod common;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use relay::{Conditions, Relay};
-use support::*;
-use vsrlog_core::message::{Lane, Message};
-use vsrlog_core::types::{ReplicaId, View};
+use common::support::*;
+use common::*;
+use vsrlog_core::message::Lane;
+use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ClientSocketPool, ReplicaEvent, ReplicaTransport};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const LARGE_SIZE: usize = 512 << 10;
 const RUN_TIME: Duration = Duration::from_secs(2);
-const ONE_WAY_DELAY: Duration = Duration::from_millis(1);
 
 fn main() {
-    let measurements: [(&str, fn()); 8] = [
+    run_selected(&[
         ("hops", || [4 << 20, 208 << 10].into_iter().for_each(measure_hops)),
         ("throughput", measure_throughput),
         ("small", measure_small_requests),
-        ("lossy", measure_lossy_path),
-        ("narrow", measure_narrow_path),
-        ("recovery", measure_recovery),
         ("idle", measure_idle_cluster),
         ("clients", measure_many_clients),
-    ];
-    let selected: Vec<_> = std::env::args().skip(1).collect();
-    for (name, measure) in measurements {
-        if selected.is_empty() || selected.iter().any(|other| other == name) {
-            measure();
-        }
-    }
-}
-
-fn print_latencies(label: &str, mut samples: Vec<Duration>) {
-    samples.sort();
-    let get_ms = |quantile: f64| {
-        let index = (samples.len().saturating_sub(1) as f64 * quantile) as usize;
-        samples.get(index).map_or(f64::NAN, |sample| sample.as_secs_f64() * 1e3)
-    };
-    let (p50, p99, max, count) = (get_ms(0.5), get_ms(0.99), get_ms(1.0), samples.len());
-    println!("{label:<58} p50 {p50:7.2}  p99 {p99:7.2}  max {max:7.2} ms  ({count} samples)");
+    ]);
 }
 
 fn get_cpu_time() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     time.try_into().expect("CPU time is not negative")
-}
-
-/// Replica 0 and replica 1, through a relay if there are `conditions`.
-struct Pair {
-    cluster: Cluster,
-    sender: Replica,
-    receiver: Replica,
-    relay: Option<Relay>,
-}
-
-impl Pair {
-    fn connect(conditions: Option<Conditions>) -> Self {
-        let cluster = Cluster::new();
-        let receiver = cluster.start_replica(1, &[]);
-        let relay = conditions.map(|conditions| Relay::start(receiver.get_address(), conditions));
-        let address = relay.as_ref().map_or(receiver.get_address(), |relay| relay.address);
-        let sender = cluster.start_replica(0, &[address]);
-        sender.wait_for_connections(2);
-        Self { cluster, sender, receiver, relay }
-    }
-
-    /// Keeps `depth` copies of `message` in flight for [`RUN_TIME`], beside a heartbeat every 5 ms.
-    /// Returns the bytes per second and the heartbeats' latencies in the second half.
-    fn saturate(&self, message: &Message, depth: usize) -> (f64, Vec<Duration>) {
-        let send = |message| self.sender.transport.send_to_replica(ReplicaId(1), message);
-        (0..depth).for_each(|_| send(message.clone()));
-        let start = Instant::now();
-        let (mut sent_times, mut latencies, mut message_count) = (Vec::new(), Vec::new(), 0);
-        let mut heartbeat_at = start;
-        while start.elapsed() < RUN_TIME {
-            let Ok(event) = self.receiver.events.recv_deadline(heartbeat_at) else {
-                send(create_heartbeat(sent_times.len() as u32));
-                sent_times.push(Instant::now());
-                heartbeat_at += Duration::from_millis(5);
-                continue;
-            };
-            let ReplicaEvent::ReplicaMessages(_, batch) = event else { continue };
-            for received in batch {
-                if received.payload.get_lane() != Lane::Heartbeat {
-                    message_count += 1;
-                    send(message.clone());
-                } else if start.elapsed() > RUN_TIME / 2 {
-                    latencies.push(sent_times[received.view.0 as usize].elapsed());
-                }
-            }
-        }
-        ((message_count * message.estimate_size()) as f64 / RUN_TIME.as_secs_f64(), latencies)
-    }
 }
 
 /// A large request to the primary, then a large `Prepare` to five backups, after 4 ms of idleness.
@@ -158,7 +82,8 @@ fn measure_hops(socket_buffer_size: usize) {
 fn measure_throughput() {
     for lane in [Lane::Replication, Lane::Bulk] {
         let message = create_prepare(lane, 1, LARGE_SIZE);
-        let (rate, latencies) = Pair::connect(None).saturate(&message, 16);
+        let (rate, latencies) =
+            Pair::connect(Default::default(), |address| address).saturate(&message, 16, RUN_TIME);
         print_latencies(&format!("heartbeat beside {lane:?} at {:.0} MB/s", rate / 1e6), latencies);
     }
 }
@@ -199,100 +124,6 @@ fn measure_small_requests() {
     });
 }
 
-/// One-way latency, open loop, on a path with a 2 ms round trip and no heartbeats.
-fn measure_lossy_path() {
-    for loss_probability in [0.0, 0.01, 0.3] {
-        for (size, interval_ms, count) in [(LARGE_SIZE, 50, 60), (64, 5, 300)] {
-            let conditions =
-                Conditions { delay: ONE_WAY_DELAY, loss_probability, bottleneck: None };
-            let pair = Pair::connect(Some(conditions));
-            let (message, start) = (create_prepare(Lane::Replication, 0, size), Instant::now());
-            let get_send_time = |number: u32| start + Duration::from_millis(interval_ms) * number;
-            let mut latencies = Vec::new();
-            thread::scope(|scope| {
-                scope.spawn(|| {
-                    for number in 1..=count {
-                        thread::sleep(
-                            get_send_time(number).saturating_duration_since(Instant::now()),
-                        );
-                        let message = Message { view: View(number), ..message.clone() };
-                        pair.sender.transport.send_to_replica(ReplicaId(1), message);
-                    }
-                });
-                while latencies.len() < count as usize {
-                    let messages = pair.receiver.receive_messages(1);
-                    latencies.extend(messages.iter().map(|it| get_send_time(it.view.0).elapsed()));
-                }
-            });
-            let percent = loss_probability * 100.0;
-            print_latencies(
-                &format!("{size} bytes every {interval_ms} ms, {percent}% loss"),
-                latencies,
-            );
-        }
-    }
-}
-
-fn measure_narrow_path() {
-    let paths = [
-        (Lane::Replication, 12.5e6, 200, 0.0),
-        (Lane::Replication, 12.5e6, 2, 0.0),
-        (Lane::Bulk, 12.5e6, 200, 0.0),
-        (Lane::Bulk, 125e6, 200, 0.0),
-        (Lane::Replication, 1250e6, 200, 0.3),
-        (Lane::Bulk, 1250e6, 200, 0.3),
-    ];
-    for (lane, link_rate, queue_ms, loss_probability) in paths {
-        let bottleneck = Some((link_rate, Duration::from_millis(queue_ms)));
-        let pair =
-            Pair::connect(Some(Conditions { delay: ONE_WAY_DELAY, loss_probability, bottleneck }));
-        let (rate, latencies) = pair.saturate(&create_prepare(lane, 1, 128 << 10), 64);
-        let state = pair.relay.as_ref().unwrap().lock_state();
-        println!(
-            "{lane:?} on {} MB/s, {queue_ms} ms queue, {}% loss: {:.1} MB/s, {}% overflowed",
-            link_rate / 1e6,
-            loss_probability * 100.0,
-            rate / 1e6,
-            state.overflowed_bytes * 100 / state.received_bytes,
-        );
-        print_latencies("  heartbeat beside it", latencies);
-    }
-}
-
-/// The time from the end of a fault until a message arrives, when one is sent every millisecond.
-fn measure_recovery() {
-    let conditions = Conditions { delay: ONE_WAY_DELAY, ..Conditions::default() };
-    for (outage_ms, is_restart, count) in [(300, false, 5), (300, true, 5), (6700, false, 1)] {
-        let mut pair = Pair::connect(Some(conditions));
-        let relay = pair.relay.as_ref().unwrap();
-        let send = |message| pair.sender.transport.send_to_replica(ReplicaId(1), message);
-        let mut samples = Vec::new();
-        for round in 1..=count {
-            relay.lock_state().conditions.loss_probability = 1.0;
-            (0..16).for_each(|_| send(create_prepare(Lane::Replication, 0, LARGE_SIZE)));
-            if is_restart {
-                pair.receiver = pair.receiver.restart();
-                relay.lock_state().destination = pair.receiver.get_address();
-            }
-            thread::sleep(Duration::from_millis(outage_ms + 3 * u64::from(round)));
-            relay.lock_state().conditions.loss_probability = 0.0;
-            let start = Instant::now();
-            let is_probe = |event| match event {
-                ReplicaEvent::ReplicaMessages(_, mut batch) => batch.any(|it| it.view.0 == round),
-                _ => false,
-            };
-            while !pair.receiver.events.try_iter().any(is_probe) {
-                send(create_prepare_ok(round));
-                thread::sleep(Duration::from_millis(1));
-            }
-            samples.push(start.elapsed());
-            thread::sleep(Duration::from_millis(100));
-        }
-        let fault = if is_restart { "silent restart" } else { "outage" };
-        print_latencies(&format!("recovery after a {outage_ms} ms {fault}"), samples);
-    }
-}
-
 /// Six replicas that exchange only heartbeats, every 5 ms.
 fn measure_idle_cluster() {
     let cluster = Cluster::new();
@@ -322,7 +153,7 @@ fn measure_idle_cluster() {
 
 /// The handshakes and the idle cost of 10,000 clients, and heartbeats during the handshakes.
 fn measure_many_clients() {
-    let mut pair = Pair::connect(None);
+    let mut pair = Pair::connect(Default::default(), |address| address);
     pair.cluster.pool = ClientSocketPool::new(8);
     let config = pair.cluster.configure_client(&[pair.sender.get_address()]);
     let connected_count = AtomicU32::new(0);

@@ -32,6 +32,7 @@ pub use certificates::{
     Certificate, CertificateAuthority, CertificateError, Credentials, Identity, IssuedCertificate,
 };
 pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig};
+pub use congestion::CongestionControl;
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
 pub use moderation::WakeModerator;

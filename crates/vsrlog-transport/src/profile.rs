@@ -6,7 +6,7 @@ use std::time::Duration;
 use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
 use vsrlog_core::message::Lane;
 
-use crate::congestion::CongestionConfig;
+use crate::congestion::{CongestionConfig, CongestionControl, DelayConfig};
 use crate::error::TransportError;
 
 const KIB: usize = 1 << 10;
@@ -36,6 +36,8 @@ pub struct NetworkOptions {
     pub udp_payload_size: u16,
     /// The size requested for each socket's send and receive buffer. The default is 4 MiB.
     pub socket_buffer_size: usize,
+    /// The algorithm that limits what this end sends.
+    pub congestion_control: CongestionControl,
     /// Whether a replica also delivers a large `Request` in `RequestPart`s while it arrives, for its
     /// sink to send to the backups. Off by default, because only a sink that runs the protocol does.
     pub forwards_requests: bool,
@@ -43,7 +45,12 @@ pub struct NetworkOptions {
 
 impl Default for NetworkOptions {
     fn default() -> Self {
-        Self { udp_payload_size: 1452, socket_buffer_size: 4 * MIB, forwards_requests: false }
+        Self {
+            udp_payload_size: 1452,
+            socket_buffer_size: 4 * MIB,
+            congestion_control: CongestionControl::Delay,
+            forwards_requests: false,
+        }
     }
 }
 
@@ -124,8 +131,8 @@ impl Profile {
         options: NetworkOptions,
     ) -> Arc<TransportConfig> {
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
-        let congestion =
-            if self == Self::Bulk { CongestionConfig::BULK } else { CongestionConfig::INTERACTIVE };
+        let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
+        let congestion = CongestionConfig { algorithm: options.congestion_control, delay };
         // Each lane needs a second stream to replace a rejected one.
         let stream_count: u32 = if self == Self::Replica { 4 } else { 2 };
         let mut config = TransportConfig::default();

@@ -48,7 +48,7 @@ pub use vsrlog_core::{
     WaitReason,
 };
 pub use vsrlog_transport::{
-    CertificateError, ConnectionError, TransportError, TransportStatistics,
+    CertificateError, CongestionControl, ConnectionError, TransportError, TransportStatistics,
 };
 
 pub use crate::client::{

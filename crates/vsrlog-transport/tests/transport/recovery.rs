@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use vsrlog_core::message::Lane;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{ClientEvent, ConnectionError, ReplicaEvent, ReplicaTransport};
+use vsrlog_transport::{
+    ClientEvent, CongestionControl, ConnectionError, ReplicaEvent, ReplicaTransport,
+};
 
 use crate::relay::{Conditions, Relay};
 use crate::support::*;
@@ -174,6 +176,28 @@ fn narrow_link_is_not_flooded() {
     let state = relay.lock_state();
     let (overflowed, received) = (state.overflowed_bytes, state.received_bytes);
     assert!(overflowed < received / 2, "{overflowed} of {received} bytes overflowed the queue");
+}
+
+#[test]
+fn every_congestion_controller_delivers_on_a_shared_narrow_link() {
+    let (cluster, bottleneck) = (Cluster::new(), Some((12.5e6, Duration::from_millis(30))));
+    let relay = Relay::start(ANY_PORT, Conditions { bottleneck, ..HEALTHY });
+    let deliver_with = |algorithm| {
+        let acceptor = cluster.start_replica(1, &[]);
+        let mut config =
+            cluster.configure_replica(0, &[relay.add_destination(acceptor.get_address())]);
+        config.network.congestion_control = algorithm;
+        let dialer = Replica::start(config);
+        dialer.wait_for_connections(2);
+        assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 20);
+    };
+    std::thread::scope(|scope| {
+        for algorithm in
+            [CongestionControl::Delay, CongestionControl::Cubic, CongestionControl::Bbr]
+        {
+            scope.spawn(move || deliver_with(algorithm));
+        }
+    });
 }
 
 #[test]

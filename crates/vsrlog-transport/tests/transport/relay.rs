@@ -1,4 +1,4 @@
-//! A NAT-like UDP relay to one destination, with delay, loss and a bandwidth limit.
+//! A NAT-like UDP relay with delay, loss and a bandwidth limit.
 
 use std::collections::HashMap;
 use std::io::IoSliceMut;
@@ -69,19 +69,14 @@ impl Relay {
         });
         let queues = [spawn_sender(), spawn_sender()];
         let shared = Arc::new(Shared { state, queues, is_stopped: AtomicBool::new(false) });
-        let front = Port::bind();
-        let address = front.socket.local_addr().unwrap();
-        let mut upstream_ports = HashMap::new();
         let context = shared.clone();
-        spawn_receiver(shared.clone(), front.clone(), 0, move |source| {
-            let port = upstream_ports.entry(source).or_insert_with(|| {
-                let (port, front) = (Port::bind(), front.clone());
-                spawn_receiver(context.clone(), port.clone(), 1, move |_| (front.clone(), source));
-                port
-            });
-            (port.clone(), context.state.lock().unwrap().destination)
-        });
+        let address = start_listener(&shared, move || context.state.lock().unwrap().destination);
         Self { address, shared }
+    }
+
+    /// Returns an address that leads to another `destination` through the same bottleneck.
+    pub(crate) fn add_destination(&self, destination: SocketAddr) -> SocketAddr {
+        start_listener(&self.shared, move || destination)
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, RelayState> {
@@ -125,6 +120,25 @@ impl RelayState {
         }
         Some(sent_at + self.conditions.delay)
     }
+}
+
+fn start_listener(
+    shared: &Arc<Shared>,
+    get_destination: impl Fn() -> SocketAddr + Send + 'static,
+) -> SocketAddr {
+    let front = Port::bind();
+    let address = front.socket.local_addr().unwrap();
+    let mut upstream_ports = HashMap::new();
+    let context = shared.clone();
+    spawn_receiver(shared.clone(), front.clone(), 0, move |source| {
+        let port = upstream_ports.entry(source).or_insert_with(|| {
+            let (port, front) = (Port::bind(), front.clone());
+            spawn_receiver(context.clone(), port.clone(), 1, move |_| (front.clone(), source));
+            port
+        });
+        (port.clone(), get_destination())
+    });
+    address
 }
 
 fn spawn_receiver(

@@ -7,7 +7,7 @@ use serde::ser::Error;
 use serde::{Deserialize, Serialize, Serializer};
 use vsrlog_core::ProtocolConfig;
 use vsrlog_storage::StorageOptions;
-use vsrlog_transport::NetworkOptions;
+use vsrlog_transport::{CongestionControl, NetworkOptions};
 
 /// The sizes of a replica's log and the rates of its checkpoints. They may differ between replicas and between starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +101,8 @@ pub struct NetworkConfig {
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
     pub client_thread_count: Option<u8>,
+    /// The algorithm that limits what this process sends.
+    pub congestion_control: CongestionControl,
 }
 
 impl Default for NetworkConfig {
@@ -110,6 +112,7 @@ impl Default for NetworkConfig {
             udp_payload_bytes: options.udp_payload_size,
             socket_buffer_bytes: options.socket_buffer_size,
             client_thread_count: None,
+            congestion_control: options.congestion_control,
         }
     }
 }
@@ -124,6 +127,7 @@ impl NetworkConfig {
     pub(crate) fn apply_to(&self, options: &mut NetworkOptions) {
         options.udp_payload_size = self.udp_payload_bytes;
         options.socket_buffer_size = self.socket_buffer_bytes;
+        options.congestion_control = self.congestion_control;
     }
 }
 
