@@ -22,6 +22,9 @@ pub(crate) const RECORD_MAGIC: [u8; 8] = *b"vsrlogWR";
 pub(crate) const RECORD_HEADER_SIZE: usize = 224;
 const _: () = assert!(size_of::<RecordHeader>() == RECORD_HEADER_SIZE);
 
+/// No op number, generation or sequence number reaches this, so arithmetic on them cannot overflow.
+pub(crate) const MAX_COUNTER: u64 = 1 << 62;
+
 /// Appending, repairing and sealing differ only in these fields: an append advances `head` beyond
 /// `previous_head`, a repair has entries and equal heads, and a seal has no entries.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -78,13 +81,21 @@ impl RecordHeader {
         let (header, _) = Self::ref_from_prefix(&block.0).ok()?;
         let is_valid = header.magic == RECORD_MAGIC
             && header.position == position
-            && header.checksum == header.compute_checksum();
+            && header.checksum == header.compute_checksum()
+            && header.is_consistent();
         is_valid.then_some(*header)
     }
 
     /// Returns the header in `block` if it is valid at `position` in the log with `salt`.
     pub(crate) fn decode(block: &Block, position: Position, salt: u64) -> Option<Self> {
         Self::decode_with_any_salt(block, position).filter(|header| header.salt == salt)
+    }
+
+    /// Returns whether the writer could have produced these values. A checksum does not show that
+    /// if memory was damaged before it was computed.
+    fn is_consistent(&self) -> bool {
+        let counters = [self.generation, self.previous_head.op.0, self.head.op.0, self.first_op.0];
+        self.commit <= self.head.op && counters.iter().all(|&counter| counter < MAX_COUNTER)
     }
 
     fn compute_checksum(&self) -> Checksum {

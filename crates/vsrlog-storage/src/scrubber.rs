@@ -13,12 +13,13 @@ use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
 
 use crate::chunks::DiskChunkStore;
+use crate::disk::count_blocks;
 use crate::error::StorageError;
 use crate::index::Lookup;
 use crate::reader::LogReader;
 use crate::record::RecordHeader;
 use crate::rescan::Rescan;
-use crate::segment::Position;
+use crate::segment::{Position, format_segment_name};
 use crate::superblock::SuperblockFiles;
 
 /// A step ends after the record that brings it to 256 KiB.
@@ -124,7 +125,10 @@ impl Scrubber {
             return Ok((1, Some(self.next_op)));
         };
         if header.count_blocks() > 1 {
-            let end = header.get_end().block as usize;
+            // A wrong size must not allocate more than the segment holds.
+            let name = format_segment_name(position.segment);
+            let file_end = count_blocks(&*self.reader.disk, &name)? as usize;
+            let end = (header.get_end().block as usize).min(file_end.max(first_block + 1));
             blocks = self.reader.read_blocks(position.segment, first_block..end)?;
         }
         let damaged_op = header.verify_entries(blocks).find_damaged_op(self.next_op..=last_op);

@@ -45,7 +45,9 @@ impl Manifest {
             entries.extend(decode_chunk::<Page>(&store.read_chunk(id)?, id)?);
         }
         own_chunks.push(root);
-        Ok(Self { entries, own_chunks })
+        let manifest = Self { entries, own_chunks };
+        check_sizes(manifest.iter_chunks(), root)?;
+        Ok(manifest)
     }
 
     pub(super) fn load_page_ids(
@@ -54,7 +56,10 @@ impl Manifest {
     ) -> Result<Vec<ChunkId>, CheckpointError> {
         let bytes = store.read_chunk(root)?;
         match decode_chunk(&bytes, root)? {
-            MANIFEST_VERSION => Ok(decode_chunk::<(u32, _)>(&bytes, root)?.1),
+            MANIFEST_VERSION => {
+                let (_, pages) = decode_chunk::<(u32, Vec<ChunkId>)>(&bytes, root)?;
+                check_sizes(pages.iter().copied(), root).map(|()| pages)
+            }
             version => Err(CheckpointError::Fatal(format!(
                 "manifest {root} has version {version}, expected {MANIFEST_VERSION}"
             ))),
@@ -104,6 +109,16 @@ pub(super) fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, 
             std::any::type_name::<T>()
         ))
     })
+}
+
+fn check_sizes(
+    mut ids: impl Iterator<Item = ChunkId>,
+    root: ChunkId,
+) -> Result<(), CheckpointError> {
+    let Some(id) = ids.find(|id| id.size > MAX_CHUNK_SIZE as u64) else { return Ok(()) };
+    Err(CheckpointError::Fatal(format!(
+        "manifest {root} lists {id:?}, above the limit of {MAX_CHUNK_SIZE} bytes"
+    )))
 }
 
 fn decode_chunk<'a, T: Deserialize<'a>>(
