@@ -2,7 +2,10 @@
 
 mod backup;
 mod certificates;
+mod damage;
+mod damage_relay;
 mod fixture;
+mod flooding;
 mod log_fixture;
 mod monitoring;
 mod records;

@@ -25,6 +25,12 @@ pub(crate) fn wait_for_response(address: &str, path: &str, code: u16, expected: 
     })
 }
 
+pub(crate) fn read_metric(address: &str, name: &str) -> u64 {
+    let metrics = wait_for_response(address, "/metrics", 200, name);
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap().parse().unwrap()
+}
+
 #[test]
 fn status_and_endpoints_follow_the_loss_of_a_quorum() {
     let cluster = TestCluster::create(3);
