@@ -10,7 +10,7 @@ use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
 use vsrlog_harness::runner::Interrupted;
 
-use self::commands::{balance, bench, create_account, demo, transfer};
+use self::commands::{balance, bench, create_account, demo, export, transfer};
 
 /// A replicated payments ledger.
 #[derive(Parser)]
@@ -24,10 +24,12 @@ struct CommandLine {
 enum Command {
     /// Create an account.
     CreateAccount(create_account::Arguments),
-    /// Move an amount from one account to another.
+    /// Move an amount from one account to another, or run a chain of linked transfers.
     Transfer(transfer::Arguments),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
+    /// Print the transfers of the log and their results, as JSON Lines.
+    Export(export::Arguments),
     /// Move money on six local replicas, kill and restart the primary, and verify every answer.
     Demo(demo::Arguments),
     /// Run a scenario file: a load, a fault schedule and the figures to reach.
@@ -53,6 +55,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
+        Command::Export(arguments) => export::run_command(arguments),
         Command::Demo(arguments) => return demo::run_command(arguments),
         Command::Bench(arguments) => return bench::run_command(arguments),
         Command::BenchChild(child) => bench::run_child(child),

@@ -89,6 +89,21 @@ impl TransferExport {
         }
     }
 
+    /// Like [`TransferExport::next_batch`], but returns `None` after the transfers of `last_op`, and
+    /// discards later ones. That op must hold a write, as [`LedgerTime::write_op`](crate::wire::LedgerTime) does.
+    pub async fn next_batch_until(
+        &mut self,
+        last_op: OpNumber,
+    ) -> Result<Option<Vec<ExportedTransfer>>, LedgerError> {
+        while self.get_next_op() <= last_op {
+            let transfers = self.fetch_transfers(|exported| exported.op <= last_op).await?;
+            if !transfers.is_empty() {
+                return Ok(Some(transfers));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the first op that has not been exported.
     pub fn get_next_op(&self) -> OpNumber {
         self.requests.front().map_or(self.subscription.get_position(), |record| record.position).op

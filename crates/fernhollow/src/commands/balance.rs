@@ -1,10 +1,10 @@
-//! `fernhollow balance`: a linearizable read of accounts, all at one op.
+//! `fernhollow balance`: accounts at one op, which is the current one unless an audit names another.
 
 use std::io::Write;
 
 use anyhow::Context;
 use fernhollow::AccountState;
-use vsrlog::ReplicaId;
+use vsrlog::{OpNumber, ReplicaId};
 use vsrlog_cli::{ClientArguments, format_table};
 
 use super::{parse_id, run_with_ledger};
@@ -17,14 +17,21 @@ pub(crate) struct Arguments {
     /// Read from this replica only. The answer is equally current.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
+    /// Show the totals exactly after this op, which must still be in the log. It needs no quorum.
+    #[arg(long, value_name = "OP")]
+    at_op: Option<u64>,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { ids, replica, client } = arguments;
+    let Arguments { ids, replica, at_op, client } = arguments;
     let reply = run_with_ledger(&client, async |client| {
-        Ok(client.with_read_replica(replica.map(ReplicaId)).lookup_accounts(&ids).await?)
+        let client = client.with_read_replica(replica.map(ReplicaId));
+        Ok(match at_op {
+            Some(op) => client.lookup_accounts_at(OpNumber(op), &ids).await?,
+            None => client.lookup_accounts(&ids).await?,
+        })
     })?;
     let mut rows =
         vec![["ACCOUNT", "LEDGER", "DEBITS", "CREDITS", "BALANCE"].map(str::to_owned).to_vec()];

@@ -4,6 +4,7 @@ pub(crate) mod balance;
 pub(crate) mod bench;
 pub(crate) mod create_account;
 pub(crate) mod demo;
+pub(crate) mod export;
 pub(crate) mod transfer;
 
 use fernhollow::LedgerClient;

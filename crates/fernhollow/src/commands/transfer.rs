@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use fernhollow::{Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
 use uuid::Uuid;
 use vsrlog::Execution;
@@ -30,39 +30,119 @@ pub(crate) struct Arguments {
     /// The transfer's UUIDv7, which takes effect at most once [default: a new one].
     #[arg(long, value_parser = parse_id)]
     id: Option<u128>,
+    /// A further transfer, which succeeds or fails together with this one:
+    /// from=ACCOUNT,to=ACCOUNT,amount=N[,ledger=N][,code=N]. It may be repeated. Each has the id after
+    /// the previous one's, and by default the first one's ledger and code.
+    #[arg(long = "link", value_name = "TRANSFER", value_parser = parse_link)]
+    links: Vec<Link>,
     #[command(flatten)]
     client: ClientArguments,
 }
 
+#[derive(Clone)]
+struct Link {
+    from: u128,
+    to: u128,
+    amount: u64,
+    ledger: Option<u32>,
+    code: Option<u16>,
+}
+
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, to, amount, ledger, code, id, client } = arguments;
-    let transfer = Transfer {
-        id: id.unwrap_or_else(generate_transfer_id),
-        debit_account_id: from,
-        credit_account_id: to,
-        amount,
-        ledger,
-        code,
-        flags: 0,
+    let Arguments { from, to, amount, ledger, code, id, links, client } = arguments;
+    let first_id = id.unwrap_or_else(generate_transfer_id);
+    let last_index = links.len() as u128;
+    let links = [Link { from, to, amount, ledger: None, code: None }].into_iter().chain(links);
+    let to_transfer = |(index, link): (u128, Link)| Transfer {
+        id: first_id.wrapping_add(index),
+        debit_account_id: link.from,
+        credit_account_id: link.to,
+        amount: link.amount,
+        ledger: link.ledger.unwrap_or(ledger),
+        code: link.code.unwrap_or(code),
+        flags: if index < last_index { Transfer::LINKED } else { 0 },
     };
-    let id = Uuid::from_u128(transfer.id);
+    let transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
+    let first_id = Uuid::from_u128(first_id);
     let reply = run_with_ledger(&client, async |client| {
-        client.create_transfers(&[transfer]).await.map_err(|error| match error.get_execution() {
+        client.create_transfers(&transfers).await.map_err(|error| match error.get_execution() {
             Execution::NotExecuted => anyhow!(error),
-            _ => anyhow!("{error}; repeat the command with --id {id} to learn the result"),
+            _ => anyhow!("{error}; repeat the command with --id {first_id} to learn the result"),
         })
     })?;
-    let mut output = std::io::stdout();
-    match reply.results[0] {
-        TransferResult::Ok => writeln!(output, "Transfer {id} committed at op {}", reply.op)?,
-        TransferResult::Exists => writeln!(output, "Transfer {id} was committed earlier")?,
-        failure @ TransferResult::IdOutOfWindow => bail!(
-            "transfer {id} failed: {failure}; the id has Unix time {} ms, and the window is {} to {} ms",
+
+    let outcome = if reply.results.iter().all(|result| *result == TransferResult::Ok) {
+        format!("committed at op {}", reply.op)
+    } else if reply.results.iter().all(|result| *result == TransferResult::Exists) {
+        "was committed earlier".to_owned()
+    } else {
+        // The cause is reported, not the transfers that failed because of it.
+        let rank_result = |result: &TransferResult| match result {
+            TransferResult::Ok | TransferResult::Exists => 2,
+            TransferResult::LinkedTransferFailed => 1,
+            _ => 0,
+        };
+        let results = transfers.iter().zip(reply.results).zip(1..);
+        let ((transfer, failure), number) =
+            results.min_by_key(|((_, result), _)| rank_result(result)).expect("it is not empty");
+        let mut subject = format!("transfer {}", Uuid::from_u128(transfer.id));
+        if transfers.len() > 1 {
+            subject += &format!(", number {number} of the chain,");
+        }
+        if failure != TransferResult::IdOutOfWindow {
+            bail!("{subject} failed: {failure}");
+        }
+        bail!(
+            "{subject} failed: {failure}; the id has Unix time {} ms, and the window is {} to {} ms",
             get_id_time_ms(transfer.id),
             reply.time.window_start_ms,
             reply.time.window_end_ms
-        ),
-        failure => bail!("transfer {id} failed: {failure}"),
+        );
+    };
+    for transfer in &transfers {
+        writeln!(std::io::stdout(), "Transfer {} {outcome}", Uuid::from_u128(transfer.id))?;
     }
     Ok(())
+}
+
+fn parse_link(text: &str) -> anyhow::Result<Link> {
+    let (mut from, mut to, mut amount, mut ledger, mut code) = (None, None, None, None, None);
+    for field in text.split(',') {
+        let (name, value) = field.split_once('=').unwrap_or((field, ""));
+        let (value, describe) = (value.trim(), || format!("{field:?} has an invalid value"));
+        let is_repeated = match name.trim() {
+            "from" => from.replace(parse_id(value).map_err(anyhow::Error::msg)?).is_some(),
+            "to" => to.replace(parse_id(value).map_err(anyhow::Error::msg)?).is_some(),
+            "amount" => amount.replace(value.parse().with_context(describe)?).is_some(),
+            "ledger" => ledger.replace(value.parse().with_context(describe)?).is_some(),
+            "code" => code.replace(value.parse().with_context(describe)?).is_some(),
+            _ => bail!("{field:?} is none of from=, to=, amount=, ledger= and code="),
+        };
+        if is_repeated {
+            bail!("{name}= is given twice; use one --link per transfer");
+        }
+    }
+    let ((from, to), amount) =
+        from.zip(to).zip(amount).context("expected from=, to= and amount=")?;
+    Ok(Link { from, to, amount, ledger, code })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_with_a_missing_repeated_or_unknown_field_is_refused() {
+        let link = parse_link("to=0x2, from=1,amount=3,code=4").unwrap();
+        assert_eq!(
+            (link.from, link.to, link.amount, link.ledger, link.code),
+            (1, 2, 3, None, Some(4))
+        );
+        for suffix in ["", ",amount=1,000", ",amount=1.5", ",amount=1,amount=2", ",amount=1,id=2"] {
+            assert!(
+                parse_link(&format!("from=1,to=2{suffix}")).is_err(),
+                "{suffix:?} was accepted"
+            );
+        }
+    }
 }

@@ -1,9 +1,12 @@
 //! The commands in normal use.
 
+use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
+use std::process::Stdio;
 
 use fernhollow::generate_transfer_id;
 use rustix::process::Signal;
+use serde_json::Value;
 use vsrlog::Config;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
@@ -61,6 +64,45 @@ fn accounts_transfers_and_balances_work_from_the_command_line() {
         expect_error(&mut cluster.build_client_command(arguments), expected);
     }
     assert_eq!(cluster.get_balance("2"), 70);
+}
+
+#[test]
+fn chain_is_atomic_and_export_and_audit_reads_show_the_past() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    assert_eq!(cluster.run_client("export"), "");
+    cluster.create_initial_balance();
+    let chain = "transfer --from 2 --to 1 --amount 60 --link from=2,to=1,amount=";
+    let expected = "number 2 of the chain, failed: exceeds_credits";
+    expect_error(&mut cluster.build_client_command(&format!("{chain}41")), expected);
+    assert_eq!(cluster.get_balance("2"), 100);
+    let chain = format!("{chain}30,code=7 --id {}", generate_transfer_id());
+    assert_eq!(cluster.run_client(&chain).matches("committed at op").count(), 2);
+    // The export must end although the last write decides no transfer.
+    assert_eq!(cluster.run_client(&chain).matches("committed earlier").count(), 2);
+
+    let lines = cluster.run_client("export");
+    let transfers: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    let summarize = |it: &Value| format!("{} {} {}", it["amount"], it["code"], it["result"]);
+    assert_eq!(
+        Vec::from_iter(transfers.iter().map(summarize)).join(", ").replace('"', ""),
+        "100 0 ok, 60 0 linked_transfer_failed, 41 0 exceeds_credits, 60 0 ok, 30 7 ok"
+    );
+    let op = transfers[4]["op"].as_u64().unwrap();
+    assert_eq!(
+        cluster.run_client(&format!("export --from-op {op} --replica 0")).lines().count(),
+        2
+    );
+    assert_eq!(cluster.get_balance(&format!("2 --replica 0 --at-op {}", op - 1)), 100);
+    assert_eq!(cluster.get_balance(&format!("2 --at-op {op}")), 10);
+
+    let mut command =
+        cluster.build_client_command(&format!("export --follow --from-op {}", op + 1));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    cluster.run_client("transfer --from 1 --to 2 --amount 5");
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert_eq!(line.parse::<Value>().unwrap()["amount"], 5);
+    assert_eq!(wait_until("the export exits", || child.try_wait().unwrap()).code(), Some(141));
 }
 
 #[test]
