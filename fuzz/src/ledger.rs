@@ -59,13 +59,13 @@ fn check_body(
 
     let write = Write::decode(body);
     if let Ok(Write::CreateTransfers(packed)) = &write {
-        let transfers: Vec<_> = packed.iter_transfers().collect();
+        let transfers = packed.unpack_transfers();
         decode_results(&reply, transfers.len(), TransferResult::from_code).unwrap();
         let encoded = encode_transfers(&transfers);
         let Ok(Write::CreateTransfers(packed)) = Write::decode(&encoded) else {
             panic!("the encoding of {transfers:?} is invalid");
         };
-        assert!(packed.iter_transfers().eq(transfers));
+        assert_eq!(packed.unpack_transfers(), transfers);
     }
     write.is_ok()
 }
