@@ -85,7 +85,7 @@ impl Default for ProtocolConfig {
             large_request_bytes: 16 * KIB,
             light_load_ops_per_s: 2_000,
             max_sessions: 65_536,
-            max_requests_in_flight: 256,
+            max_requests_in_flight: 1024,
             max_retained_reply_bytes: 256 * MIB,
             max_pipeline_ops: 131_072,
             max_pipeline_bytes: 256 * MIB,

@@ -139,8 +139,7 @@ impl Poller {
                     self.shorten_attempt_timeout();
                     self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
                 } else {
-                    self.attempt_timeout = self.attempt_timeout.saturating_mul(2);
-                    self.suspicions.push((self.replica, Instant::now()));
+                    self.suspect_replica();
                 }
             }
             Err(_) => return Some(result),
@@ -159,6 +158,16 @@ impl Poller {
     fn get_remaining_time(&self) -> Duration {
         let elapsed = self.wait_start.map_or(Duration::ZERO, |start| start.elapsed());
         self.client.timeout.saturating_sub(elapsed)
+    }
+
+    /// On a live connection the reply may only have been slow, so the next attempt gets longer. The
+    /// limit leaves time for other replicas.
+    fn suspect_replica(&mut self) {
+        self.suspicions.push((self.replica, Instant::now()));
+        if self.client.owner.driver.list_links().contains(&(self.replica, true)) {
+            let max_timeout = MIN_ATTEMPT_TIMEOUT.max(self.client.timeout / 4);
+            self.attempt_timeout = max_timeout.min(self.attempt_timeout * 2);
+        }
     }
 
     fn shorten_attempt_timeout(&mut self) {

@@ -96,7 +96,7 @@ impl Lifecycle {
         ReplicaError::Storage { data_directory, cause: Arc::new(cause) }
     }
 
-    fn get_result(&self) -> Result<(), ReplicaError> {
+    pub(super) fn get_result(&self) -> Result<(), ReplicaError> {
         self.first_error.get().cloned().map_or(Ok(()), Err)
     }
 

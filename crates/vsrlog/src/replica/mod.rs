@@ -297,6 +297,11 @@ impl Replica {
         self.wait_async().await
     }
 
+    /// Returns the error with which the replica is stopping or has stopped, if there is one.
+    pub(crate) fn check_health(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.get_result()
+    }
+
     /// Stops without a handover, so that the peers have to detect the failure.
     pub(crate) fn stop_abruptly(&self) -> Result<(), ReplicaError> {
         self.lifecycle.request_stop();

@@ -151,10 +151,11 @@ impl<S> TestCluster<S> {
     }
 
     /// Waits until all running replicas have caught up in one view, and returns its primary. Until
-    /// then, a restarted replica still counts as a failed one.
+    /// then, a restarted replica still counts as a failed one. Fails if a replica has stopped by itself.
     pub fn wait_until_ready(&self) -> Result<ReplicaId, TestClusterError> {
         let deadline = Instant::now() + TEST_TIMEOUT;
         while Instant::now() < deadline {
+            self.replicas.values().try_for_each(Replica::check_health)?;
             let statuses: Vec<_> = self.replicas.values().map(Replica::get_status).collect();
             if let Some(primary) = statuses.iter().find(|status| status.role == Role::Primary)
                 && (statuses.iter())

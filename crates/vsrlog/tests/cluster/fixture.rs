@@ -70,6 +70,7 @@ pub(crate) async fn wait_until(description: &str, mut is_satisfied: impl FnMut()
 pub(crate) async fn wait_for_error<S>(cluster: &mut TestCluster<S>, id: ReplicaId) -> ReplicaError {
     let stop = tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(id).wait_async());
     let error = stop.await.unwrap().unwrap_err();
+    assert_eq!(cluster.wait_until_ready().unwrap_err().to_string(), error.to_string());
     assert_eq!(cluster.stop_replica(id).unwrap_err().to_string(), error.to_string());
     error
 }
