@@ -31,31 +31,42 @@ impl fmt::Display for Execution {
 
 /// Why a call failed. See also [`CallError::get_execution`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the error messages describe the variants")]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum CallError {
+    /// The deadline passed. `last_rejection` is the last reason that a replica gave for a delay.
     #[error("no reply before the deadline{}; {execution}", describe_rejection(.last_rejection))]
     Timeout { execution: Execution, last_rejection: Option<RejectionReason> },
+    /// The caller gave the call up.
     #[error("the call was cancelled; {execution}")]
     Cancelled { execution: Execution },
+    /// The client was closed, or its runtime ended.
     #[error("the client is closed; {execution}")]
     Closed { execution: Execution },
+    /// The request or query has `size` bytes, above `limit`.
     #[error("the call has {size} bytes, above the limit of {limit} bytes; it had no effect")]
     RequestTooLarge { size: usize, limit: usize },
+    /// Incomplete calls hold `limit` bytes. Wait for some of them.
     #[error("incomplete calls have reached max_pending_bytes = {limit}; the call had no effect")]
     QueueFull { limit: usize },
+    /// `replica` is not among the cluster's `replica_count` replicas.
     #[error("replica {replica} does not exist in a cluster of {replica_count} replicas")]
     UnknownReplica { replica: ReplicaId, replica_count: usize },
+    /// The session ended while the request was in flight. Later calls use a new one.
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,
+    /// A new primary has lower limits than the request was sent under. Later calls respect them.
     #[error(
         "the primary has lower request limits than the session was registered with; the request \
          may have executed"
     )]
     LimitsChanged,
+    /// The request executed, but its reply exceeded 8 MiB or was dropped before a retry.
     #[error("the request executed, but its reply was too large or is no longer retained")]
     ReplyUnavailable,
+    /// The query exceeds the request size limit, or its result 8 MiB.
     #[error("the query or its result exceeds the replica's size limit")]
     ReadTooLarge,
+    /// A subscription's position is no longer retained. It can start again at `first_op`.
     #[error("the requested position is trimmed; the first available op is {first_op}")]
     Trimmed { first_op: OpNumber },
 }

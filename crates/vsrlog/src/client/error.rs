@@ -16,33 +16,44 @@ use crate::config::ConfigError;
 /// A client's failure. [`ClientError::get_execution`] says whether a request took effect.
 #[derive(Clone, Debug, thiserror::Error)]
 #[non_exhaustive]
-#[expect(missing_docs, reason = "the error messages describe the variants and their fields")]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum ClientError {
+    /// A call ended without a reply.
     #[error(transparent)]
     Call(#[from] CallError),
+    /// The client and the state machine disagree about a type, or a value has no encoding.
     #[error(transparent)]
     Encoding(#[from] EncodingError),
+    /// A client outside a tokio runtime cannot start its thread.
     #[error("cannot start the client's thread: {0}")]
     ThreadSpawn(Arc<io::Error>),
+    /// The configuration is not valid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// A replica refused an operator's command.
     #[error(transparent)]
     Operator(#[from] OperatorError),
+    /// A handover left the cluster in `view` for the whole `timeout`.
     #[error("no view after view {view} started within {timeout:?}")]
     NoNewView { view: View, timeout: Duration },
+    /// A handover to `expected` ended with `actual` as the primary.
     #[error("replica {actual} became the primary instead of replica {expected}")]
     OtherPrimary { expected: ReplicaId, actual: ReplicaId },
+    /// The client's certificate or key cannot be loaded.
     #[error(transparent)]
     Certificate(Arc<CertificateError>),
+    /// A socket cannot be opened.
     #[error(transparent)]
     Transport(Arc<TransportError>),
     /// The cluster id, the certificates or the versions of the two sides do not match.
     #[error("cannot connect to replica {replica} at {address}: {cause}")]
     Incompatible { replica: ReplicaId, address: SocketAddr, cause: ConnectionError },
+    /// None of `addresses` accepted a connection within `timeout`.
     #[error(
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
     )]
     Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
+    /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },
 }

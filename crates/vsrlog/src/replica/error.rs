@@ -14,24 +14,33 @@ use crate::config::ConfigError;
 /// Why a replica did not start, or has stopped.
 #[derive(Clone, Debug, thiserror::Error)]
 #[non_exhaustive]
-#[expect(missing_docs, reason = "the error messages describe the variants and their fields")]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum ReplicaError {
+    /// The configuration is not valid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// `replica` is not among the `replica_count` configured ones.
     #[error("replica {replica} does not exist; the configuration has replicas 0 to {}", replica_count - 1)]
     UnknownReplica { replica: ReplicaId, replica_count: usize },
+    /// The replica's certificate or key cannot be loaded.
     #[error(transparent)]
     Certificate(Arc<CertificateError>),
+    /// The port cannot be bound, or the network threads cannot start.
     #[error(transparent)]
     Transport(Arc<TransportError>),
+    /// `data_directory` cannot be opened, or a write or sync in it failed.
     #[error("storage error in {}: {cause}", data_directory.display())]
     Storage { data_directory: PathBuf, cause: Arc<StorageError> },
+    /// The operating system refused to start `thread`.
     #[error("cannot start thread {thread}: {cause}")]
     ThreadSpawn { thread: String, cause: Arc<io::Error> },
+    /// The replica has other results than a majority, or a checkpoint cannot be used.
     #[error(transparent)]
     Fatal(FatalError),
+    /// The application's `method` panicked with `message`, at `op`.
     #[error("{method} panicked at op {op}: {message}")]
     StateMachinePanic { method: &'static str, op: OpNumber, message: String },
+    /// `thread` panicked with `message`, outside the state machine.
     #[error("thread {thread} panicked: {message}")]
     ThreadPanic { thread: String, message: String },
 }

@@ -28,28 +28,35 @@ const CHECKPOINT_PERIOD: usize = 50;
 /// The first timestamp of the script: 2026-01-01, so that a seed does not depend on the clock.
 const START_TIME: Timestamp = Timestamp(1_767_225_600_000_000_000);
 
-/// A part of the contract. `Display` states it.
+/// A part of the contract, and the run that checks it. `Display` states the rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
-#[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum Rule {
+    /// The first run, with the checks of the workload.
     #[error("the workload must run without an error or a panic")]
     Workload,
+    /// A second instance in the same schedule.
     #[error(
         "results may depend only on the requests and their contexts, not on a clock, random \
          numbers or the order of a HashMap"
     )]
     Determinism,
+    /// A new instance is restored from each checkpoint.
     #[error("restore must rebuild the whole state from the checkpoint")]
     Restore,
+    /// An instance that has applied later requests is restored from each checkpoint.
     #[error("restore must discard the previous state")]
     RestoreOverState,
+    /// Snapshots are written and finished while later requests are applied.
     #[error("later requests must not change a snapshot, and finish_checkpoint no result")]
     DelayedCheckpoint,
+    /// Other requests are previewed, and other queries are answered.
     #[error("previews, prefetches and reads may change only caches")]
     Caches,
+    /// Reads and writes of chunks fail, and their calls are repeated.
     #[error("a CheckpointError must be passed on, and the repeated call must start over")]
     StoreErrors,
+    /// Inputs are cut, extended or changed. Only panics count.
     #[error("a malformed request or query must get a reply, not a panic")]
     MalformedInput,
 }
