@@ -18,7 +18,9 @@ pub(crate) const TIMEOUT_VARIABLE: &str = "VSRLOG_TIMEOUT_MS";
 pub struct ConfigArguments {
     /// The configuration file, or the directory that holds cluster.toml.
     #[arg(
+        id = "config",
         long = "config",
+        value_name = "PATH",
         short = 'c',
         env = "VSRLOG_CONFIG",
         default_value_os_t = get_default_directory()

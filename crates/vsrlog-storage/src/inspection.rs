@@ -19,6 +19,10 @@ use crate::scan::scan_log;
 use crate::superblock::{Superblock, SuperblockFiles};
 use crate::usage::find_log_end;
 
+/// A replica writes the two files of its superblock in the order in which they are read, so one read can
+/// find both of them torn.
+const SUPERBLOCK_ATTEMPT_COUNT: usize = 3;
+
 /// The superblock and the chunks of a data directory. Opening it reads no log and no content.
 pub struct DirectoryMetadata {
     /// The owner, unless every copy of the superblock is damaged.
@@ -37,7 +41,7 @@ impl DirectoryMetadata {
     /// Reads the metadata on `disk`, whose replica may be running. It never writes.
     pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         // The index comes second, because a checkpoint's chunks are synced before it is saved.
-        let (files, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        let (files, superblock) = read_superblock(&*disk)?;
         let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(disk)?;
         Ok(Self {
             checkpoint: superblock
@@ -56,7 +60,7 @@ impl LogIterator {
     /// Scans the log of a replica that may be running, as far as it was written at the start of this
     /// call. `disk` must not have been read before, because it may keep renamed files open.
     pub fn open_live(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
-        let superblock = SuperblockFiles::read_copies(&*disk)?.1;
+        let superblock = read_superblock(&*disk)?.1;
         let superblock = superblock.ok_or(StorageError::NotFormatted)?;
         let end = find_log_end(&*disk, &superblock)?;
         // Later records may belong to a later superblock, which would make this one look stale.
@@ -73,4 +77,13 @@ impl LogIterator {
         let log = finish_recovery(log, state, Some(salt), end.block, anchor.history, anchor.start);
         Ok(Self::from_log(disk, log))
     }
+}
+
+fn read_superblock(disk: &dyn Disk) -> Result<(SuperblockFiles, Option<Superblock>), StorageError> {
+    for _ in 1..SUPERBLOCK_ATTEMPT_COUNT {
+        if let result @ (_, Some(_)) = SuperblockFiles::read_copies(disk)? {
+            return Ok(result);
+        }
+    }
+    SuperblockFiles::read_copies(disk)
 }

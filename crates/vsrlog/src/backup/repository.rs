@@ -144,7 +144,7 @@ pub fn prune_backups(
     let cluster_id = Repository::open(&directory)?.get_cluster_id();
     let mut repository = Repository::open_locked(directory.as_ref(), cluster_id)?;
     repository.catalog.keep_checkpoints(checkpoint_count.get());
-    // The older backups may be the only intact ones.
+    // If a file of the remaining backups is missing, the older ones may be the only usable ones.
     let retained = repository.list_used_chunks(false)?;
     if let Some(&id) = retained.iter().find(|&&id| !repository.chunks.contains_chunk(id)) {
         return Err(CheckpointError::Unavailable(id).into());
