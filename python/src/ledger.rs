@@ -1,13 +1,12 @@
 //! The calls of the ledger. A batch is either `bytes` in the records' layout or a list of objects.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use fernhollow::{
     Account, AccountResult, BatchReply, LedgerClient, Summary, SummaryReply, Transfer,
     TransferResult,
 };
-use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use vsrlog::ReplicaId;
@@ -116,21 +115,6 @@ pub(crate) fn get_summary(session: &Session, replica: Option<u8>) -> PyResult<Op
         let counts = (account_count, transfer_count, ok_transfer_count);
         (op.0, total_debits, total_credits, counts.0, counts.1, counts.2, balance_digest)
     }))
-}
-
-/// Returns `count` UUIDv7 as little-endian integers. It keeps no state that a fork could copy.
-#[pyfunction]
-pub(crate) fn generate_transfer_ids(py: Python<'_>, count: u32) -> PyResult<Bound<'_, PyBytes>> {
-    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    PyBytes::new_with(py, count as usize * size_of::<u128>(), |bytes| {
-        getrandom::fill(bytes).map_err(|error| PyOSError::new_err(error.to_string()))?;
-        for id in bytes.as_chunks_mut::<16>().0 {
-            let random_bytes = id.first_chunk().expect("an id has more than 10 bytes");
-            let builder = uuid::Builder::from_unix_timestamp_millis(time_ms as u64, random_bytes);
-            *id = builder.into_uuid().as_u128().to_le_bytes();
-        }
-        Ok(())
-    })
 }
 
 /// Returns the names of the account results and of the transfer results, by code.

@@ -6,6 +6,7 @@
 //! nor touch an interpreter that is shutting down.
 
 mod errors;
+mod ids;
 mod ledger;
 mod log;
 mod notifier;
@@ -16,9 +17,11 @@ mod session;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
+    use crate::ids::{generate_transfer_id, generate_transfer_ids, reset_id_generator};
+    #[pymodule_export]
     use crate::ledger::{
-        create_accounts, create_transfers, generate_transfer_ids, get_summary, list_result_names,
-        lookup_accounts, lookup_transfers,
+        create_accounts, create_transfers, get_summary, list_result_names, lookup_accounts,
+        lookup_transfers,
     };
     #[pymodule_export]
     use crate::log::{

@@ -176,6 +176,20 @@ def test_forked_children_get_their_own_sessions_and_leave_the_parent_alone(log_c
     assert sorted(bodies) == [*(b"child %d" % (index // 20) for index in range(80)), b"parent"]
 
 
+def test_forked_child_draws_other_transfer_ids(create_cluster):
+    output = create_cluster("fernhollow").run_script("""
+        import os
+        from vsrlog.ledger import generate_transfer_id
+
+        generate_transfer_id()
+        child = os.fork()
+        os.write(1, b"%d\\n" % (generate_transfer_id() % 2**80))
+        if child:
+            os.waitpid(child, 0)
+    """)
+    assert len(set(output.split())) == 2
+
+
 def test_exit_ends_the_session_while_threads_and_calls_are_active(log_cluster):
     output = log_cluster.run_script("""
         import contextlib, threading

@@ -11,6 +11,7 @@ __all__ = [
     "connect_session",
     "create_accounts",
     "create_transfers",
+    "generate_transfer_id",
     "generate_transfer_ids",
     "get_bounds",
     "get_max_record_bytes",
@@ -18,6 +19,7 @@ __all__ = [
     "list_result_names",
     "lookup_accounts",
     "lookup_transfers",
+    "reset_id_generator",
     "set_retention",
     "subscribe_to_records",
     "subscribe_to_requests",
@@ -75,5 +77,7 @@ def lookup_transfers(
     session: Session, ids: bytes | list[Any], replica: int | None
 ) -> Operation: ...
 def get_summary(session: Session, replica: int | None) -> Operation: ...
+def generate_transfer_id() -> int: ...
 def generate_transfer_ids(count: int) -> bytes: ...
+def reset_id_generator() -> None: ...
 def list_result_names() -> tuple[dict[int, str], dict[int, str]]: ...

@@ -1,6 +1,8 @@
 """Blocking and asyncio clients for the fernhollow ledger."""
 
-from .._native import MAX_BATCH_SIZE
+import os
+
+from .._native import MAX_BATCH_SIZE, generate_transfer_id, reset_id_generator
 from .client import AsyncLedgerClient, LedgerClient
 from .layouts import (
     ACCOUNT_DTYPE,
@@ -21,9 +23,10 @@ from .records import (
     Transfer,
     TransferResult,
     TransferState,
-    generate_transfer_id,
 )
 from .replies import BatchReply, WriteReply
+
+os.register_at_fork(after_in_child=reset_id_generator)
 
 __all__ = [
     "ACCOUNT_DTYPE",

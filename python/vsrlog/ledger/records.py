@@ -3,8 +3,6 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from .. import _native
-
 DEBITS_MUST_NOT_EXCEED_CREDITS = 1
 """The flag of an account that cannot be overdrawn."""
 
@@ -117,8 +115,3 @@ class Summary(NamedTuple):
     ok_transfer_count: int
     balance_digest: int
     """A digest of the ids and totals of all accounts."""
-
-
-def generate_transfer_id() -> int:
-    """Return a new transfer id: a UUIDv7 with the current time."""
-    return int.from_bytes(_native.generate_transfer_ids(1), "little")
