@@ -123,6 +123,14 @@ def time_ledger(blocking: LedgerClient) -> None:
     time_size(1, depth=256)
     time_size(MAX_BATCH_SIZE, depth=8)
 
+    transfers = [Transfer(0, 1, 2, amount=1, ledger=1)] * MAX_BATCH_SIZE
+    export = blocking.export_transfers(blocking.get_summary().op + 1)
+    for _ in range(32):
+        blocking.create_transfers([item._replace(id=generate_transfer_id()) for item in transfers])
+    count, start = 32 * MAX_BATCH_SIZE, time.perf_counter()
+    assert sum(item.transfer.amount for item in itertools.islice(export, count)) == count
+    print(f"{'export_transfers':<46} {count / (time.perf_counter() - start):>11,.0f}/s")
+
 
 def time_log(blocking: LogClient) -> None:
     log = blocking.nonblocking

@@ -1,6 +1,7 @@
 //! Converts the Rust clients' errors to the exceptions of `vsrlog.errors`.
 
 use fernhollow::LedgerError;
+use fernhollow::wire::ReplyError;
 use pyo3::prelude::*;
 use vsrlog::{CallError, ClientError, Execution};
 
@@ -73,7 +74,7 @@ impl From<LedgerError> for Failure {
         let execution = error.get_execution();
         match error {
             LedgerError::Client(error) => error.into(),
-            _ if execution == Execution::NotExecuted => {
+            LedgerError::BatchSize { .. } | LedgerError::Reply(ReplyError::Refused(_)) => {
                 Self::new("InvalidRequestError", error.to_string(), execution)
             }
             _ => Self::new("Error", error.to_string(), execution),

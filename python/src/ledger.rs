@@ -9,7 +9,7 @@ use fernhollow::{
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
-use vsrlog::ReplicaId;
+use vsrlog::{OpNumber, ReplicaId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::operation::{Operation, start_operation};
@@ -19,7 +19,7 @@ use crate::session::Session;
 type ReplyRow = (u64, u64, u32, Py<PyBytes>);
 
 fn convert_reply<T>(reply: &BatchReply<T>, py: Python<'_>, data: &[u8]) -> ReplyRow {
-    (reply.op.0, reply.time.timestamp_ns, 0, PyBytes::new(py, data).unbind())
+    (reply.op.0, reply.time.timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
 }
 
 fn extract_batch<T: FromBytes>(
@@ -45,7 +45,7 @@ fn extract_batch<T: FromBytes>(
     batch.cast::<PyList>()?.iter().enumerate().map(extract_indexed).collect()
 }
 
-fn get_reader(session: &Session, replica: Option<u8>) -> PyResult<LedgerClient> {
+pub(crate) fn get_reader(session: &Session, replica: Option<u8>) -> PyResult<LedgerClient> {
     Ok(session.get_clients()?.ledger.with_read_replica(replica.map(ReplicaId)))
 }
 
@@ -85,9 +85,17 @@ pub(crate) fn lookup_accounts(
     session: &Session,
     ids: &Bound<'_, PyAny>,
     replica: Option<u8>,
+    at_op: Option<u64>,
 ) -> PyResult<Operation> {
     let ids: Vec<u128> = extract_batch(ids, |id| id.extract())?;
-    Ok(Operation::new(get_reader(session, replica)?.lookup_accounts(&ids), |reply, py| {
+    let reader = get_reader(session, replica)?;
+    let future = async move {
+        match at_op {
+            Some(op) => reader.lookup_accounts_at(OpNumber(op), &ids).await,
+            None => reader.lookup_accounts(&ids).await,
+        }
+    };
+    Ok(Operation::new(future, |reply, py| {
         let states: Vec<_> = reply.results.iter().map(|state| state.unwrap_or_default()).collect();
         convert_reply(&reply, py, states.as_bytes())
     }))

@@ -13,6 +13,7 @@ mod notifier;
 mod operation;
 mod process;
 mod session;
+mod subscription;
 
 #[pyo3::pymodule]
 mod _native {
@@ -24,16 +25,17 @@ mod _native {
         lookup_transfers,
     };
     #[pymodule_export]
-    use crate::log::{
-        Subscription, append_records, get_bounds, get_max_record_bytes, set_retention,
-        subscribe_to_records, subscribe_to_requests, trim_log,
-    };
+    use crate::log::{append_records, get_bounds, get_max_record_bytes, set_retention, trim_log};
     #[pymodule_export]
     use crate::notifier::Notifier;
     #[pymodule_export]
     use crate::operation::Operation;
     #[pymodule_export]
     use crate::session::{Session, connect_session};
+    #[pymodule_export]
+    use crate::subscription::{
+        Subscription, subscribe_to_records, subscribe_to_requests, subscribe_to_transfers,
+    };
 
     #[pymodule_export]
     const MAX_BATCH_SIZE: usize = fernhollow::MAX_BATCH_SIZE;

@@ -1,15 +1,10 @@
-//! The calls of the plain log, and subscriptions.
-
-use std::sync::Arc;
+//! The calls of the plain log.
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use pyo3::types::PyBytes;
-use tokio::sync::Mutex;
-use vsrlog::{LogBounds, OpNumber, Position, Record, ReplicaId, Retention};
+use vsrlog::{LogBounds, OpNumber, Position, Retention};
 
 use crate::operation::{Operation, start_operation};
-use crate::process::ProcessLocal;
 use crate::session::{Session, convert_seconds};
 
 #[pyfunction]
@@ -55,52 +50,4 @@ pub(crate) fn set_retention(
     let max_age = max_age.map(|seconds| convert_seconds("max_age", seconds)).transpose()?;
     let future = async move { log.set_retention(Retention { max_bytes, max_age }).await };
     Ok(Operation::new(future, |(), py| py.None()))
-}
-
-#[pyclass(frozen, module = "vsrlog._native")]
-pub(crate) struct Subscription(ProcessLocal<Arc<Mutex<vsrlog::Subscription>>>);
-
-impl Subscription {
-    fn new(mut subscription: vsrlog::Subscription, replica: Option<u8>) -> Self {
-        if let Some(replica) = replica {
-            subscription = subscription.with_replica(ReplicaId(replica));
-        }
-        Self(ProcessLocal::new(Arc::new(Mutex::new(subscription))))
-    }
-}
-
-#[pymethods]
-impl Subscription {
-    fn fetch_batch(&self) -> PyResult<Operation> {
-        let subscription = Arc::clone(self.0.get_value()?);
-        let future = async move { subscription.lock().await.next_batch().await };
-        Ok(Operation::new(future, |records, py| {
-            let convert_record = |Record { position, timestamp, body, .. }| {
-                (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
-            };
-            records.into_iter().map(convert_record).collect::<Vec<_>>()
-        }))
-    }
-}
-
-#[pyfunction]
-pub(crate) fn subscribe_to_records(
-    session: &Session,
-    replica: Option<u8>,
-    op: u64,
-    index: u32,
-) -> PyResult<Subscription> {
-    let position = Position { op: OpNumber(op), index };
-    Ok(Subscription::new(session.get_clients()?.log.subscribe(position), replica))
-}
-
-#[pyfunction]
-pub(crate) fn subscribe_to_requests(
-    session: &Session,
-    replica: Option<u8>,
-    op: u64,
-    index: u32,
-) -> PyResult<Subscription> {
-    let position = Position { op: OpNumber(op), index };
-    Ok(Subscription::new(session.get_clients()?.client.subscribe(position), replica))
 }

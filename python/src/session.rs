@@ -90,9 +90,9 @@ fn wrap_infallible(future: impl Future<Output = ()> + Send + 'static) -> Operati
 impl Session {
     fn with_timeout(&self, timeout: f64) -> PyResult<Self> {
         let timeout = convert_seconds("timeout", timeout)?;
-        let Clients { client, log, .. } = self.get_clients()?;
+        let Clients { client, log, ledger } = self.get_clients()?;
         let (client, log) = (client.with_timeout(timeout), log.with_timeout(timeout));
-        let ledger = LedgerClient::new(client.clone());
+        let ledger = ledger.with_timeout(timeout);
         Ok(Self(ProcessLocal::new(Clients { client, log, ledger })))
     }
 

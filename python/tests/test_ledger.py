@@ -13,6 +13,7 @@ from vsrlog.ledger import (
     ACCOUNT_DTYPE,
     ACCOUNT_STATE_DTYPE,
     ID_DTYPE,
+    LINKED,
     MAX_BATCH_SIZE,
     TRANSFER_DTYPE,
     TRANSFER_STATE_DTYPE,
@@ -83,6 +84,35 @@ def test_objects_give_results_op_numbers_and_states(ledger):
     ]
     summary = ledger.get_summary()
     assert summary[1:6] == (100, 100, 2, 4, 1)
+
+
+def test_linked_transfers_fail_together(ledger):
+    chain = [create_transfer(5, flags=LINKED), create_transfer(6, 2, 1)]
+    reply = ledger.create_transfers([*chain, create_transfer(7), create_transfer(8, flags=LINKED)])
+    assert reply.failures == {
+        0: TransferResult.LINKED_TRANSFER_FAILED,
+        1: TransferResult.EXCEEDS_CREDITS,
+        3: TransferResult.LINKED_CHAIN_OPEN,
+    }
+    assert get_balance(ledger) == 7
+
+
+def test_balance_is_read_at_a_past_op(ledger):
+    ops = [ledger.create_transfers([create_transfer(amount)]).op for amount in (1, 10, 100)]
+    assert [get_balance(ledger, at_op=op, replica=0) for op in ops] == [1, 11, 111]
+    assert ledger.lookup_accounts([2], at_op=ops[0]).op == ops[0]
+
+
+def test_export_has_each_transfer_with_its_result_and_resumes_inside_an_op(ledger):
+    transfers = [create_transfer(5), create_transfer(6, 2, 1), create_transfer(7)]
+    reply = ledger.create_transfers(transfers[:2])
+    export = ledger.export_transfers(1)
+    assert next(export) == (reply.op, 0, reply.timestamp_ns, transfers[0], TransferResult.OK)
+    item = next(ledger.export_transfers(export.position))
+    assert item == next(export)
+    assert (item.transfer.amount, item.result) == (6, TransferResult.EXCEEDS_CREDITS)
+    ledger.create_transfers(transfers[2:])
+    assert ledger.export_transfers(export.position).next_batch()[0].transfer == transfers[2]
 
 
 def test_every_field_keeps_its_full_width(ledger):

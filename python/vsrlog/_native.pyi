@@ -23,6 +23,7 @@ __all__ = [
     "set_retention",
     "subscribe_to_records",
     "subscribe_to_requests",
+    "subscribe_to_transfers",
     "trim_log",
 ]
 
@@ -70,9 +71,14 @@ def subscribe_to_records(
 def subscribe_to_requests(
     session: Session, replica: int | None, op: int, index: int
 ) -> Subscription: ...
+def subscribe_to_transfers(
+    session: Session, replica: int | None, op: int, index: int
+) -> Subscription: ...
 def create_accounts(session: Session, batch: bytes | list[Any]) -> Operation: ...
 def create_transfers(session: Session, batch: bytes | list[Any]) -> Operation: ...
-def lookup_accounts(session: Session, ids: bytes | list[Any], replica: int | None) -> Operation: ...
+def lookup_accounts(
+    session: Session, ids: bytes | list[Any], replica: int | None, at_op: int | None
+) -> Operation: ...
 def lookup_transfers(
     session: Session, ids: bytes | list[Any], replica: int | None
 ) -> Operation: ...

@@ -111,7 +111,7 @@ class Call(Coroutine[Any, Any, T]):
         raise error
 
     def close(self) -> None:
-        """Abandon the call without waiting for it. Its request may still execute."""
+        """Abandon a call that no task awaits. Its request may still execute."""
         if self._steps is not None:
             self._steps.close()
         self._acquire_lock()

@@ -7,11 +7,13 @@ from .. import _native
 from ..buffers import Buffer
 from ..call import Call
 from ..session import AsyncSession, Session, make_blocking
+from ..subscription import AsyncSubscription, Position, Subscription
 from .layouts import ACCOUNT_DTYPE, ID_DTYPE, TRANSFER_DTYPE, copy_batch
 from .records import (
     Account,
     AccountResult,
     AccountState,
+    ExportedTransfer,
     Summary,
     Transfer,
     TransferResult,
@@ -20,6 +22,7 @@ from .records import (
 from .replies import (
     BatchReply,
     WriteReply,
+    convert_exported_transfer,
     decode_account_results,
     decode_account_states,
     decode_transfer_results,
@@ -51,13 +54,16 @@ class AsyncLedgerClient(AsyncSession):
         return self._create_call(operation, partial(WriteReply, decode_transfer_results))
 
     def lookup_accounts(
-        self, ids: Iterable[int] | Buffer, *, replica: int | None = None
+        self, ids: Iterable[int] | Buffer, *, replica: int | None = None, at_op: int | None = None
     ) -> Call[BatchReply[AccountState | None]]:
         """Read accounts linearizably, all at one op. An unknown id yields None.
 
-        A buffer has the layout `ID_DTYPE`. With `replica`, only that replica answers.
+        A buffer has the layout `ID_DTYPE`. With `replica`, only that replica answers. With
+        `at_op`, the totals are those exactly after that op, from which on the log must be retained.
         """
-        operation = _native.lookup_accounts(self._session, copy_batch(ids, ID_DTYPE), replica)
+        operation = _native.lookup_accounts(
+            self._session, copy_batch(ids, ID_DTYPE), replica, at_op
+        )
         return self._create_call(operation, partial(BatchReply, decode_account_states))
 
     def lookup_transfers(
@@ -71,6 +77,13 @@ class AsyncLedgerClient(AsyncSession):
         """Read the ledger's totals and counters."""
         return self._create_call(_native.get_summary(self._session, replica), Summary._make)
 
+    def export_transfers(
+        self, start: int | Position, *, replica: int | None = None
+    ) -> AsyncSubscription[ExportedTransfer]:
+        """Return the decided transfers of all clients from the op or position `start` on."""
+        subscribe = partial(_native.subscribe_to_transfers, self._session, replica)
+        return AsyncSubscription(subscribe, start, convert_exported_transfer, self._owner)
+
 
 class LedgerClient(Session[AsyncLedgerClient]):
     """The blocking client of the ledger."""
@@ -82,3 +95,9 @@ class LedgerClient(Session[AsyncLedgerClient]):
     lookup_accounts = make_blocking(AsyncLedgerClient.lookup_accounts)
     lookup_transfers = make_blocking(AsyncLedgerClient.lookup_transfers)
     get_summary = make_blocking(AsyncLedgerClient.get_summary)
+
+    def export_transfers(
+        self, start: int | Position, *, replica: int | None = None
+    ) -> Subscription[ExportedTransfer]:
+        """Return the decided transfers of all clients from the op or position `start` on."""
+        return Subscription(self.nonblocking.export_transfers(start, replica=replica))

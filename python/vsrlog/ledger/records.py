@@ -65,6 +65,8 @@ class TransferResult(IntEnum):
     LEDGER_MISMATCH = 10
     OVERFLOW = 11
     EXCEEDS_CREDITS = 12
+    LINKED_TRANSFER_FAILED = 13
+    LINKED_CHAIN_OPEN = 14
 
 
 class AccountState(NamedTuple):
@@ -102,6 +104,17 @@ class TransferState(NamedTuple):
     item_index: int | None = None
     result: TransferResult | None = None
     """The first result."""
+
+
+class ExportedTransfer(NamedTuple):
+    """A transfer that the ledger has decided."""
+
+    op: int
+    item_index: int
+    timestamp_ns: int
+    """The log time of the op, in Unix nanoseconds."""
+    transfer: Transfer
+    result: TransferResult
 
 
 class Summary(NamedTuple):

@@ -3,9 +3,17 @@
 import functools
 import struct
 from collections.abc import Callable, Iterable
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
-from .records import AccountResult, AccountState, Presence, TransferResult, TransferState
+from .records import (
+    AccountResult,
+    AccountState,
+    ExportedTransfer,
+    Presence,
+    Transfer,
+    TransferResult,
+    TransferState,
+)
 
 T = TypeVar("T")
 
@@ -50,7 +58,7 @@ class WriteReply(BatchReply[T]):
 
 # Indexing is ten times as fast as calling an enum class.
 _ACCOUNT_RESULTS = {result.value: result for result in AccountResult}
-TRANSFER_RESULTS = {result.value: result for result in TransferResult}
+_TRANSFER_RESULTS = {result.value: result for result in TransferResult}
 _ABSENT_STATES = {presence.value: TransferState(presence) for presence in Presence}
 
 
@@ -59,7 +67,7 @@ def decode_account_results(data: bytes) -> Iterable[AccountResult]:
 
 
 def decode_transfer_results(data: bytes) -> Iterable[TransferResult]:
-    return map(TRANSFER_RESULTS.__getitem__, data)
+    return map(_TRANSFER_RESULTS.__getitem__, data)
 
 
 def decode_account_states(data: bytes) -> Iterable[AccountState | None]:
@@ -74,6 +82,12 @@ def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
     found = Presence.FOUND
     for op, item_index, presence, result in struct.iter_unpack("<QIBB2x", data):
         if presence == found:
-            yield TransferState(found, op, item_index, TRANSFER_RESULTS[result])
+            yield TransferState(found, op, item_index, _TRANSFER_RESULTS[result])
         else:
             yield _ABSENT_STATES[presence]
+
+
+def convert_exported_transfer(row: Any) -> ExportedTransfer:
+    op, item_index, timestamp_ns, fields, code = row
+    transfer = Transfer._make(fields)
+    return ExportedTransfer(op, item_index, timestamp_ns, transfer, _TRANSFER_RESULTS[code])
