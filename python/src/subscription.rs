@@ -84,9 +84,9 @@ pub(crate) fn subscribe_to_transfers(
 
 type TransferRow = (u128, u128, u128, u64, u32, u16, u16);
 
-fn convert_transfer(item: ExportedTransfer) -> (u64, u32, u64, TransferRow, u8) {
+fn convert_transfer(item: ExportedTransfer) -> (u64, u32, u64, TransferRow, Option<u8>) {
     let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
         item.transfer;
     let row = (id, debit_account_id, credit_account_id, amount, ledger, code, flags);
-    (item.op.0, item.item_index, item.timestamp_ns, row, item.result as u8)
+    (item.op.0, item.item_index, item.timestamp_ns, row, item.result.map(|result| result as u8))
 }

@@ -114,7 +114,8 @@ class ExportedTransfer(NamedTuple):
     timestamp_ns: int
     """The log time of the op, in Unix nanoseconds."""
     transfer: Transfer
-    result: TransferResult
+    result: TransferResult | None
+    """None if the id has left the id window since. The transfer may then be a repetition."""
 
 
 class Summary(NamedTuple):

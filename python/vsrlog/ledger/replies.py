@@ -90,4 +90,4 @@ def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
 def convert_exported_transfer(row: Any) -> ExportedTransfer:
     op, item_index, timestamp_ns, fields, code = row
     transfer = Transfer._make(fields)
-    return ExportedTransfer(op, item_index, timestamp_ns, transfer, _TRANSFER_RESULTS[code])
+    return ExportedTransfer(op, item_index, timestamp_ns, transfer, _TRANSFER_RESULTS.get(code))

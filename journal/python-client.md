@@ -1,0 +1,43 @@
+# The Python client
+
+## Who polls the Rust futures
+
+The client's I/O runs on a Rust thread, and Python must learn of each completion.
+
+| Option | Cost |
+|---|---|
+| `pyo3-async-runtimes`: a tokio task takes the GIL and calls `call_soon_threadsafe` | The I/O thread waits up to 5 ms for the GIL beside a busy Python thread, and can attach while the interpreter finalizes. It has a global runtime, which a fork breaks. Not built. |
+| A Python thread polls the future; the waker unparks it, or writes a token to a pipe that the loop watches | No Rust thread touches Python, so exit needs no protocol. A burst of replies is one wake-up. |
+
+The second needs no dependency, and was possible because the Rust futures need no particular runtime.
+It also gives one `Call` type for both styles, so each method is written once.
+
+## Fork
+
+Reading the client for fork safety found three hazards beyond the missing thread:
+
+- Dropping the child's copy of a client would send `CloseSession` for the parent's session through the
+  shared socket. So every native object checks the process id, and leaks its copy in a child.
+- The client id comes from `rand`'s thread-local generator, which is not reseeded after a fork. Two children
+  that connect after their parent did would register the same id, share a session, and get each other's
+  replies. Connecting on a new thread seeds a new generator.
+- The generator of transfer ids has the same problem, and is reset by `os.register_at_fork`.
+
+## Buffers
+
+A batch is copied to `bytes` through `memoryview`, which handles strides and alignment, needs no `unsafe`,
+and cannot change while the GIL is released. The whole submission takes 165 ns per transfer on the calling
+thread, so a zero-copy path was not built. The format string is compared with the expected dtype, because
+an array with swapped debit and credit columns has the right size.
+
+## The worst gap
+
+Full batches ran at 1.7 million transfers/s from a buffer and 0.24 million from objects. The guess was the
+conversion of 128-bit integers under the stable ABI. It was wrong; processor time per transfer:
+
+| Step | Time |
+|---|---|
+| `generate_transfer_id()`, with one `getrandom` call | 733 ns |
+| Creating the named tuple | 259 ns |
+| Converting it, beyond the cost of a buffer | 109 ns |
+
