@@ -34,7 +34,7 @@ pub use certificates::{
 pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig};
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
-pub use moderation::WakeModerator;
+pub use moderation::{WakeModerator, can_busy_poll};
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use statistics::{Counters, TransportStatistics};

@@ -21,7 +21,7 @@ use rustix::time::{
 use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox, PushOutcome};
-use crate::moderation::WakeModerator;
+use crate::moderation::{WakeModerator, can_busy_poll};
 
 /// A thread that receives this many small packets per second wakes once per interval.
 const MODERATION_PACKETS_PER_S: u32 = 20_000;
@@ -29,10 +29,8 @@ const MODERATION_INTERVAL: Duration = Duration::from_micros(200);
 /// Encrypting this many bytes takes about as long as a wake-up, after which threads work in parallel.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
-/// Inside a large message, a thread polls this long for the next batch before it sleeps, if the
-/// machine has cores for the threads of all connections that carry the message.
-const BURST_POLL_TIME: Duration = Duration::from_micros(250);
-const MIN_POLLING_CORE_COUNT: usize = 8;
+/// Inside a large message, a thread polls this long for the next batch before it sleeps.
+const BURST_POLL_TIME: Duration = Duration::from_micros(400);
 
 /// Called by a worker's thread after each turn, while it holds no lock.
 pub(crate) type TurnCallback = OnceLock<Box<dyn Fn() + Send + Sync>>;
@@ -106,8 +104,7 @@ impl SharedDriver {
 
     fn run_until_stopped(&self, socket: &OwnedFd, callback: &TurnCallback) {
         let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
-        let can_poll =
-            thread::available_parallelism().is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT);
+        let can_poll = can_busy_poll();
         let mut poll_until = None;
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");
