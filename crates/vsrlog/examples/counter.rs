@@ -1,11 +1,9 @@
-//! A replicated counter that continues through the failure of a replica.
+//! A replicated counter on the byte API, with the blocking client.
 
-use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Client, Replica, ReplicaLocation, Snapshot,
-    StateMachine,
-};
+use vsrlog::testing::TestCluster;
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Client, Snapshot, StateMachine, Wait};
 
-/// A durable counter. A request is a number to add, and every reply is the total.
+/// A request is a number to add, and every reply is the total.
 #[derive(Default)]
 struct Counter(u64);
 
@@ -29,29 +27,16 @@ impl StateMachine for Counter {
     }
 }
 
-#[tokio::main]
-async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    // Three replicas in three zones, here on free loopback ports of one machine.
-    let directory = tempfile::tempdir()?;
-    let mut locations = Vec::new();
-    for zone in 0..3 {
-        locations.push(ReplicaLocation::new(vsrlog::testing::find_free_address()?, zone));
-    }
-    let config = vsrlog::create_cluster(directory.path(), &locations)?;
-    let mut replicas = Vec::new();
-    for id in config.iter_replica_ids() {
-        replicas.push(Replica::start(&config, id, Default::default(), Counter::default())?);
-    }
-
-    let client = Client::connect(&config).await?;
-    client.submit(40_u64.to_le_bytes().to_vec()).await?;
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut cluster = TestCluster::start(3, Counter::default)?;
+    let client = Client::connect(cluster.get_config()).wait()?;
+    client.submit(40_u64.to_le_bytes().to_vec()).wait()?;
 
     // Any one of the three may fail.
-    replicas[0].shutdown()?;
-    let reply = client.submit(2_u64.to_le_bytes().to_vec()).await?;
+    cluster.stop_primary()?;
+    let reply = client.submit(2_u64.to_le_bytes().to_vec()).wait()?;
     assert_eq!(reply.body[..], 42_u64.to_le_bytes());
-    assert_eq!(client.read("").await?.body, reply.body);
+    assert_eq!(client.read("").wait()?.body, reply.body);
     println!("the counter is 42 at op {}", reply.op);
-    client.close().await;
     Ok(())
 }
