@@ -25,6 +25,12 @@ pub(crate) fn wait_for_response(address: &str, path: &str, code: u16, expected: 
     })
 }
 
+pub(crate) fn read_metric(address: &str, name: &str) -> u64 {
+    let metrics = wait_for_response(address, "/metrics", 200, name);
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap().parse().unwrap()
+}
+
 #[test]
 fn status_and_endpoints_follow_the_loss_of_a_quorum() {
     let cluster = TestCluster::create(3);
@@ -78,6 +84,18 @@ fn occupied_http_port_stops_a_replica_only_if_it_was_requested() {
         cluster.build_command(&format!("start --replica 0 --http-address {other_address}"));
     let _processes = ReplicaProcesses::start_all(vec![command], cluster.get_directory()).unwrap();
     wait_for_response(&other_address, "/ready", 200, "ready");
+}
+
+#[test]
+fn limited_socket_buffers_cause_one_warning() {
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.network.socket_buffer_bytes = 1 << 29);
+    let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").ok();
+    let limit_bytes = limit.and_then(|text| text.trim().parse::<u64>().ok()).unwrap_or(0);
+    let processes = cluster.start_replicas();
+    cluster.append_record("a");
+    let warning_count = processes.read_log_tail(0).matches("sysctl -w net.core.rmem_max").count();
+    assert_eq!(warning_count, usize::from(limit_bytes < 1 << 29));
 }
 
 #[test]
