@@ -16,6 +16,7 @@ mod queries;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::time::Duration;
 

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::context::{Call, Context};
+use super::window::SendWindow;
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
     CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
@@ -38,6 +39,8 @@ struct NumberedRequest {
     call: Option<Call>,
     /// Whether the caller already has a result.
     is_reported: bool,
+    /// When the window last admitted the request.
+    sent_at: Instant,
 }
 
 impl NumberedRequest {
@@ -70,9 +73,7 @@ pub(super) struct RequestPipeline {
     send_index: usize,
     /// The size of the unanswered requests before `send_index`.
     in_flight_bytes: usize,
-    /// How much less than `max_in_flight_bytes` may be in flight. A rejection sets it and answers
-    /// reduce it, so that an overloaded primary does not receive a whole window only to drop it.
-    window_reduction_bytes: usize,
+    window: SendWindow,
     retry_time: Option<Instant>,
     retry_count: u32,
     partial_retry: Option<PartialRetry>,
@@ -222,9 +223,9 @@ impl RequestPipeline {
         request.report_result(context, result);
         let size = call.get_message_size();
         if index < self.send_index {
+            self.window.record_answer(context.now, request.sent_at, size, self.in_flight_bytes);
             self.in_flight_bytes -= size;
         }
-        self.window_reduction_bytes = self.window_reduction_bytes.saturating_sub(size / 4);
         if let Session::Active { last_answer_time, .. } = &mut self.session {
             *last_answer_time = context.now;
         }
@@ -255,8 +256,7 @@ impl RequestPipeline {
             }
             (RejectionReason::Overloaded | RejectionReason::LogFull, Some(index)) => {
                 self.rewind_to(index);
-                self.window_reduction_bytes =
-                    context.config.max_in_flight_bytes.saturating_sub(self.in_flight_bytes);
+                self.window.reduce_to(context.now, self.in_flight_bytes);
                 self.start_backoff(context, reason);
             }
             _ if is_registering && session == SessionId(0) => self.start_backoff(context, reason),
@@ -268,7 +268,7 @@ impl RequestPipeline {
     /// Marks everything that is unanswered as unsent, because the primary probably lacks it.
     pub(super) fn rewind_all(&mut self) {
         (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
-        self.window_reduction_bytes = 0;
+        self.window = SendWindow::default();
         self.rewind_to(0);
     }
 
@@ -381,14 +381,13 @@ impl RequestPipeline {
             && self.resume_time.is_none()
             && context.is_connected(context.primary.get_next_hop())
         {
-            let window_bytes =
-                context.config.max_in_flight_bytes.saturating_sub(self.window_reduction_bytes);
-            while (self.in_flight_bytes == 0 || self.in_flight_bytes < window_bytes)
+            while self.window.has_room(self.in_flight_bytes, context.config.max_in_flight_bytes)
                 && (self.send_index < self.numbered.len()
                     || self.number_next_request(context, &registered))
             {
                 self.transmit_request(context, self.send_index);
                 self.in_flight_bytes += self.numbered[self.send_index].get_unanswered_bytes();
+                self.numbered[self.send_index].sent_at = context.now;
                 self.send_index += 1;
             }
         }
@@ -413,7 +412,12 @@ impl RequestPipeline {
                 let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
                 context.finish_call(&call, Err(CallError::Timeout { execution, last_rejection }));
             } else {
-                let request = NumberedRequest { id: call.id, call: Some(call), is_reported: false };
+                let request = NumberedRequest {
+                    id: call.id,
+                    call: Some(call),
+                    is_reported: false,
+                    sent_at: context.now,
+                };
                 self.numbered.push_back(request);
                 return true;
             }
