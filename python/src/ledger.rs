@@ -20,7 +20,7 @@ use crate::session::Session;
 type ReplyRow = (u64, u64, u32, Py<PyBytes>);
 
 fn convert_reply<T>(reply: &BatchReply<T>, py: Python<'_>, data: &[u8]) -> ReplyRow {
-    (reply.op.0, reply.time.timestamp_ns, 0, PyBytes::new(py, data).unbind())
+    (reply.op.0, reply.time.timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
 }
 
 fn extract_batch<T: FromBytes>(
