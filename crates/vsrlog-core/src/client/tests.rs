@@ -354,7 +354,7 @@ fn unavailable_reply_means_executed() {
 
 #[test]
 fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
-    let (mut fixture, _) = Fixture::with_requests(3, MAX_REQUEST_BYTES);
+    let (mut fixture, _) = Fixture::with_requests(3, 200 << 10);
     fixture.sent.clear();
     for _ in 0..2 {
         fixture.advance_to_deadline();
