@@ -1,6 +1,6 @@
 //! `backup` and `restore`, over [`vsrlog::backup`].
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -88,6 +88,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
+    install_progress_logger();
     let RestoreArguments { repository, directory, to_op, layout } = arguments;
     let repository = Repository::open(&repository.backup_directory)?;
     let locations = layout.to_locations(Some(&repository.load_config()?))?;
@@ -97,8 +98,14 @@ pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
     print_new_cluster(directory, &config)
 }
 
+/// Progress is shown only on a terminal, so that a scheduled backup prints one line.
+fn install_progress_logger() {
+    let level = if std::io::stderr().is_terminal() { "info" } else { "off" };
+    install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
+}
+
 fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
-    install_logger(CLIENT_LOG_FILTER);
+    install_progress_logger();
     let (config, data_directory) =
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
     let mut options = BackupOptions::default();

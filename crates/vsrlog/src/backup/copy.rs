@@ -16,7 +16,7 @@ use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageErro
 use zerocopy::IntoBytes;
 
 use super::catalog::LogPiece;
-use super::{BackupError, Repository, check_cluster, create_storage_error};
+use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
 use crate::log_reader::list_chunks;
 use crate::replica::limit_read_rate;
@@ -66,7 +66,8 @@ pub fn create_backup(
     let source = Source { config, data_directory: data_directory.as_ref(), options };
     source.read_metadata()?;
     let repository = Repository::open_for_backup(directory.as_ref(), config)?;
-    let mut backup = Backup { source, repository, summary: BackupSummary::default() };
+    let mut backup =
+        Backup { source, repository, summary: BackupSummary::default(), progress: Progress::new() };
     let mut attempt_number = 1;
     loop {
         match backup.run_attempt() {
@@ -139,6 +140,7 @@ struct Backup<'a> {
     source: Source<'a>,
     repository: Repository,
     summary: BackupSummary,
+    progress: Progress,
 }
 
 impl Backup<'_> {
@@ -162,6 +164,7 @@ impl Backup<'_> {
         };
         catalog.log_pieces.extend(self.copy_log(log, parent, commit)?);
         self.summary.head = catalog.find_head().unwrap_or_default();
+        self.summary.copied_bytes = self.progress.copied_bytes;
         self.repository.catalog = catalog;
         self.repository.save_catalog()
     }
@@ -215,7 +218,7 @@ impl Backup<'_> {
     fn write_chunk(&mut self, bytes: &[u8]) -> Result<ChunkId, BackupError> {
         let id = ChunkId::compute(bytes);
         self.repository.chunks.write_chunk(id, bytes)?;
-        self.summary.copied_bytes += id.size;
+        self.progress.record_bytes(id.size);
         Ok(id)
     }
 }

@@ -15,6 +15,7 @@ mod survivors;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::types::{ClusterId, OpNumber};
@@ -26,6 +27,8 @@ pub use self::repository::{Repository, prune_backups};
 pub use self::restore::restore_backup;
 pub use self::survivors::{Survivor, Survivors};
 use crate::{ConfigError, CreateError};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a backup or a restore failed. A failed backup leaves the earlier ones intact, and a failed
 /// restore creates nothing.
@@ -66,6 +69,26 @@ pub enum BackupError {
     DuplicateReplica(PathBuf, PathBuf),
     #[error("no data directory has an intact checkpoint; restore a backup")]
     NoUsableSurvivor,
+}
+
+/// Logs how much a long copy has done.
+struct Progress {
+    copied_bytes: u64,
+    log_time: Instant,
+}
+
+impl Progress {
+    fn new() -> Self {
+        Self { copied_bytes: 0, log_time: Instant::now() }
+    }
+
+    fn record_bytes(&mut self, size_bytes: u64) {
+        self.copied_bytes += size_bytes;
+        if self.log_time.elapsed() >= PROGRESS_INTERVAL {
+            self.log_time = Instant::now();
+            tracing::info!("copied {} MiB so far", self.copied_bytes >> 20);
+        }
+    }
 }
 
 fn create_io_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> BackupError {

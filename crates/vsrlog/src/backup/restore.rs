@@ -14,7 +14,7 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
 
-use super::{BackupError, Repository, create_storage_error};
+use super::{BackupError, Progress, Repository, create_storage_error};
 use crate::create::create_cluster_with;
 use crate::log_reader::list_chunks;
 use crate::{Config, ReplicaLocation};
@@ -72,7 +72,9 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
 
     fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
         let (Self { checkpoint, chunks, log }, mut targets) = (self, Targets::open(config)?);
+        let mut progress = Progress::new();
         for id in list_chunks(chunks, &checkpoint)? {
+            progress.record_bytes(id.size);
             let bytes = chunks.read_chunk(id)?;
             targets.run_on_each(|storage, _| Ok(storage.chunks.write_chunk(id, &bytes)?))?;
         }
@@ -88,6 +90,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
                 return Err(BackupError::BrokenChain(entries.get_first_op()));
             }
             head = entries.get_head();
+            progress.record_bytes(entries.compute_encoded_size() as u64);
             targets.perform_write(&WriteOperation::Append { entries, commit: head.op })?;
         }
         // Until the log is sealed, damage to its last record would pass as a torn write.
