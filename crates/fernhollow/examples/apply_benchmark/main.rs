@@ -23,6 +23,7 @@ use crate::driver::{CheckpointCost, LedgerDriver, RequestCost};
 
 const HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
 const BATCH_SIZE: u64 = MAX_BATCH_SIZE as u64;
+const PREFETCH_SIZE: usize = 64;
 const MIB: f64 = 1_048_576.0;
 
 #[derive(Parser)]
@@ -45,7 +46,7 @@ struct Arguments {
     #[arg(long, default_value_t = 256)]
     checkpoint_interval_mib: u32,
     /// The size from which a request is previewed, as if it had waited for its commit.
-    #[arg(long, default_value_t = 32)]
+    #[arg(long, default_value_t = 16)]
     preview_kib: u32,
     /// Where the chunks are stored, in a temporary subdirectory.
     #[arg(long, default_value = ".")]
@@ -66,6 +67,8 @@ enum Workload {
     OldRetries,
     /// Repeats random transfers of the loaded history.
     ScatteredRetries,
+    /// The same, after the `prefetch_transfers` requests that the client sends. Each request is timed.
+    PrefetchedRetries,
     /// New ids with random times in the last 20 hours.
     ScatteredNewIds,
     /// New ids that all have one time.
@@ -173,7 +176,7 @@ impl Benchmark {
                 Workload::OldRetries => {
                     return self.generate_history_transfer(first_index + offset);
                 }
-                Workload::ScatteredRetries => {
+                Workload::ScatteredRetries | Workload::PrefetchedRetries => {
                     let index = self.random.random_range(0..ids);
                     return self.generate_history_transfer(index);
                 }
@@ -203,7 +206,10 @@ impl Benchmark {
         }
         let is_retry = matches!(
             workload,
-            Workload::RecentRetries | Workload::OldRetries | Workload::ScatteredRetries
+            Workload::RecentRetries
+                | Workload::OldRetries
+                | Workload::ScatteredRetries
+                | Workload::PrefetchedRetries
         );
         let (start, mut request_costs) = (Instant::now(), Vec::new());
         for batch_index in 0..batch_count {
@@ -216,6 +222,13 @@ impl Benchmark {
                 Some(transfers) => transfers.clone(),
                 None => self.generate_batch(workload, batch_size, first_ms),
             };
+            if workload == Workload::PrefetchedRetries {
+                for part in transfers.chunks(PREFETCH_SIZE) {
+                    let ids: Vec<_> = part.iter().map(|transfer| transfer.id).collect();
+                    let request = encode_request(Operation::PrefetchTransfers, &ids);
+                    request_costs.push(self.driver.apply_request(&request)?.1);
+                }
+            }
             request_costs.push(self.apply_transfers(&transfers, is_retry)?);
         }
         self.print_results(name, batch_size, request_costs)
@@ -324,6 +337,7 @@ fn main() -> anyhow::Result<()> {
         ("old retry", Workload::OldRetries, 1, batch_count),
         ("old retries", Workload::OldRetries, BATCH_SIZE, batch_count.div_ceil(5)),
         ("scattered retries", Workload::ScatteredRetries, BATCH_SIZE, batch_count.div_ceil(50)),
+        ("prefetched retries", Workload::PrefetchedRetries, BATCH_SIZE, batch_count.div_ceil(50)),
         ("scattered new ids", Workload::ScatteredNewIds, BATCH_SIZE, batch_count.div_ceil(50)),
         ("one millisecond", Workload::OneMillisecond, BATCH_SIZE, batch_count.div_ceil(2)),
     ] {
