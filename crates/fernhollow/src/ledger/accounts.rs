@@ -175,7 +175,7 @@ impl AccountTable {
     }
 
     #[inline]
-    pub(super) fn get_fields(&self, row: AccountRow) -> &AccountFields {
+    fn get_fields(&self, row: AccountRow) -> &AccountFields {
         &self.fields[row as usize]
     }
 

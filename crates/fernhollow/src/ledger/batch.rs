@@ -38,7 +38,7 @@ pub(super) fn start_threads() {
     LazyLock::force(&THREAD_POOL);
 }
 
-/// The debit and the credit account of a transfer. They mean nothing unless its result is `ok`.
+/// The debit and the credit account of a transfer. Both rows are 0 if its fields are invalid.
 #[derive(Clone, Copy, Default)]
 pub(super) struct TransferAccounts {
     pub(super) rows: [AccountRow; 2],
@@ -52,7 +52,7 @@ pub(super) struct TransferBatch {
     pub(super) items: Vec<TransferItem>,
     pub(super) id_hashes: Vec<IdHash>,
     pub(super) accounts: Vec<TransferAccounts>,
-    /// At first, the results if no id were in the history and every transfer that is checked were funded.
+    /// At first, the results if no id were in the history and no balance were too low.
     pub(super) results: Vec<TransferResult>,
     /// Each transfer that repeats an id of this batch, and the first transfer with that id.
     pub(super) repeats: Vec<[usize; 2]>,
@@ -89,7 +89,7 @@ impl TransferBatch {
         self.incomplete_account_count.is_some_and(|count| count != table.count_accounts())
     }
 
-    pub(super) fn get_transfer(&self, item_index: usize) -> Transfer {
+    fn get_transfer(&self, item_index: usize) -> Transfer {
         self.items[item_index].to_transfer(&self.account_ids)
     }
 
@@ -140,17 +140,12 @@ impl TransferBatch {
         }
         for &[item_index, first_index] in &self.repeats {
             self.results[item_index] =
-                compare_transfers(&self.get_transfer(item_index), &self.get_transfer(first_index));
+                if self.get_transfer(item_index) == self.get_transfer(first_index) {
+                    TransferResult::Exists
+                } else {
+                    TransferResult::ExistsWithDifferentFields
+                };
         }
-    }
-}
-
-/// Returns the result of `transfer`, which has the id of the successful `original`.
-pub(super) fn compare_transfers(transfer: &Transfer, original: &Transfer) -> TransferResult {
-    if transfer == original {
-        TransferResult::Exists
-    } else {
-        TransferResult::ExistsWithDifferentFields
     }
 }
 

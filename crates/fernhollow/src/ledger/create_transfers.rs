@@ -8,10 +8,9 @@ use std::ops::Range;
 use vsrlog::OpNumber;
 
 use super::accounts::AccountTable;
-use super::batch::{TransferAccounts, TransferBatch, compare_transfers};
+use super::batch::{TransferAccounts, TransferBatch};
 use super::history::{TransferRecord, get_id_slice};
 use super::{Ledger, digest};
-use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::wire::{PackedTransfers, TransferItem, encode_results};
 
@@ -63,7 +62,7 @@ impl Ledger {
 
     /// Sets the results of the ids that are outside the window or in the history.
     fn check_ids(&mut self) {
-        let TransferBatch { items, id_hashes, account_ids, results, .. } = &mut self.batch;
+        let TransferBatch { items, id_hashes, accounts, results, .. } = &mut self.batch;
         let window = self.history.get_window();
         for (slice, indexes) in group_by_slice(items) {
             let records = self.history.get_slice_records(slice);
@@ -73,8 +72,7 @@ impl Ledger {
                 if !window.contains_id(item.id) {
                     results[index] = TransferResult::IdOutOfWindow;
                 } else if let Some(record) = records.find_record(item.id, id_hashes[index]) {
-                    let transfer = item.to_transfer(account_ids);
-                    results[index] = compare_with_record(&self.accounts, &transfer, &record);
+                    results[index] = compare_with_record(item, &accounts[index], &record);
                 }
             }
         }
@@ -118,26 +116,23 @@ impl Ledger {
     }
 }
 
-#[inline(never)]
+/// Returns the result of `item`, which has the id of `record`.
+///
+/// Accounts never change, so a copy of a successful transfer passes the checks of its fields again. An
+/// item that failed them has two equal rows, which no successful transfer has.
 fn compare_with_record(
-    accounts: &AccountTable,
-    transfer: &Transfer,
+    item: &TransferItem,
+    accounts: &TransferAccounts,
     record: &TransferRecord,
 ) -> TransferResult {
+    let fields = (accounts.rows, item.amount, item.code, item.is_linked());
     if record.result != TransferResult::Ok as u8 {
-        return TransferResult::IdAlreadyFailed;
+        TransferResult::IdAlreadyFailed
+    } else if fields == (record.rows, record.amount, record.code, record.is_linked) {
+        TransferResult::Exists
+    } else {
+        TransferResult::ExistsWithDifferentFields
     }
-    let [debit_account, credit_account] = record.rows.map(|row| accounts.get_fields(row));
-    let original = Transfer {
-        id: record.id,
-        debit_account_id: debit_account.id,
-        credit_account_id: credit_account.id,
-        amount: record.amount,
-        ledger: debit_account.ledger,
-        code: record.code,
-        flags: if record.is_linked { Transfer::LINKED } else { 0 },
-    };
-    compare_transfers(transfer, &original)
 }
 
 /// The amounts on which results depend. No total can overflow, because none exceeds `total_amount`.

@@ -29,6 +29,8 @@ pub(crate) struct Column<T> {
     capacity: usize,
     /// The length in bytes at which more memory is requested.
     next_request_bytes: usize,
+    /// The latest value of `commit_requests`.
+    requested_bytes: usize,
     /// Carries the offset up to which the background thread commits memory.
     commit_requests: mpsc::Sender<usize>,
     mapping: Arc<MmapRaw>,
@@ -64,6 +66,7 @@ impl<T: FromZeros + Copy> Column<T> {
             row_count: 0,
             capacity,
             next_request_bytes: 0,
+            requested_bytes: 0,
             commit_requests,
             mapping,
             row_type: PhantomData,
@@ -99,9 +102,18 @@ impl<T: FromZeros + Copy> Column<T> {
     }
 
     /// Commits the memory of the first `row_count` rows in the background.
-    pub(crate) fn reserve_memory(&self, row_count: usize) {
-        // As in `request_memory`, the thread may have ended.
-        let _ = self.commit_requests.send(row_count.min(self.capacity) * size_of::<T>());
+    pub(crate) fn reserve_memory(&mut self, row_count: usize) {
+        self.commit_ahead(row_count.min(self.capacity) * size_of::<T>());
+    }
+
+    /// Wakes the background thread only if it has work, because it may preempt the caller.
+    fn commit_ahead(&mut self, size: usize) {
+        let size = size.next_multiple_of(HUGE_PAGE_BYTES).min(self.mapping.len());
+        if size > self.requested_bytes {
+            self.requested_bytes = size;
+            // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
+            let _ = self.commit_requests.send(size);
+        }
     }
 
     #[cold]
@@ -118,8 +130,7 @@ impl<T: FromZeros + Copy> Column<T> {
         }
         let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
         self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
-        // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
-        let _ = self.commit_requests.send((used_bytes + lead_bytes).min(self.mapping.len()));
+        self.commit_ahead(used_bytes + lead_bytes);
     }
 }
 
@@ -205,7 +216,7 @@ impl<T: FromZeros + Copy> RowPool<T> {
     }
 
     /// Commits the memory of `row_count` rows in the background.
-    pub(crate) fn reserve_memory(&self, row_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, row_count: usize) {
         self.column.reserve_memory(row_count);
     }
 

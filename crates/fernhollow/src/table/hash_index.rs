@@ -95,7 +95,7 @@ impl IndexPool {
     }
 
     /// Commits the memory of `entry_count` entries in the background.
-    pub(crate) fn reserve_memory(&self, entry_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, entry_count: usize) {
         self.0.reserve_memory(entry_count / MIN_ENTRIES_PER_PAGE);
     }
 }

@@ -23,7 +23,7 @@ impl<T: FromZeros + Copy> PagePool<T> {
     }
 
     /// Commits the memory of `page_count` pages in the background.
-    pub(super) fn reserve_memory(&self, page_count: usize) {
+    pub(super) fn reserve_memory(&mut self, page_count: usize) {
         self.pages.reserve_memory(page_count);
     }
 

@@ -63,7 +63,7 @@ impl TotalWriter {
     }
 
     /// Commits the memory for a checkpoint of `record_count` records in the background.
-    pub(in crate::ledger) fn reserve_memory(&self, record_count: usize) {
+    pub(in crate::ledger) fn reserve_memory(&mut self, record_count: usize) {
         self.postings.reserve_memory(2 * record_count);
     }
 

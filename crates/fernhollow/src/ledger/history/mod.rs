@@ -143,7 +143,7 @@ impl IdHistory {
     }
 
     /// Commits the memory of `record_count` records in the background.
-    pub(super) fn reserve_memory(&self, record_count: usize) {
+    pub(super) fn reserve_memory(&mut self, record_count: usize) {
         self.pool.reserve_memory(record_count);
     }
 
@@ -188,10 +188,9 @@ impl IdHistory {
     pub(super) fn insert_records(
         &mut self,
         slice: u64,
-        records: impl Iterator<Item = (TransferRecord, IdHash)>,
+        records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
     ) {
-        let mut records = records.peekable();
-        if records.peek().is_none() {
+        if records.clone().next().is_none() {
             return;
         }
         let number = self.open_slice(slice);

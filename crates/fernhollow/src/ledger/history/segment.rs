@@ -26,7 +26,7 @@ impl SegmentPool {
     }
 
     /// Commits the memory of `record_count` records in the background.
-    pub(super) fn reserve_memory(&self, record_count: usize) {
+    pub(super) fn reserve_memory(&mut self, record_count: usize) {
         self.indexes.reserve_memory(record_count);
         self.records.reserve_memory(record_count / PAGE_RECORDS);
     }
@@ -95,8 +95,10 @@ impl Segment {
     pub(super) fn insert_records(
         &mut self,
         pool: &mut SegmentPool,
-        records: impl Iterator<Item = (TransferRecord, IdHash)>,
+        records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
     ) -> u64 {
+        // A new segment was not probed, and a large batch has evicted what was.
+        records.clone().for_each(|(_, hash)| self.prefetch_bucket(pool, hash));
         let pages = Arc::get_mut(&mut self.pages).expect("the segment is not sealed");
         let mut last_id_time_ms = 0;
         for (record, hash) in records {
