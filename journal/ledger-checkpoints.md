@@ -1,5 +1,7 @@
 # The ledger's checkpoints and its ids on disk
 
+`ledger-apply.md` and `first-checkpoint-of-a-sparse-history.md` describe later changes to the encoding and to the groups of ids.
+
 ## Problem
 
 The totals of 40 million accounts are 1.28 GB, and under uniform load the 4.2 million transfers between

@@ -1,5 +1,7 @@
 # The ledger's tables
 
+`ledger-apply.md` later replaced the partitions of the id history, and divided apply into phases.
+
 ## Problem
 
 Applying a batch is on the path of every reply. The target was 0.5 ms for 8,000 transfers over 40
