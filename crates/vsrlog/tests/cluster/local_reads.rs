@@ -1,10 +1,17 @@
 //! Stale reads, and subscriptions to the requests of any state machine.
 
+use std::future::poll_fn;
 use std::ops::RangeInclusive;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_core::Stream;
 use vsrlog::testing::TestCluster;
-use vsrlog::{CallError, ClientError, OpNumber, ReplicaId, Subscription};
+use vsrlog::{
+    ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, OpNumber, ReplicaId,
+    Snapshot, StateMachine, Subscription, Wait,
+};
 
 use crate::fixture::{
     RequestCounter, commit_requests, create_client_options, get_count, wait_until,
@@ -97,4 +104,60 @@ async fn only_a_verified_replica_answers_and_only_with_committed_ops() {
 
     cluster.start_stopped_replicas().unwrap();
     receive_requests(&mut subscription, 1..=2).await;
+}
+
+/// Blocks in `read` while the test holds the mutex, like a replica that is connected but hangs.
+struct BlockingReader(RequestCounter, Arc<Mutex<()>>);
+
+impl StateMachine for BlockingReader {
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.0.apply(context, request)
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        drop(self.1.lock());
+        self.0.read(query)
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.0.capture()
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        self.0.restore(checkpoint)
+    }
+}
+
+#[test]
+fn stale_read_leaves_a_replica_that_does_not_answer() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mutex = Arc::new(Mutex::new(()));
+    let state_machine = BlockingReader(RequestCounter::default(), Arc::clone(&mutex));
+    cluster.start_replica_with(ReplicaId(2), Default::default(), state_machine).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    // This client asks replica 2 first.
+    let client = cluster.get_replica(ReplicaId(2)).connect_client(create_client_options()).unwrap();
+    let op = client.submit("").wait().unwrap().op;
+
+    let _guard = mutex.lock().unwrap();
+    assert_eq!(get_count(&client.read_at(None, op, "").wait().unwrap()), 1);
+    let pinned_read = client.with_timeout(SHORT_TIMEOUT).read_at(Some(ReplicaId(2)), op, "");
+    assert!(matches!(pinned_read.wait(), Err(ClientError::Call(CallError::Timeout { .. }))));
+}
+
+#[test]
+fn subscription_is_a_stream_that_continues_after_a_timeout() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().wait().unwrap();
+    commit_requests(&client, 0, 3).wait();
+    cluster.stop_all_replicas().unwrap();
+
+    let mut subscription = client.with_timeout(SHORT_TIMEOUT).subscribe(OpNumber(1));
+    let mut receive_item =
+        || poll_fn(|context| Pin::new(&mut subscription).poll_next(context)).wait().unwrap();
+    assert!(matches!(receive_item(), Err(ClientError::Call(CallError::Timeout { .. }))));
+    cluster.start_stopped_replicas().unwrap();
+    client.read("").wait().unwrap();
+    let records = std::iter::repeat_with(receive_item).take(200).flatten();
+    assert_eq!(records.take(3).map(|record| record.body).collect::<Vec<_>>(), ["1", "2", "3"]);
 }
