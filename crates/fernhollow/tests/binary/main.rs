@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod commands;
+mod disk_format;
 mod errors;
 mod failover;
 #[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
