@@ -29,6 +29,11 @@ impl Budget {
         Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes, parent, mailbox })
     }
 
+    /// Returns a budget of the same driver that is not part of this one.
+    pub(super) fn create_sibling(&self, limit: usize) -> Arc<Self> {
+        Self::new(limit, self.mailbox.clone())
+    }
+
     /// If this returns false, the driver receives [`Command::ResumeReading`] when that changes.
     pub(super) fn has_room(&self) -> bool {
         self.iterate_ancestry().all(|it| it.used_bytes.load(Ordering::Acquire) < it.limit_bytes)
@@ -72,12 +77,20 @@ impl Drop for Charge {
 pub struct MessageBatch {
     messages: vec::IntoIter<Message>,
     _charge: Charge,
+    _count_charge: Option<Charge>,
 }
 
 impl MessageBatch {
-    pub(super) fn new(messages: Vec<Message>, encoded_size: usize, budget: Arc<Budget>) -> Self {
+    /// `count_budget` is charged one byte for each message.
+    pub(super) fn new(
+        messages: Vec<Message>,
+        encoded_size: usize,
+        budget: Arc<Budget>,
+        count_budget: Option<Arc<Budget>>,
+    ) -> Self {
         let size = encoded_size + messages.capacity() * size_of::<Message>();
-        Self { messages: messages.into_iter(), _charge: Charge::new(budget, size) }
+        let _count_charge = count_budget.map(|budget| Charge::new(budget, messages.len()));
+        Self { messages: messages.into_iter(), _charge: Charge::new(budget, size), _count_charge }
     }
 }
 

@@ -15,6 +15,10 @@ use crate::profile::get_lane_limits;
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
 const READ_QUANTUM_BYTES: usize = 256 << 10;
 
+/// The delivered and unprocessed messages of one client. The protocol handles all events in order, so
+/// this bounds how long a flood of small messages delays heartbeats and other clients.
+const MAX_CLIENT_MESSAGE_COUNT: usize = 512;
+
 /// Reading this much in order in one turn shows that the path is fast and loses nothing.
 const MIN_BURST_BYTES: usize = 32 << 10;
 
@@ -31,6 +35,8 @@ pub(crate) struct Backlog {
 pub(super) struct Receiver {
     streams: Vec<(StreamId, StreamDecoder)>,
     budgets: Vec<(Lane, Arc<Budget>)>,
+    /// Limits a client to [`MAX_CLIENT_MESSAGE_COUNT`].
+    count_budget: Option<Arc<Budget>>,
     rejected_count: u64,
     /// The connection's receive window, if it has one beside those of its streams.
     pub(super) window_bytes: Option<u32>,
@@ -58,7 +64,7 @@ impl Receiver {
             let message = Message::decode(datagram, cluster_id).map_err(FramingError::from);
             match message.and_then(|message| require_lane(message, Lane::Heartbeat)) {
                 Ok(message) if budget.has_room() => {
-                    deliver(MessageBatch::new(vec![message], size, budget));
+                    deliver(MessageBatch::new(vec![message], size, budget, None));
                 }
                 Ok(_) => context.counters.dropped_message_count.add(1),
                 Err(error) => self.record_rejection(quic, context, &error),
@@ -71,7 +77,8 @@ impl Receiver {
         self.is_inside_burst = false;
         for index in (0..self.streams.len()).rev() {
             let lane = self.streams[index].1.get_lane();
-            let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room());
+            let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room())
+                || self.count_budget.as_ref().is_some_and(|budget| !budget.has_room());
             let decoder = &mut self.streams[index].1;
             if is_full
                 || decoder.partial_message.as_mut().is_some_and(|it| !it.try_allocate(context))
@@ -128,7 +135,9 @@ impl Receiver {
                 break StreamState::Failed(error);
             }
             let is_waiting = decoder.partial_message.as_ref().is_some_and(|it| !it.is_allocated());
-            if !is_lane_known || is_waiting || read_bytes >= READ_QUANTUM_BYTES {
+            let is_batch_full = read_bytes >= READ_QUANTUM_BYTES
+                || self.count_budget.is_some() && messages.len() >= MAX_CLIENT_MESSAGE_COUNT / 2;
+            if !is_lane_known || is_waiting || is_batch_full {
                 break StreamState::Readable;
             }
         };
@@ -149,7 +158,8 @@ impl Receiver {
             messages.push(part);
         }
         if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
-            deliver(MessageBatch::new(messages, message_bytes, self.get_budget(lane, context)));
+            let budget = self.get_budget(lane, context);
+            deliver(MessageBatch::new(messages, message_bytes, budget, self.count_budget.clone()));
         }
         state
     }
@@ -159,6 +169,9 @@ impl Receiver {
             return budget.clone();
         }
         let budget = context.inbound_budget.create_child(get_lane_limits(lane).inbound_bytes);
+        if lane == Lane::FromClient {
+            self.count_budget = Some(budget.create_sibling(MAX_CLIENT_MESSAGE_COUNT));
+        }
         self.budgets.push((lane, budget.clone()));
         budget
     }

@@ -117,6 +117,25 @@ fn flooding_client_is_limited_to_its_share() {
 }
 
 #[test]
+fn flood_of_small_messages_is_limited_by_their_count() {
+    let cluster = Cluster::new();
+    let replica = start_with_one_client_thread(&cluster);
+    let (flooder, _) = cluster.connect_client(&replica, replica.get_address());
+    let (client, _) = cluster.connect_client(&replica, replica.get_address());
+    (0..10_000).for_each(|_| flooder.transport.send_to_replica(ReplicaId(0), create_request(1, 1)));
+    let mut batches = Vec::new();
+    while batches.iter().map(MessageBatch::len).sum::<usize>() < 512 {
+        batches.push(receive_batch(&replica));
+    }
+    for number in 2..50 {
+        client.transport.send_to_replica(ReplicaId(0), create_request(number, 10));
+        assert_eq!(replica.receive_messages(1), [create_request(number, 10)]);
+    }
+    let remaining_count = 10_000 - batches.into_iter().flatten().count();
+    assert_eq!(replica.receive_messages(remaining_count).len(), remaining_count);
+}
+
+#[test]
 fn stalled_bodies_are_bounded_and_block_other_clients_only_until_they_are_rejected() {
     let cluster = Cluster::new();
     let replica = start_with_one_client_thread(&cluster);
