@@ -5,20 +5,46 @@ use std::sync::Arc;
 use fernhollow::wire::{
     Operation, Write, decode_reply, decode_results, encode_request, encode_transfers,
 };
-use fernhollow::{Account, Ledger, LedgerLimits, Transfer, TransferResult, compose_transfer_id};
+use fernhollow::{
+    Account, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult, compose_transfer_id,
+};
 use vsrlog_core::checkpoint::{Checkpoint, MemoryChunkStore};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
-use crate::input::Input;
+use crate::input::{Input, read_u32};
 use crate::limit_allocation;
 
 const NOW_MS: u64 = 1_800_000_000_000;
 const ACCOUNT_COUNT: usize = 4;
 const MAX_ALLOCATED_BYTES: usize = 16 << 20;
 
-/// Passes a few bodies to one ledger as requests and as queries, and decodes them as replies. Each is
-/// arbitrary bytes or a patched request. Returns whether the last was a valid request.
+/// Decodes arbitrary bytes or a patched request as a request and as a reply. Transfers that are
+/// accepted must survive a round trip.
+pub fn check_ledger_wire(input: &[u8]) -> bool {
+    let body = build_body(&mut Input(input));
+    limit_allocation(MAX_ALLOCATED_BYTES, || {
+        // A client knows the item count from its request, and has at most a full batch.
+        let item_count = body.get(4..8).map_or(0, |bytes| read_u32(bytes, 0) as usize);
+        let item_count = item_count.min(MAX_BATCH_SIZE);
+        let _ = decode_results(&body, item_count, TransferResult::from_code);
+        let _ = decode_reply(&body, item_count, |item: u128| Some(item));
+
+        let write = Write::decode(&body);
+        if let Ok(Write::CreateTransfers(packed)) = &write {
+            let transfers: Vec<_> = packed.iter_transfers().collect();
+            let encoded = encode_transfers(&transfers);
+            let Ok(Write::CreateTransfers(packed)) = Write::decode(&encoded) else {
+                panic!("the encoding of {transfers:?} is invalid");
+            };
+            assert!(packed.iter_transfers().eq(transfers));
+        }
+        write.is_ok()
+    })
+}
+
+/// Passes a few such bodies to one ledger, as requests and as queries. Returns whether the last was a
+/// valid request. Creating a ledger makes this far slower than [`check_ledger_wire`].
 pub fn check_ledger(input: &[u8]) -> bool {
     let mut input = Input(input);
     let limits = LedgerLimits { max_account_count: 16, id_budget: 64 };
@@ -51,21 +77,9 @@ fn check_body(
     let reply = ledger.apply(context, body);
     ledger.finish_request();
 
-    // A client knows the item count from its request, and has at most a full batch.
-    let item_count =
-        body.get(4..6).map_or(0, |it| usize::from(it[0]) + usize::from(it[1] % 32) * 256);
-    let _ = decode_results(body, item_count, TransferResult::from_code);
-    let _ = decode_reply(body, item_count, |item: u128| Some(item));
-
     let write = Write::decode(body);
     if let Ok(Write::CreateTransfers(packed)) = &write {
-        let transfers: Vec<_> = packed.iter_transfers().collect();
-        decode_results(&reply, transfers.len(), TransferResult::from_code).unwrap();
-        let encoded = encode_transfers(&transfers);
-        let Ok(Write::CreateTransfers(packed)) = Write::decode(&encoded) else {
-            panic!("the encoding of {transfers:?} is invalid");
-        };
-        assert!(packed.iter_transfers().eq(transfers));
+        decode_results(&reply, packed.count_transfers(), TransferResult::from_code).unwrap();
     }
     write.is_ok()
 }

@@ -13,7 +13,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use ledger::check_ledger;
+pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
 pub use message::check_message;
 pub use storage::{check_superblock, check_wal};

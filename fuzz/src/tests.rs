@@ -45,6 +45,11 @@ fn manifest_decoder_survives_random_inputs() {
 }
 
 #[test]
+fn ledger_decoders_survive_random_inputs() {
+    run_seeds(check_ledger_wire, 50_000);
+}
+
+#[test]
 fn ledger_survives_random_inputs() {
     run_seeds(check_ledger, 300);
 }

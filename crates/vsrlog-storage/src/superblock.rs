@@ -15,6 +15,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
 use crate::error::StorageError;
 use crate::options::ReplicaIdentity;
+use crate::record::MAX_COUNTER;
 use crate::retention::LogStart;
 use crate::segment::Position;
 
@@ -82,6 +83,14 @@ pub(crate) struct Anchor {
 }
 
 impl Anchor {
+    /// Returns whether the writer could have produced these values.
+    fn is_consistent(&self) -> bool {
+        let LogStart { base, trimmed_op, first_segment, .. } = self.start;
+        [trimmed_op, base.op, self.head.op].iter().all(|op| op.0 < MAX_COUNTER)
+            && self.generation < MAX_COUNTER
+            && (first_segment..u32::MAX).contains(&self.position.segment)
+    }
+
     /// Returns a checksum of what the records of this generation depend on.
     pub(crate) fn compute_history_checksum(&self) -> Checksum {
         Checksum::compute_salted(self.start.base.op.0, self.history.as_bytes())
@@ -185,7 +194,8 @@ impl Superblock {
                 start,
             },
         };
-        Ok(Some((header.sequence, superblock)))
+        let is_consistent = superblock.anchor.is_consistent() && header.sequence < MAX_COUNTER;
+        Ok(is_consistent.then_some((header.sequence, superblock)))
     }
 }
 
