@@ -32,12 +32,12 @@ pub fn check_ledger_wire(input: &[u8]) -> bool {
 
         let write = Write::decode(&body);
         if let Ok(Write::CreateTransfers(packed)) = &write {
-            let transfers: Vec<_> = packed.iter_transfers().collect();
+            let transfers = packed.unpack_transfers();
             let encoded = encode_transfers(&transfers);
             let Ok(Write::CreateTransfers(packed)) = Write::decode(&encoded) else {
                 panic!("the encoding of {transfers:?} is invalid");
             };
-            assert!(packed.iter_transfers().eq(transfers));
+            assert_eq!(packed.unpack_transfers(), transfers);
         }
         write.is_ok()
     })
@@ -79,7 +79,7 @@ fn check_body(
 
     let write = Write::decode(body);
     if let Ok(Write::CreateTransfers(packed)) = &write {
-        decode_results(&reply, packed.count_transfers(), TransferResult::from_code).unwrap();
+        decode_results(&reply, packed.unpack_transfers().len(), TransferResult::from_code).unwrap();
     }
     write.is_ok()
 }

@@ -1,6 +1,6 @@
 //! `backup` and `restore`, over [`vsrlog::backup`].
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use vsrlog::backup::{BackupOptions, Repository, create_backup, prune_backups, restore_backup};
 use vsrlog::{Client, Config, OpNumber, Role, View};
 
-use crate::arguments::{CLIENT_LOG_FILTER, create_connector};
+use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{LayoutArguments, print_new_cluster};
 use crate::inspect::DirectoryArguments;
 use crate::output::{create_header, format_head, format_mib, format_table};
@@ -57,7 +57,7 @@ pub struct CreateArguments {
     #[arg(long)]
     offline: bool,
     /// How long to wait for the cluster's answer.
-    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000)]
     timeout_ms: u32,
 }
 
@@ -88,6 +88,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
+    install_progress_logger();
     let RestoreArguments { repository, directory, to_op, layout } = arguments;
     let repository = Repository::open(&repository.backup_directory)?;
     let locations = layout.to_locations(Some(&repository.load_config()?))?;
@@ -97,8 +98,14 @@ pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
     print_new_cluster(directory, &config)
 }
 
+/// Progress is shown only on a terminal, so that a scheduled backup prints one line.
+fn install_progress_logger() {
+    let level = if std::io::stderr().is_terminal() { "info" } else { "off" };
+    install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
+}
+
 fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
-    install_logger(CLIENT_LOG_FILTER);
+    install_progress_logger();
     let (config, data_directory) =
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
     let mut options = BackupOptions::default();

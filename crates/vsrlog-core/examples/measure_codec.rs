@@ -46,7 +46,7 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
         let (session, number, acknowledged) = Default::default();
         Payload::Request(Request { session, number, acknowledged }, create_body(BATCH_BYTES))
     } else {
-        let body_size = BATCH_BYTES / entry_count - vsrlog_core::entry::ENTRY_HEADER_SIZE;
+        let body_size = BATCH_BYTES.div_ceil(entry_count) - vsrlog_core::entry::ENTRY_HEADER_SIZE;
         let mut head = LogHead::default();
         let entries = (0..entry_count).map(|_| {
             let content = EntryContent::new(EntryKind::Request, create_body(body_size));

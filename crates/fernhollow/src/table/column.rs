@@ -29,6 +29,8 @@ pub(crate) struct Column<T> {
     capacity: usize,
     /// The length in bytes at which more memory is requested.
     next_request_bytes: usize,
+    /// The latest value of `commit_requests`.
+    requested_bytes: usize,
     /// Carries the offset up to which the background thread commits memory.
     commit_requests: mpsc::Sender<usize>,
     mapping: Arc<MmapRaw>,
@@ -64,6 +66,7 @@ impl<T: FromZeros + Copy> Column<T> {
             row_count: 0,
             capacity,
             next_request_bytes: 0,
+            requested_bytes: 0,
             commit_requests,
             mapping,
             row_type: PhantomData,
@@ -86,7 +89,7 @@ impl<T: FromZeros + Copy> Column<T> {
         if self.row_count * size_of::<T>() >= self.next_request_bytes {
             self.request_memory(first_row);
         }
-        // SAFETY: as in `deref`. The reference covers only the new rows, which no `SharedRows` has.
+        // SAFETY: as in `deref`. The reference covers only the new rows, which nothing else has.
         unsafe {
             let start = self.start.cast::<T>().add(first_row);
             std::slice::from_raw_parts_mut(start.as_ptr(), row_count)
@@ -96,6 +99,21 @@ impl<T: FromZeros + Copy> Column<T> {
     /// Removes all rows. Their memory stays committed.
     pub(crate) fn clear_rows(&mut self) {
         self.row_count = 0;
+    }
+
+    /// Commits the memory of the first `row_count` rows in the background.
+    pub(crate) fn reserve_memory(&mut self, row_count: usize) {
+        self.commit_ahead(row_count.min(self.capacity) * size_of::<T>());
+    }
+
+    /// Wakes the background thread only if it has work, because it may preempt the caller.
+    fn commit_ahead(&mut self, size: usize) {
+        let size = size.next_multiple_of(HUGE_PAGE_BYTES).min(self.mapping.len());
+        if size > self.requested_bytes {
+            self.requested_bytes = size;
+            // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
+            let _ = self.commit_requests.send(size);
+        }
     }
 
     #[cold]
@@ -112,8 +130,7 @@ impl<T: FromZeros + Copy> Column<T> {
         }
         let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
         self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
-        // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
-        let _ = self.commit_requests.send((used_bytes + lead_bytes).min(self.mapping.len()));
+        self.commit_ahead(used_bytes + lead_bytes);
     }
 }
 
@@ -182,6 +199,67 @@ impl<T> Deref for SharedRows<T> {
         // SAFETY: `self` keeps the mapping alive, and its first `row_count` rows were valid when they
         // were shared. An `AppendOnlyColumn` never creates a mutable reference to them again.
         unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.row_count) }
+    }
+}
+
+/// Hands out the rows of a column, each to one owner, and reuses those that are released.
+pub(crate) struct RowPool<T> {
+    /// Its rows are accessed only through their owners.
+    column: Column<T>,
+    free_rows: Vec<OwnedRow<T>>,
+}
+
+impl<T: FromZeros + Copy> RowPool<T> {
+    /// Creates a pool of which at most `capacity` rows are in use at a time.
+    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
+        Ok(Self { column: Column::new(capacity)?, free_rows: Vec::new() })
+    }
+
+    /// Commits the memory of `row_count` rows in the background.
+    pub(crate) fn reserve_memory(&mut self, row_count: usize) {
+        self.column.reserve_memory(row_count);
+    }
+
+    /// Returns a row with unspecified contents.
+    pub(crate) fn allocate_row(&mut self) -> OwnedRow<T> {
+        self.free_rows.pop().unwrap_or_else(|| OwnedRow {
+            row: NonNull::from(&mut self.column.append_rows(1)[0]),
+            _mapping: Arc::clone(&self.column.mapping),
+        })
+    }
+
+    pub(crate) fn release_rows(&mut self, mut rows: Vec<OwnedRow<T>>) {
+        self.free_rows.append(&mut rows);
+    }
+}
+
+/// A row of a [`RowPool`], which it may outlive.
+pub(crate) struct OwnedRow<T> {
+    row: NonNull<T>,
+    _mapping: Arc<MmapRaw>,
+}
+
+// SAFETY: nothing else accesses the row, so this owns it as a `Box<T>` does.
+unsafe impl<T: Send> Send for OwnedRow<T> {}
+// SAFETY: as above.
+unsafe impl<T: Sync> Sync for OwnedRow<T> {}
+
+impl<T> Deref for OwnedRow<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        // SAFETY: `self` keeps the mapping alive. The pool created a reference to this row only once,
+        // and never clears or dereferences its column.
+        unsafe { self.row.as_ref() }
+    }
+}
+
+impl<T> DerefMut for OwnedRow<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the row.
+        unsafe { self.row.as_mut() }
     }
 }
 

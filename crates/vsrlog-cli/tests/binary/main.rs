@@ -4,6 +4,7 @@ mod backup;
 mod certificates;
 mod damage;
 mod damage_relay;
+mod documentation;
 mod fixture;
 mod flooding;
 mod log_fixture;
