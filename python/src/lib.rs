@@ -33,9 +33,7 @@ mod _native {
     #[pymodule_export]
     use crate::session::{Session, connect_session};
     #[pymodule_export]
-    use crate::subscription::{
-        Subscription, subscribe_to_records, subscribe_to_requests, subscribe_to_transfers,
-    };
+    use crate::subscription::{Subscription, subscribe_to_records, subscribe_to_transfers};
 
     #[pymodule_export]
     const MAX_BATCH_SIZE: usize = fernhollow::MAX_BATCH_SIZE;

@@ -23,12 +23,26 @@ impl Subscription {
     }
 }
 
-fn wrap_records(mut subscription: vsrlog::Subscription, replica: Option<u8>) -> Subscription {
+/// Subscribes to the records of a plain log, or else to the requests of any state machine.
+#[pyfunction]
+pub(crate) fn subscribe_to_records(
+    session: &Session,
+    is_plain_log: bool,
+    replica: Option<u8>,
+    op: u64,
+    index: u32,
+) -> PyResult<Subscription> {
+    let (clients, position) = (session.get_clients()?, Position { op: OpNumber(op), index });
+    let mut subscription = if is_plain_log {
+        clients.log.subscribe(position)
+    } else {
+        clients.client.subscribe(position)
+    };
     if let Some(replica) = replica {
         subscription = subscription.with_replica(ReplicaId(replica));
     }
     let subscription = Arc::new(Mutex::new(subscription));
-    Subscription(ProcessLocal::new(Box::new(move || {
+    Ok(Subscription(ProcessLocal::new(Box::new(move || {
         let subscription = Arc::clone(&subscription);
         let future = async move { subscription.lock().await.next_batch().await };
         Operation::new(future, |records, py| {
@@ -37,29 +51,7 @@ fn wrap_records(mut subscription: vsrlog::Subscription, replica: Option<u8>) -> 
             };
             records.into_iter().map(convert_record).collect::<Vec<_>>()
         })
-    })))
-}
-
-#[pyfunction]
-pub(crate) fn subscribe_to_records(
-    session: &Session,
-    replica: Option<u8>,
-    op: u64,
-    index: u32,
-) -> PyResult<Subscription> {
-    let position = Position { op: OpNumber(op), index };
-    Ok(wrap_records(session.get_clients()?.log.subscribe(position), replica))
-}
-
-#[pyfunction]
-pub(crate) fn subscribe_to_requests(
-    session: &Session,
-    replica: Option<u8>,
-    op: u64,
-    index: u32,
-) -> PyResult<Subscription> {
-    let position = Position { op: OpNumber(op), index };
-    Ok(wrap_records(session.get_clients()?.client.subscribe(position), replica))
+    }))))
 }
 
 /// An export starts at a whole op, so a batch can be empty after the items before `index` are dropped.

@@ -22,7 +22,6 @@ __all__ = [
     "reset_id_generator",
     "set_retention",
     "subscribe_to_records",
-    "subscribe_to_requests",
     "subscribe_to_transfers",
     "trim_log",
 ]
@@ -66,10 +65,7 @@ def get_bounds(session: Session) -> Operation: ...
 def trim_log(session: Session, first_op: int) -> Operation: ...
 def set_retention(session: Session, max_bytes: int | None, max_age: float | None) -> Operation: ...
 def subscribe_to_records(
-    session: Session, replica: int | None, op: int, index: int
-) -> Subscription: ...
-def subscribe_to_requests(
-    session: Session, replica: int | None, op: int, index: int
+    session: Session, is_plain_log: bool, replica: int | None, op: int, index: int
 ) -> Subscription: ...
 def subscribe_to_transfers(
     session: Session, replica: int | None, op: int, index: int

@@ -7,7 +7,7 @@ from . import _native
 from .buffers import Buffer, copy_bytes
 from .call import Call
 from .session import AsyncSession, Session, make_blocking
-from .subscription import AsyncSubscription, Position, Record, Subscription, convert_record
+from .subscription import AsyncSubscription, Position, Record, Subscription
 
 
 class Reply(NamedTuple):
@@ -40,8 +40,8 @@ class AsyncClient(AsyncSession):
         self, start: int | Position, *, replica: int | None = None
     ) -> AsyncSubscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
-        subscribe = functools.partial(_native.subscribe_to_requests, self._session, replica)
-        return AsyncSubscription(subscribe, start, convert_record, self._owner)
+        subscribe = functools.partial(_native.subscribe_to_records, self._session, False, replica)
+        return AsyncSubscription(subscribe, start, Record._make, self._owner)
 
 
 class Client(Session[AsyncClient]):

@@ -8,7 +8,7 @@ from . import _native
 from .buffers import Buffer, copy_bytes
 from .call import Call
 from .session import AsyncSession, Session, make_blocking, return_none
-from .subscription import AsyncSubscription, Position, Record, Subscription, convert_record
+from .subscription import AsyncSubscription, Position, Record, Subscription
 
 
 class LogBounds(NamedTuple):
@@ -48,8 +48,8 @@ class AsyncLogClient(AsyncSession):
         self, start: int | Position, *, replica: int | None = None
     ) -> AsyncSubscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
-        subscribe = functools.partial(_native.subscribe_to_records, self._session, replica)
-        return AsyncSubscription(subscribe, start, convert_record, self._owner)
+        subscribe = functools.partial(_native.subscribe_to_records, self._session, True, replica)
+        return AsyncSubscription(subscribe, start, Record._make, self._owner)
 
     def get_bounds(self) -> Call[LogBounds]:
         """Return what the log holds, including every append that completed before this call."""

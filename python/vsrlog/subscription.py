@@ -5,7 +5,6 @@ record is the one kept here. After any exception, the next fetch subscribes agai
 """
 
 import contextlib
-import functools
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -41,9 +40,6 @@ class Record(NamedTuple):
 
 # The first two fields of an item are its position.
 T = TypeVar("T", bound=tuple[Any, ...])
-
-# Three times as fast as `Record._make`, which is written in Python.
-convert_record: Callable[[Any], Record] = functools.partial(tuple.__new__, Record)
 
 
 class AsyncSubscription(Generic[T]):
