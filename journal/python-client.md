@@ -41,3 +41,8 @@ conversion of 128-bit integers under the stable ABI. It was wrong; processor tim
 | Creating the named tuple | 259 ns |
 | Converting it, beyond the cost of a buffer | 109 ns |
 
+Ids now come from a ChaCha generator in the process, and take 286 ns, in a run in which the named tuple took
+509 ns. The machine was too busy to show the gain end to end. What remains is mostly the creation of Python
+objects, which buffers avoid.
+
+Building tuples with `tuple.__new__` instead of `_make` saved only 40 ns per record, and was removed again.
