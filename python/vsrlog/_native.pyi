@@ -11,6 +11,7 @@ __all__ = [
     "connect_session",
     "create_accounts",
     "create_transfers",
+    "generate_transfer_id",
     "generate_transfer_ids",
     "get_bounds",
     "get_max_record_bytes",
@@ -18,9 +19,11 @@ __all__ = [
     "list_result_names",
     "lookup_accounts",
     "lookup_transfers",
+    "reset_id_generator",
     "set_retention",
     "subscribe_to_records",
     "subscribe_to_requests",
+    "subscribe_to_transfers",
     "trim_log",
 ]
 
@@ -68,12 +71,19 @@ def subscribe_to_records(
 def subscribe_to_requests(
     session: Session, replica: int | None, op: int, index: int
 ) -> Subscription: ...
+def subscribe_to_transfers(
+    session: Session, replica: int | None, op: int, index: int
+) -> Subscription: ...
 def create_accounts(session: Session, batch: bytes | list[Any]) -> Operation: ...
 def create_transfers(session: Session, batch: bytes | list[Any]) -> Operation: ...
-def lookup_accounts(session: Session, ids: bytes | list[Any], replica: int | None) -> Operation: ...
+def lookup_accounts(
+    session: Session, ids: bytes | list[Any], replica: int | None, at_op: int | None
+) -> Operation: ...
 def lookup_transfers(
     session: Session, ids: bytes | list[Any], replica: int | None
 ) -> Operation: ...
 def get_summary(session: Session, replica: int | None) -> Operation: ...
+def generate_transfer_id() -> int: ...
 def generate_transfer_ids(count: int) -> bytes: ...
+def reset_id_generator() -> None: ...
 def list_result_names() -> tuple[dict[int, str], dict[int, str]]: ...

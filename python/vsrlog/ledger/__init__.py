@@ -1,6 +1,8 @@
 """Blocking and asyncio clients for the fernhollow ledger."""
 
-from .._native import MAX_BATCH_SIZE
+import os
+
+from .._native import MAX_BATCH_SIZE, generate_transfer_id, reset_id_generator
 from .client import AsyncLedgerClient, LedgerClient
 from .layouts import (
     ACCOUNT_DTYPE,
@@ -16,14 +18,16 @@ from .records import (
     Account,
     AccountResult,
     AccountState,
+    ExportedTransfer,
     Presence,
     Summary,
     Transfer,
     TransferResult,
     TransferState,
-    generate_transfer_id,
 )
 from .replies import BatchReply, WriteReply
+
+os.register_at_fork(after_in_child=reset_id_generator)
 
 __all__ = [
     "ACCOUNT_DTYPE",
@@ -39,6 +43,7 @@ __all__ = [
     "AccountState",
     "AsyncLedgerClient",
     "BatchReply",
+    "ExportedTransfer",
     "LedgerClient",
     "Presence",
     "Summary",

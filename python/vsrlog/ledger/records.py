@@ -3,8 +3,6 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from .. import _native
-
 DEBITS_MUST_NOT_EXCEED_CREDITS = 1
 """The flag of an account that cannot be overdrawn."""
 
@@ -108,6 +106,18 @@ class TransferState(NamedTuple):
     """The first result."""
 
 
+class ExportedTransfer(NamedTuple):
+    """A transfer that the ledger has decided."""
+
+    op: int
+    item_index: int
+    timestamp_ns: int
+    """The log time of the op, in Unix nanoseconds."""
+    transfer: Transfer
+    result: TransferResult | None
+    """None if the id has left the id window since. The transfer may then be a repetition."""
+
+
 class Summary(NamedTuple):
     """Counters of the whole ledger at `op`."""
 
@@ -119,8 +129,3 @@ class Summary(NamedTuple):
     ok_transfer_count: int
     balance_digest: int
     """A digest of the ids and totals of all accounts."""
-
-
-def generate_transfer_id() -> int:
-    """Return a new transfer id: a UUIDv7 with the current time."""
-    return int.from_bytes(_native.generate_transfer_ids(1), "little")
