@@ -35,7 +35,7 @@ pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransport
 pub use congestion::CongestionControl;
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
-pub use moderation::{WakeModerator, can_busy_poll};
+pub use moderation::WakeModerator;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use statistics::{Counters, TransportStatistics};

@@ -10,12 +10,6 @@ use std::time::{Duration, Instant};
 /// The rate is measured over this period, so that a single burst does not start moderation.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 
-/// Returns whether a thread that expects work within a millisecond or two should poll instead of
-/// sleeping. That needs a core for each thread that carries a large request.
-pub fn can_busy_poll() -> bool {
-    std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() >= 8)
-}
-
 /// Limits how often an event loop wakes while its event rate is high.
 #[derive(Clone, Debug)]
 pub struct WakeModerator {

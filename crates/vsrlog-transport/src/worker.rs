@@ -21,7 +21,7 @@ use rustix::time::{
 use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox, PushOutcome};
-use crate::moderation::{WakeModerator, can_busy_poll};
+use crate::moderation::WakeModerator;
 
 /// A thread that receives this many small packets per second wakes once per interval.
 const MODERATION_PACKETS_PER_S: u32 = 20_000;
@@ -29,8 +29,10 @@ const MODERATION_INTERVAL: Duration = Duration::from_micros(200);
 /// Encrypting this many bytes takes about as long as a wake-up, after which threads work in parallel.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
-/// Inside a large message, a thread polls this long for the next batch before it sleeps.
-const BURST_POLL_TIME: Duration = Duration::from_micros(400);
+/// Inside a large message, a thread polls this long for the next batch before it sleeps, if the
+/// machine has cores for the threads of all connections that carry the message.
+const BURST_POLL_TIME: Duration = Duration::from_micros(250);
+const MIN_POLLING_CORE_COUNT: usize = 8;
 
 /// Called by a worker's thread after each turn, while it holds no lock.
 pub(crate) type TurnCallback = OnceLock<Box<dyn Fn() + Send + Sync>>;
@@ -104,7 +106,8 @@ impl SharedDriver {
 
     fn run_until_stopped(&self, socket: &OwnedFd, callback: &TurnCallback) {
         let mut moderator = WakeModerator::new(MODERATION_PACKETS_PER_S, MODERATION_INTERVAL);
-        let can_poll = can_busy_poll();
+        let can_poll =
+            thread::available_parallelism().is_ok_and(|it| it.get() >= MIN_POLLING_CORE_COUNT);
         let mut poll_until = None;
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");

@@ -20,7 +20,7 @@ use zerocopy::IntoBytes;
 use super::Context;
 
 /// A smaller body arrives in one turn. A larger one would make the lists hold too much memory.
-pub(super) const FORWARDED_SIZES: RangeInclusive<usize> = 96 << 10..=2 << 20;
+const FORWARDED_SIZES: RangeInclusive<usize> = 96 << 10..=2 << 20;
 const MIN_PART_BYTES: usize = 32 << 10;
 const MAX_BODY_COUNT: usize = 16;
 
@@ -38,12 +38,10 @@ impl RequestSplitter {
         Some(Self(RequestPart { id, checksum, size: size as u32, offset: 0 }))
     }
 
-    /// Returns the next part of the incomplete `body`, if enough has arrived. The first part may be
-    /// small, because it wakes the threads that will carry the others.
+    /// Returns the next part of the incomplete `body`, if enough has arrived.
     pub(super) fn split_part(&mut self, body: &[u8]) -> Option<Message> {
         let bytes = &body[self.0.offset as usize..];
-        let min_size = if self.0.offset == 0 { 1 } else { MIN_PART_BYTES };
-        (bytes.len() >= min_size).then(|| self.create_part(Bytes::copy_from_slice(bytes)))
+        (bytes.len() >= MIN_PART_BYTES).then(|| self.create_part(Bytes::copy_from_slice(bytes)))
     }
 
     /// Returns the last part of the verified `body`, so a damaged request is never completed.
@@ -89,9 +87,9 @@ impl<T> BodyList<T> {
         self.0.remove(index).map(|(part, value)| (part.id, value))
     }
 
-    /// Returns how many bytes the latest body lacks.
-    pub(super) fn count_missing_bytes(&self) -> usize {
-        self.0.front().map_or(0, |(expected, _)| (expected.size - expected.offset) as usize)
+    /// Returns whether the latest body lacks a part.
+    pub(super) fn is_awaiting_part(&self) -> bool {
+        self.0.front().is_some_and(|(expected, _)| expected.offset < expected.size)
     }
 }
 

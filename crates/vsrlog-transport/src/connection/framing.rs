@@ -152,11 +152,9 @@ impl StreamDecoder {
         self.partial_message.is_some() || self.header_size > 0
     }
 
-    /// Returns how many bytes of a message or of a forwarded request are still expected.
-    pub(super) fn count_missing_bytes(&self) -> usize {
-        let partial = self.partial_message.as_ref();
-        let missing_size = partial.map_or(0, |it| it.header.get_body_size() - it.body.len());
-        missing_size.max(self.received_bodies.count_missing_bytes())
+    /// Returns whether the remainder of a message or of a forwarded request is expected.
+    pub(super) fn is_awaiting_remainder(&self) -> bool {
+        self.has_partial_message() || self.received_bodies.is_awaiting_part()
     }
 
     /// Returns the next part of a large request that is arriving.

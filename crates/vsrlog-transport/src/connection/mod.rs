@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
-use forwarding::FORWARDED_SIZES;
 use framing::StreamWriter;
 use prober::{ProbeAction, Prober};
 use quinn_proto::{Event, StreamEvent};
@@ -44,10 +43,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
 const SEND_QUANTUM_BATCH_COUNT: usize = 2;
-
-/// The first batch of a large message has this many packets, so that the threads along its path wake
-/// while the second is being encrypted.
-const LEADING_BATCH_PACKET_COUNT: usize = 2;
 
 /// ACKs wait for up to this long while a burst arrives. Each costs both ends a system call and
 /// the sender a wake-up, which together add a tenth to the latency of a large message.
@@ -111,7 +106,6 @@ pub(crate) struct Connection {
     deferred_ack_at: Option<Instant>,
     /// Whether a part of a request was queued since the last quantum.
     has_queued_part: bool,
-    has_queued_large_request: bool,
 }
 
 impl Connection {
@@ -135,7 +129,6 @@ impl Connection {
             is_sending: false,
             deferred_ack_at: None,
             has_queued_part: false,
-            has_queued_large_request: false,
         }
     }
 
@@ -161,7 +154,7 @@ impl Connection {
 
     /// Returns whether more of a large message is about to arrive or to be forwarded.
     pub(crate) fn poll_burst(&mut self) -> bool {
-        self.receiver.is_awaiting_burst || mem::take(&mut self.has_queued_part)
+        self.receiver.is_inside_burst || mem::take(&mut self.has_queued_part)
     }
 
     pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {
@@ -189,7 +182,6 @@ impl Connection {
             self.is_next_packet_urgent = true;
             return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
         }
-        self.has_queued_large_request = matches!(&message.payload, Payload::Request(_, body) if FORWARDED_SIZES.contains(&body.get_bytes().len()));
         self.has_queued_part = matches!(message.payload, Payload::RequestPart(..));
         let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
             self.writers.push(StreamWriter::new(lane));
@@ -255,7 +247,6 @@ impl Connection {
         socket: &mut PacketSocket,
         buffer: &mut Vec<u8>,
     ) -> bool {
-        let starts_burst = !self.is_sending && mem::take(&mut self.has_queued_large_request);
         for writer in &mut self.writers {
             writer.write_queue(&mut self.quic);
         }
@@ -264,13 +255,7 @@ impl Connection {
                 break;
             }
             let is_urgent = mem::take(&mut self.is_next_packet_urgent);
-            let segment_count = if is_urgent {
-                1
-            } else if starts_burst && batch_index == 0 {
-                LEADING_BATCH_PACKET_COUNT.min(socket.get_max_segment_count())
-            } else {
-                socket.get_max_segment_count()
-            };
+            let segment_count = if is_urgent { 1 } else { socket.get_max_segment_count() };
             buffer.clear();
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);

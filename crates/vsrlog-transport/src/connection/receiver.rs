@@ -42,8 +42,6 @@ pub(super) struct Receiver {
     pub(super) window_bytes: Option<u32>,
     /// Whether the last turn read a burst of a message whose remainder is about to arrive.
     pub(super) is_inside_burst: bool,
-    /// Whether the last turn read the start or a burst of a large message for which a client waits.
-    pub(super) is_awaiting_burst: bool,
 }
 
 enum StreamState {
@@ -76,7 +74,7 @@ impl Receiver {
             self.streams.push((stream, StreamDecoder::new()));
         }
         let mut backlog = Backlog::default();
-        (self.is_inside_burst, self.is_awaiting_burst) = (false, false);
+        self.is_inside_burst = false;
         for index in (0..self.streams.len()).rev() {
             let lane = self.streams[index].1.get_lane();
             let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room())
@@ -115,7 +113,6 @@ impl Receiver {
         deliver: impl Fn(MessageBatch),
     ) -> StreamState {
         let (stream, decoder) = &mut self.streams[index];
-        let was_between_messages = decoder.count_missing_bytes() == 0;
         let mut stream = quic.recv_stream(*stream);
         let Ok(mut chunks) = stream.read(true) else { return StreamState::Ended };
         let (mut messages, mut message_bytes, mut read_bytes) = (Vec::new(), 0, 0);
@@ -155,10 +152,7 @@ impl Receiver {
         {
             state = StreamState::Failed(FramingError::Stalled);
         }
-        self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.count_missing_bytes() > 0;
-        self.is_awaiting_burst |= decoder.get_lane() != Some(Lane::Bulk)
-            && (self.is_inside_burst
-                || was_between_messages && decoder.count_missing_bytes() >= MIN_BURST_BYTES);
+        self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.is_awaiting_remainder();
         if let Some(part) = decoder.split_request_part() {
             message_bytes += part.estimate_size();
             messages.push(part);

@@ -5,13 +5,12 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
-use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
-use vsrlog_transport::{PendingSends, ReplicaTransport, can_busy_poll};
+use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
@@ -19,10 +18,6 @@ use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
 use super::local_clients::LocalClients;
 use super::protocol_host::Event;
-
-/// After a preview, the thread polls this long for the commit. Sleeping would cost a wake-up, and the
-/// cache that the preview has filled.
-const COMMIT_POLL_TIME: Duration = Duration::from_millis(2);
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -153,7 +148,7 @@ pub(super) fn run_executor(
         }
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
-        let (mut next_command, can_poll) = (None, can_busy_poll());
+        let mut next_command = None;
         while let Some(command) = next_command.take().or_else(|| commands.recv().ok())
             && !lifecycle.is_stopping()
         {
@@ -163,11 +158,7 @@ pub(super) fn run_executor(
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }
-            let is_preview = matches!(command, ExecutorCommand::Preview(_));
             executor.handle_command(command, &mut emit);
-            if is_preview && can_poll && next_command.is_none() {
-                next_command = poll_command(commands);
-            }
         }
     }));
     result.map_err(|panic| match tracker.current_call.get() {
@@ -178,14 +169,4 @@ pub(super) fn run_executor(
         },
         None => resume_unwind(panic),
     })
-}
-
-fn poll_command(commands: &Receiver<ExecutorCommand>) -> Option<ExecutorCommand> {
-    let deadline = Instant::now() + COMMIT_POLL_TIME;
-    while Instant::now() < deadline {
-        if let Ok(command) = commands.try_recv() {
-            return Some(command);
-        }
-    }
-    None
 }
