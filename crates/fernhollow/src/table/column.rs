@@ -10,12 +10,12 @@ use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::FromZeros;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+use super::prefault::{HUGE_PAGE_BYTES, Prefaulter, commit_huge_page};
 
 /// The committed memory beyond the length is a quarter of the length, within these bounds.
 const MIN_LEAD_BYTES: usize = 2 * HUGE_PAGE_BYTES;
@@ -29,10 +29,7 @@ pub(crate) struct Column<T> {
     capacity: usize,
     /// The length in bytes at which more memory is requested.
     next_request_bytes: usize,
-    /// The latest value of `commit_requests`.
-    requested_bytes: usize,
-    /// Carries the offset up to which the background thread commits memory.
-    commit_requests: mpsc::Sender<usize>,
+    prefaulter: Prefaulter,
     mapping: Arc<MmapRaw>,
     row_type: PhantomData<T>,
 }
@@ -55,19 +52,12 @@ impl<T: FromZeros + Copy> Column<T> {
             .ok_or(io::ErrorKind::OutOfMemory)?;
         let mapping = MmapOptions::new().len(size).no_reserve_swap().map_anon()?;
         let mapping = Arc::new(MmapRaw::from(mapping));
-        let (commit_requests, receiver) = mpsc::channel();
-        let thread_mapping = Arc::clone(&mapping);
-        advise_huge_pages(&mapping);
-        std::thread::Builder::new()
-            .name("ledger-prefault".into())
-            .spawn(move || serve_commit_requests(&thread_mapping, &receiver))?;
         let mut column = Self {
             start: NonNull::new(mapping.as_mut_ptr()).ok_or(io::ErrorKind::OutOfMemory)?,
             row_count: 0,
             capacity,
             next_request_bytes: 0,
-            requested_bytes: 0,
-            commit_requests,
+            prefaulter: Prefaulter::start(&mapping, size_of::<T>())?,
             mapping,
             row_type: PhantomData,
         };
@@ -103,17 +93,12 @@ impl<T: FromZeros + Copy> Column<T> {
 
     /// Commits the memory of the first `row_count` rows in the background.
     pub(crate) fn reserve_memory(&mut self, row_count: usize) {
-        self.commit_ahead(row_count.min(self.capacity) * size_of::<T>());
+        self.prefaulter.commit_rows(row_count);
     }
 
-    /// Wakes the background thread only if it has work, because it may preempt the caller.
-    fn commit_ahead(&mut self, size: usize) {
-        let size = size.next_multiple_of(HUGE_PAGE_BYTES).min(self.mapping.len());
-        if size > self.requested_bytes {
-            self.requested_bytes = size;
-            // The thread has ended if the kernel cannot commit ahead. Rows then fault in on first use.
-            let _ = self.commit_requests.send(size);
-        }
+    /// Returns a handle that commits memory while another thread uses the column.
+    pub(crate) fn clone_prefaulter(&self) -> Prefaulter {
+        self.prefaulter.clone()
     }
 
     #[cold]
@@ -130,7 +115,7 @@ impl<T: FromZeros + Copy> Column<T> {
         }
         let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
         self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
-        self.commit_ahead(used_bytes + lead_bytes);
+        self.prefaulter.commit_bytes(used_bytes + lead_bytes);
     }
 }
 
@@ -261,40 +246,6 @@ impl<T> DerefMut for OwnedRow<T> {
         // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the row.
         unsafe { self.row.as_mut() }
     }
-}
-
-fn serve_commit_requests(mapping: &MmapRaw, requests: &mpsc::Receiver<usize>) {
-    let mut committed_bytes = 0;
-    for end in requests {
-        // One huge page per call: the call holds the lock that every `mmap` of the process needs.
-        while committed_bytes < end {
-            if let Err(error) = commit_huge_page(mapping, committed_bytes) {
-                tracing::debug!(%error, "cannot commit ledger memory ahead of its use");
-                return;
-            }
-            committed_bytes += HUGE_PAGE_BYTES;
-        }
-    }
-}
-
-#[cfg(target_os = "linux")]
-fn advise_huge_pages(mapping: &MmapRaw) {
-    if let Err(error) = mapping.advise(memmap2::Advice::HugePage) {
-        tracing::debug!(%error, "transparent huge pages are unavailable");
-    }
-}
-
-#[cfg(target_os = "linux")]
-fn commit_huge_page(mapping: &MmapRaw, offset: usize) -> io::Result<()> {
-    mapping.advise_range(memmap2::Advice::PopulateWrite, offset, HUGE_PAGE_BYTES)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn advise_huge_pages(_: &MmapRaw) {}
-
-#[cfg(not(target_os = "linux"))]
-fn commit_huge_page(_: &MmapRaw, _: usize) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(test)]

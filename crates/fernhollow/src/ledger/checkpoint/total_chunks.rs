@@ -62,9 +62,9 @@ impl TotalWriter {
         Ok(Self { postings: Column::new(MAX_POSTING_COUNT)?, increments: Increments::default() })
     }
 
-    /// Commits the memory for a checkpoint of `record_count` records in the background.
-    pub(in crate::ledger) fn reserve_memory(&mut self, record_count: usize) {
-        self.postings.reserve_memory(2 * record_count);
+    /// Returns the prefaulter of the buffer, which has two rows for each record of a checkpoint.
+    pub(in crate::ledger) fn clone_prefaulter(&self) -> Prefaulter {
+        self.postings.clone_prefaulter()
     }
 
     /// Adds the successful transfers in `pages` to the totals of `account_count` accounts.
