@@ -94,6 +94,15 @@ fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     }
 }
 
+/// The end of the message of `Outcome::InvalidInput`, and therefore of its encoding.
+const INVALID_INPUT_SUFFIX: &str = "bytes as its Request or Query type";
+
+/// Returns whether `reply` says that a [`TypedStateMachine`] could not decode its input. It is for
+/// diagnostics only, because another state machine may return the same bytes.
+pub fn is_invalid_input_reply(reply: &[u8]) -> bool {
+    reply.ends_with(INVALID_INPUT_SUFFIX.as_bytes())
+}
+
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
 fn process_input<I: DeserializeOwned, O: Serialize>(
@@ -103,7 +112,7 @@ fn process_input<I: DeserializeOwned, O: Serialize>(
     let outcome = match decode_exactly(bytes) {
         Ok(input) => Outcome::Value(process(input)),
         Err(_) => Outcome::InvalidInput(format!(
-            "the replica cannot decode the call's {} bytes as its Request or Query type",
+            "the replica cannot decode the call's {} {INVALID_INPUT_SUFFIX}",
             bytes.len()
         )),
     };

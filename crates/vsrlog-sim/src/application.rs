@@ -207,7 +207,11 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
             if checkpoints.len() == number {
                 checkpoints.push((checkpoint, root));
             }
-            assert!(checkpoints[number].1 == root, "replicas write different checkpoints");
+            assert!(
+                checkpoints[number].1 == root,
+                "replicas write different checkpoints; look for a HashMap, a HashSet, a local time \
+                 or a cache in the state"
+            );
         };
         (number, Box::new(write_checkpoint))
     }

@@ -7,8 +7,26 @@ mod fixture;
 use std::fs::{self, File};
 
 use fixture::{RequestCounter, create_directory, wait_until};
+use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
-use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine, TypedStateMachine,
+};
+
+/// Accepts only the empty request.
+#[derive(Clone, Serialize, Deserialize)]
+struct UnitRequests;
+
+impl TypedStateMachine for UnitRequests {
+    type Request = ();
+    type Reply = ();
+    type Query = ();
+    type Answer = ();
+
+    fn apply_request(&mut self, _context: &ApplyContext, (): ()) {}
+
+    fn answer_query(&self, (): ()) {}
+}
 
 /// Replies with a value that differs between replicas.
 struct LocalValue(u8);
@@ -32,7 +50,7 @@ impl StateMachine for LocalValue {
 }
 
 #[tokio::test]
-async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
+async fn events_are_logged_and_repeated_ones_are_limited() {
     let directory = create_directory();
     let path = directory.path().join("log.txt");
     tracing_subscriber::fmt()
@@ -66,4 +84,15 @@ async fn checkpoints_and_transfers_are_logged_and_a_divergence_only_once() {
     for message in ["began a state transfer", "saved a checkpoint"] {
         wait_until(message, || count_lines(&[message, "replica=2"]) > 0).await;
     }
+
+    // A new binary replays five requests of another type, and logs the first, second and fourth.
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    for request in ["", "a", "b", "c", "d", "e"] {
+        client.submit(request).await.unwrap();
+    }
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas_with(|_| UnitRequests).unwrap();
+    client.submit("").await.unwrap();
+    assert_eq!(count_lines(&["WARN", "not a value of the Request type"]), 3);
 }

@@ -159,6 +159,13 @@ fn conformance_check_names_the_rule_that_each_fault_violates() {
 }
 
 #[test]
+fn debug_form_of_a_conformance_error_states_the_rule() {
+    let create_histogram = || Histogram::new(Fault::SerializesHashMap);
+    let error = check_conformance(1, create_histogram, HistogramWorkload::default()).unwrap_err();
+    assert!(format!("{error:?}").contains("the order of a HashMap"), "{error:?}");
+}
+
+#[test]
 fn simulator_accepts_a_correct_application() {
     let create_histogram = || Histogram::new(Fault::None);
     let request_count = simulate_application(0..30, create_histogram, HistogramWorkload::default);
@@ -170,7 +177,7 @@ fn simulator_catches_faults_of_the_state_machine() {
     for (fault, expected) in [
         (Fault::ReadsClock, "replicas reply"),
         (Fault::AppliesPreview, "replicas reply"),
-        (Fault::SerializesHashMap, "different checkpoints"),
+        (Fault::SerializesHashMap, "different checkpoints; look for a HashMap"),
         (Fault::OmitsTotalFromCheckpoint, "do not add up"),
         (Fault::MergesOnRestore, "do not add up"),
     ] {

@@ -21,6 +21,7 @@ use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
 pub use self::tuning::{NetworkConfig, StorageConfig};
+use crate::CONFIG_FILE_NAME;
 use crate::files::replace_file;
 
 /// The directory of the default certificate paths.
@@ -116,9 +117,10 @@ pub enum ConfigError {
 }
 
 impl Config {
-    /// Reads and validates the TOML file at `path`.
+    /// Reads and validates the TOML file at `path`, or `cluster.toml` in the directory `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
+        let path = &if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
         let bytes = fs::read(path).map_err(create_io_error("read", path))?;
         let directory = get_parent_directory(path).map_err(create_io_error("read", path))?;
         Self::parse(&bytes, &directory)

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::typed::is_invalid_input_reply;
+use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
 use vsrlog_transport::{PendingSends, ReplicaTransport, can_busy_poll};
 
@@ -18,6 +19,7 @@ use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
 use super::local_clients::LocalClients;
+use super::monitor::log_invalid_request;
 use super::protocol_host::Event;
 
 /// After a preview, the thread polls this long for the commit. Sleeping would cost a wake-up, and the
@@ -49,12 +51,19 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
+    replica: ReplicaId,
+    invalid_request_count: u64,
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let call = || self.inner.apply(context, request);
-        self.tracker.track_call("StateMachine::apply", Some(context.op), call)
+        let reply = self.tracker.track_call("StateMachine::apply", Some(context.op), call);
+        if is_invalid_input_reply(&reply) {
+            self.invalid_request_count += 1;
+            log_invalid_request(self.replica, context.op, self.invalid_request_count);
+        }
+        reply
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
@@ -117,7 +126,12 @@ pub(super) fn run_executor(
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
+    let state_machine = TrackedStateMachine {
+        inner: state_machine,
+        tracker: &tracker,
+        replica: lifecycle.replica,
+        invalid_request_count: 0,
+    };
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));

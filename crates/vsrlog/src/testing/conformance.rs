@@ -62,7 +62,7 @@ pub enum Rule {
 }
 
 /// The first violation that [`check_conformance`] found.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{rule}: at op {op} of seed {seed}, {observation}")]
 #[non_exhaustive]
 pub struct ConformanceError {
@@ -74,6 +74,13 @@ pub struct ConformanceError {
     pub op: OpNumber,
     /// The differing results, the error or the panic message.
     pub observation: String,
+}
+
+/// The same as `Display`, because a test prints this form after `?` or `unwrap`.
+impl fmt::Debug for ConformanceError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
 }
 
 /// Runs 1,000 requests of `workload`, with queries and about 20 checkpoints, under every [`Rule`].

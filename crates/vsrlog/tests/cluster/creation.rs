@@ -17,6 +17,7 @@ fn created_cluster_has_its_own_id_and_private_keys() {
     let path = directory.path().join("missing/parent");
     let config = create_cluster(&path, &create_locations()).unwrap();
     assert_eq!(Config::load(path.join(CONFIG_FILE_NAME)).unwrap(), config);
+    assert_eq!(Config::load(&path).unwrap(), config);
     for key in
         [&config.client_key, &config.replicas[2].key, &path.join("certificates/authority.key")]
     {
