@@ -23,7 +23,7 @@ use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter};
 use self::history::IdHistory;
 pub(crate) use self::history::{WINDOW_MS, get_id_slice};
-use crate::table::IdHasher;
+use crate::table::{IdHasher, Prefaulter};
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// Covers the retries of 40 seconds at 150,000 transfers/s.
@@ -75,6 +75,7 @@ pub struct Ledger {
     counters: Counters,
     capture_mark: CaptureMark,
     total_writer: Arc<Mutex<TotalWriter>>,
+    posting_prefaulter: Prefaulter,
     batch: TransferBatch,
     /// The op of `batch`, from its reply until `finish_request`.
     unrecorded_op: Option<OpNumber>,
@@ -99,6 +100,7 @@ impl Ledger {
             )
         };
         batch::start_threads();
+        let total_writer = TotalWriter::new().map_err(add_context)?;
         Ok(Self {
             limits,
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
@@ -107,7 +109,8 @@ impl Ledger {
             history: IdHistory::new(limits.id_budget).map_err(add_context)?,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
-            total_writer: Arc::new(TotalWriter::new().map_err(add_context)?.into()),
+            posting_prefaulter: total_writer.clone_prefaulter(),
+            total_writer: Arc::new(total_writer.into()),
             batch: TransferBatch::default(),
             unrecorded_op: None,
             previewed_batch: TransferBatch::default(),
@@ -130,9 +133,7 @@ impl Ledger {
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
         let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
         self.history.reserve_memory(scale_count(cache_size + 2 * CHECKPOINT_RECORD_COUNT));
-        if let Ok(mut total_writer) = self.total_writer.try_lock() {
-            total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));
-        }
+        self.posting_prefaulter.commit_rows(2 * scale_count(CHECKPOINT_RECORD_COUNT));
     }
 
     fn assert_finished(&self) {
@@ -190,8 +191,6 @@ impl StateMachine for Ledger {
 
     fn finish_checkpoint(&mut self) {
         self.history.evict_segments(self.id_cache_size);
-        // The total writer was busy if accounts were created meanwhile.
-        self.reserve_working_memory();
     }
 
     fn finish_request(&mut self) {

@@ -15,7 +15,7 @@ use super::{build_format_error, load_slices};
 use crate::ledger::accounts::Totals;
 use crate::ledger::history::RecordPage;
 use crate::results::TransferResult;
-use crate::table::{Column, prefetch};
+use crate::table::{Column, Prefaulter, prefetch};
 
 const GROUP_ACCOUNTS: usize = 1 << 18;
 const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
