@@ -2,8 +2,9 @@
 //! `docs/model-check.md` has the commands for larger bounds.
 
 use vsrlog_sim::model::{
-    COMMITS_SURVIVE, Detail, Event, InvalidModelOptions, ModelOptions, READS_ARE_CURRENT, Report,
-    Rule, VIEW_STARTS_ONCE, check_exhaustively, check_random_walks,
+    COMMITS_SURVIVE, Detail, EpochOptions, EpochRule, Event, InvalidModelOptions, ModelOptions,
+    READS_ARE_CURRENT, Report, Rule, VIEW_STARTS_ONCE, VIEWS_START_IN_ORDER, check_epochs,
+    check_exhaustively, check_random_walks,
 };
 
 const STEPWISE_EVENTS: [Event; 2] = [Event::CountedVoteOfEarlierBoot, Event::SelectedAgain];
@@ -173,4 +174,37 @@ fn invalid_options_are_refused() {
         get_error(create_options(Detail::Real, [3, 1, 0], None)),
         InvalidModelOptions::UnsupportedByRealReplicas("unlimited faults")
     );
+}
+
+fn run_epoch_check(voters: &str, max_view: u8, removed_rule: Option<EpochRule>) -> Report {
+    let voter_sets = voters.split(',').map(|names| names.parse().unwrap()).collect();
+    let options = EpochOptions { voter_sets, max_view, max_request_count: 0, removed_rule };
+    let report = check_epochs(&options, 1, None);
+    println!("{voters} without {removed_rule:?}: {report}");
+    report
+}
+
+#[test]
+fn membership_changes_are_safe_with_unlimited_faults() {
+    for (voters, max_view) in [("ABC,ABD", 2), ("ABC,CDE,CDE", 2), ("A,ABC,C", 3)] {
+        assert!(run_epoch_check(voters, max_view, None).is_complete, "{voters}");
+    }
+}
+
+#[test]
+fn every_rule_of_a_membership_change_is_necessary() {
+    for (rule, expected_property) in [
+        (EpochRule::PreviousQuorum, COMMITS_SURVIVE),
+        (EpochRule::NewQuorum, COMMITS_SURVIVE),
+        (EpochRule::LargerPreviousQuorum, COMMITS_SURVIVE),
+        (EpochRule::HeadInEpoch, COMMITS_SURVIVE),
+        (EpochRule::HigherView, VIEWS_START_IN_ORDER),
+        (EpochRule::CommittedReconfigure, COMMITS_SURVIVE),
+        (EpochRule::VotersAcknowledge, COMMITS_SURVIVE),
+        (EpochRule::VotersAnswerProbes, VIEWS_START_IN_ORDER),
+        (EpochRule::RollbackLimit, VIEWS_START_IN_ORDER),
+    ] {
+        let counterexample = run_epoch_check("ABC,CDE,CDE", 2, Some(rule)).counterexample;
+        assert_eq!(counterexample.map(|it| it.property), Some(expected_property), "{rule:?}");
+    }
 }

@@ -5,10 +5,12 @@
 //! does, and takes its quorums from the real [`Membership`]. A step is one choice of the scheduler
 //! (`step`, `view_change`, `faults`), followed by everything that needs no choice (`eager`).
 //! `coarse` abstracts further for larger bounds, and `real` runs real replicas for the smallest.
+//! `epochs` is a separate model of membership changes.
 
 mod coarse;
 mod coverage;
 mod eager;
+mod epochs;
 mod faults;
 mod options;
 mod properties;
@@ -20,6 +22,7 @@ mod tree;
 mod view_change;
 
 pub use coverage::Event;
+pub use epochs::{EpochOptions, EpochRule, VIEWS_START_IN_ORDER, VoterSet, check_epochs};
 pub use options::{Detail, InvalidModelOptions, ModelOptions, Rule};
 pub use properties::{COMMITS_SURVIVE, ONE_ORDER, READS_ARE_CURRENT, VIEW_STARTS_ONCE};
 pub use search::{Counterexample, Report, check_exhaustively, check_random_walks};

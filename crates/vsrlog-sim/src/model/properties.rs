@@ -4,7 +4,7 @@ use stateright::Property;
 
 use super::ProtocolModel;
 use super::state::{State, iter_mask};
-use super::tree::Viewstamp;
+use super::tree::{LogTree, Viewstamp};
 use super::view_change::create_vote;
 
 /// No view has started twice, so a viewstamp identifies one entry.
@@ -20,8 +20,8 @@ pub(super) fn list_properties() -> Vec<Property<ProtocolModel>> {
     vec![
         Property::always(VIEW_STARTS_ONCE, |_, state: &State| !state.has_view_started_twice),
         Property::always(ONE_ORDER, |_, state| has_one_order(state)),
-        Property::always(COMMITS_SURVIVE, |model, state| {
-            do_later_views_hold_commits(state) && would_next_view_hold_commits(model, state)
+        Property::always(COMMITS_SURVIVE, |model, state: &State| {
+            do_later_views_hold_commits(&state.tree) && would_next_view_hold_commits(model, state)
         }),
         Property::always(READS_ARE_CURRENT, are_reads_current),
     ]
@@ -32,7 +32,7 @@ fn has_one_order(State { tree, .. }: &State) -> bool {
     tree.iter_commits().all(|(_, entry)| tree.contains(last_entry.unwrap_or_default(), entry))
 }
 
-fn do_later_views_hold_commits(State { tree, .. }: &State) -> bool {
+pub(super) fn do_later_views_hold_commits(tree: &LogTree) -> bool {
     tree.iter_commits().all(|(commit_view, entry)| {
         (tree.iter_started_views().filter(|&view| view > commit_view))
             .all(|view| tree.contains(tree[view].parent, entry))

@@ -99,7 +99,7 @@ pub fn check_exhaustively(
     Ok(search_states(ProtocolModel::new(options)?, thread_count, timeout, list_unreached_events))
 }
 
-fn search_states<M>(
+pub(super) fn search_states<M>(
     model: M,
     thread_count: usize,
     timeout: Option<Duration>,

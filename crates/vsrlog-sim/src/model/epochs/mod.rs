@@ -1,0 +1,199 @@
+//! A model of membership changes under erased and rolled-back disks (see `docs/membership.md`).
+//!
+//! It builds on what the model of one epoch shows, and gives replicas more freedom than they have:
+//!
+//! - A view change is one step, at the moment that its confirmation proves. A view that does not start
+//!   only removes choices, so started views are numbered without gaps.
+//! - The primary is no particular replica. It assigns requests and answers probes for ever.
+//! - Any committed entry of an epoch may be its `Reconfigure` entry, and the epoch goes on after it.
+//! - Every replica is a member of every epoch. A removed one is a standby that takes no more steps.
+
+mod options;
+mod state;
+mod step;
+
+use std::time::Duration;
+
+pub use options::{EpochOptions, EpochRule, VoterSet};
+use stateright::{Model, Property};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::Epoch;
+use zerocopy::IntoBytes;
+
+use self::state::{ReplicaState, Standing, State};
+use self::step::{Step, get_rank};
+use super::properties::{COMMITS_SURVIVE, READS_ARE_CURRENT, do_later_views_hold_commits};
+use super::search::{Report, search_states};
+use super::state::{ReplicaMask, iter_mask};
+
+/// No quorum could start a view in an earlier epoch than a started one, or with a number up to its.
+pub const VIEWS_START_IN_ORDER: &str = "views start in order";
+
+/// Visits every state within the bounds of `options`, or as many as `timeout` allows.
+pub fn check_epochs(
+    options: &EpochOptions,
+    thread_count: usize,
+    timeout: Option<Duration>,
+) -> Report {
+    search_states(EpochModel::new(options), thread_count, timeout, |_| Vec::new())
+}
+
+#[derive(Debug)]
+struct EpochModel {
+    options: EpochOptions,
+    /// The quorum sizes of each epoch. One zone gives the smallest ones.
+    quorums: Vec<Membership>,
+    replica_count: usize,
+    /// Pairs of neighboring replicas that vote in the same epochs, by the higher index.
+    interchangeable_indexes: Vec<usize>,
+}
+
+impl EpochModel {
+    fn new(options: &EpochOptions) -> Self {
+        let masks = || options.voter_sets.iter().map(|voters| voters.0);
+        let create_membership = |mask: ReplicaMask| {
+            Membership::new(Epoch(0), vec![0; mask.count_ones() as usize]).expect("1 to 9 voters")
+        };
+        let replica_count = masks().flat_map(iter_mask).max().map_or(0, |index| index + 1);
+        let is_like_previous =
+            |&index: &usize| masks().all(|mask| (mask ^ mask << 1) >> index & 1 == 0);
+        Self {
+            options: options.clone(),
+            quorums: masks().map(create_membership).collect(),
+            replica_count,
+            interchangeable_indexes: (1..replica_count).filter(is_like_previous).collect(),
+        }
+    }
+
+    fn has_rule(&self, rule: EpochRule) -> bool {
+        self.options.removed_rule != Some(rule)
+    }
+
+    fn get_voters(&self, epoch: u8) -> ReplicaMask {
+        self.options.voter_sets[usize::from(epoch)].0
+    }
+
+    /// Returns the voters of `epoch`, or all replicas if `rule` is removed.
+    fn get_counted_replicas(&self, epoch: u8, rule: EpochRule) -> ReplicaMask {
+        if self.has_rule(rule) { self.get_voters(epoch) } else { ReplicaMask::MAX }
+    }
+
+    fn get_quorums(&self, epoch: u8) -> &Membership {
+        &self.quorums[usize::from(epoch)]
+    }
+
+    /// Returns the highest epoch that a replica can have entered.
+    fn find_last_epoch(&self, state: &State) -> u8 {
+        let defines_epoch = |&view: &u8| {
+            state.tree[view].commit_op != 0 || !self.has_rule(EpochRule::CommittedReconfigure)
+        };
+        let view = state.tree.iter_started_views().filter(defines_epoch).last();
+        view.map_or(0, |view| state.epochs[view] + 1).min(self.quorums.len() as u8 - 1)
+    }
+
+    /// The joint quorum. One more vote never undoes it.
+    fn is_vote_quorum(&self, state: &State, epoch: u8, votes: ReplicaMask) -> bool {
+        let unverified = state.select_replicas(|replica| replica.standing == Standing::RolledBack);
+        let is_quorum_of = |epoch: u8, rollback_tolerance: usize| {
+            let votes = votes & self.get_voters(epoch);
+            let unverified_count = (votes & unverified).count_ones() as usize;
+            votes.count_ones() as usize
+                >= self.get_quorums(epoch).get_vote_quorum(unverified_count, rollback_tolerance)
+        };
+        let has_head_in_epoch = match self.has_rule(EpochRule::HeadInEpoch) {
+            true => state.select_replicas(|it| state.get_epoch(it.log.view) == epoch) & votes != 0,
+            false => state.get_epoch(state.get_last_view()) == epoch,
+        };
+        if epoch == 0 || has_head_in_epoch || !self.has_rule(EpochRule::PreviousQuorum) {
+            return is_quorum_of(epoch, 1);
+        }
+        (is_quorum_of(epoch, 1) || !self.has_rule(EpochRule::NewQuorum))
+            && is_quorum_of(epoch - 1, self.has_rule(EpochRule::LargerPreviousQuorum).into())
+    }
+
+    /// Sorts each run of interchangeable replicas, which renames the state.
+    fn sort_replicas(&self, state: &mut State) {
+        let is_unsorted = |replicas: &[ReplicaState], index: usize| {
+            replicas[index - 1].as_bytes() > replicas[index].as_bytes()
+        };
+        let indexes = || self.interchangeable_indexes.iter().copied();
+        while let Some(index) = indexes().find(|&index| is_unsorted(&state.replicas, index)) {
+            state.replicas.swap(index - 1, index);
+            state.names.swap(index - 1, index);
+        }
+    }
+
+    fn has_quorum_among(
+        &self,
+        state: &State,
+        epoch: u8,
+        predicate: impl Fn(&ReplicaState) -> bool,
+    ) -> bool {
+        let may_vote = |replica: &ReplicaState| {
+            replica.standing != Standing::Empty && state.get_epoch(replica.view) <= epoch
+        };
+        self.is_vote_quorum(state, epoch, state.select_replicas(|it| may_vote(it) && predicate(it)))
+    }
+
+    fn do_views_start_in_order(&self, state: &State) -> bool {
+        let last_view = state.get_last_view();
+        (0..=self.find_last_epoch(state)).all(|epoch| {
+            !self.has_quorum_among(state, epoch, |replica| {
+                let keeps_view =
+                    !self.has_rule(EpochRule::HigherView) && state.get_epoch(replica.view) < epoch;
+                epoch < state.get_epoch(last_view) || replica.view < last_view || keeps_view
+            })
+        })
+    }
+
+    /// Checks the selection of one more view, without exploring it.
+    fn would_next_view_hold_commits(&self, state: &State) -> bool {
+        let tree = &state.tree;
+        let mut epochs = state.get_epoch(state.get_last_view())..=self.find_last_epoch(state);
+        epochs.all(|epoch| {
+            state.replicas.iter().all(|&ReplicaState { log, .. }| {
+                tree.iter_commits().all(|(_, entry)| tree.contains(log, entry))
+                    || !self.has_quorum_among(state, epoch, |it| get_rank(it.log) <= get_rank(log))
+            })
+        })
+    }
+
+    fn are_reads_current(&self, state: &State) -> bool {
+        let commit_view = state.tree.iter_commits().last().map_or(0, |(view, _)| view);
+        (1..commit_view).all(|view| {
+            let epoch = state.epochs[view];
+            let voters = state.select_replicas(|it| it.can_serve(view)) & self.get_voters(epoch);
+            (voters.count_ones() as usize) < self.get_quorums(epoch).get_replication_quorum()
+        })
+    }
+}
+
+impl Model for EpochModel {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let replicas = vec![ReplicaState::default(); self.replica_count];
+        let (tree, epochs) = Default::default();
+        vec![State { replicas, tree, epochs, names: *b"ABCDEFGHI" }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        Some(self.apply_step(state, step))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(COMMITS_SURVIVE, |model: &Self, state: &State| {
+                do_later_views_hold_commits(&state.tree)
+                    && model.would_next_view_hold_commits(state)
+            }),
+            Property::always(VIEWS_START_IN_ORDER, Self::do_views_start_in_order),
+            Property::always(READS_ARE_CURRENT, Self::are_reads_current),
+        ]
+    }
+}

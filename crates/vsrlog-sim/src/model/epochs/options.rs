@@ -1,0 +1,64 @@
+//! The bounds of a check of epochs, and the rule that it removes.
+
+use std::str::FromStr;
+
+use clap::{Args, ValueEnum};
+
+use crate::model::state::{MAX_VIEW, ReplicaMask};
+
+/// A safety rule of a membership change. Each description says what happens without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum EpochRule {
+    /// The first view of an epoch needs only the new voters.
+    PreviousQuorum,
+    /// The first view of an epoch needs only the previous voters.
+    NewQuorum,
+    /// The quorum of the previous voters does not grow with its unverified voters.
+    LargerPreviousQuorum,
+    /// The previous voters are not needed once any view of the epoch has started, whoever holds it.
+    HeadInEpoch,
+    /// A replica that enters an epoch may vote in the view number that it already has.
+    HigherView,
+    /// An epoch can be entered before its `Reconfigure` entry has committed.
+    CommittedReconfigure,
+    /// Acknowledgements of standbys count.
+    VotersAcknowledge,
+    /// Answers of standbys count for recovery.
+    VotersAnswerProbes,
+    /// Not a rule but an assumption: two disks may be rolled back at the same time.
+    RollbackLimit,
+}
+
+/// The voters of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VoterSet(pub(super) ReplicaMask);
+
+impl FromStr for VoterSet {
+    type Err = String;
+
+    fn from_str(names: &str) -> Result<Self, String> {
+        if names.is_empty() || !names.bytes().all(|name| (b'A'..=b'I').contains(&name)) {
+            return Err(format!("the voters are {names:?}, expected letters from A to I"));
+        }
+        Ok(Self(names.bytes().fold(0, |mask, name| mask | 1 << (name - b'A'))))
+    }
+}
+
+/// What one check of epochs explores. Faults are unlimited.
+#[derive(Args, Clone, Debug, PartialEq, Eq)]
+pub struct EpochOptions {
+    /// The voters of each epoch, such as `ABC,ABD`. The other replicas are standbys.
+    #[arg(long = "voters", required = true, value_delimiter = ',')]
+    pub voter_sets: Vec<VoterSet>,
+    /// The number of views that may start, in all epochs together. One more is checked.
+    #[arg(long = "views", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_VIEW)))]
+    pub max_view: u8,
+    /// The number of requests in all views together, in addition to the `ViewStart` entries.
+    #[arg(long = "requests", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=16))]
+    pub max_request_count: u8,
+    /// Remove this rule from the model.
+    #[arg(long = "without")]
+    pub removed_rule: Option<EpochRule>,
+}

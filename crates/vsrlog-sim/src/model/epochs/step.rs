@@ -1,0 +1,184 @@
+//! The steps of the model of epochs.
+
+use super::EpochModel;
+use super::options::EpochRule;
+use super::state::{ReplicaState, Standing, State};
+use crate::model::search::DescribeStep;
+use crate::model::state::{ReplicaMask, iter_mask};
+use crate::model::tree::{ViewLog, Viewstamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    /// The confirmed `voters` start the next view, in `epoch`.
+    StartView {
+        epoch: u8,
+        voters: ReplicaMask,
+    },
+    AssignRequest {
+        view: u8,
+    },
+    /// The replica syncs `log`, a prefix of the log of `view`.
+    SyncLog {
+        index: usize,
+        view: u8,
+        log: Viewstamp,
+    },
+    /// The replica restarts with nothing on its disk. A rolled-back one can then sync any log in any
+    /// epoch, which covers every old copy.
+    LoseDisk {
+        index: usize,
+        standing: Standing,
+    },
+}
+
+impl DescribeStep for EpochModel {
+    fn describe_step(&self, before: &State, step: Step, after: &State) -> String {
+        let get_name = |index: usize| char::from(before.names[index]);
+        let description = match step {
+            Step::StartView { epoch, voters } => {
+                let names: String = iter_mask(voters).map(get_name).collect();
+                format!("{names} start view {} in epoch {epoch}", after.get_last_view())
+            }
+            Step::AssignRequest { view } => format!("view {view} assigns a request"),
+            Step::SyncLog { index, view, log } => {
+                format!("{} syncs log {log} in view {view}", get_name(index))
+            }
+            Step::LoseDisk { index, standing: Standing::Empty } => {
+                format!("{} is erased", get_name(index))
+            }
+            Step::LoseDisk { index, .. } => format!("{} is rolled back", get_name(index)),
+        };
+        format!("{description:<36} {after}")
+    }
+}
+
+impl EpochModel {
+    pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_view_starts(state, steps);
+        if state.tree.count_requests() < self.options.max_request_count {
+            steps.extend(state.tree.iter_commits().map(|(view, _)| Step::AssignRequest { view }));
+        }
+        for index in 0..state.replicas.len() {
+            list_syncs(state, index, steps);
+            steps.push(Step::LoseDisk { index, standing: Standing::Empty });
+            if self.can_roll_back(state, index) {
+                steps.push(Step::LoseDisk { index, standing: Standing::RolledBack });
+            }
+        }
+    }
+
+    /// A view in an earlier epoch, or with a lower number, violates a property before it starts.
+    fn list_view_starts(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.get_last_view() == self.options.max_view {
+            return;
+        }
+        let available = state.select_replicas(|replica| replica.standing != Standing::Empty);
+        for epoch in state.get_epoch(state.get_last_view())..=self.find_last_epoch(state) {
+            let electorate = self.get_voters(epoch) | self.get_voters(epoch.saturating_sub(1));
+            let quorums = (1..=electorate).filter(|&voters| {
+                voters & !(available & electorate) == 0 && self.is_vote_quorum(state, epoch, voters)
+            });
+            steps.extend(quorums.map(|voters| Step::StartView { epoch, voters }));
+        }
+    }
+
+    /// A replica that was ever the only voter has no other copy to catch up from.
+    fn can_roll_back(&self, state: &State, index: usize) -> bool {
+        let others = state.select_replicas(|other| other.standing == Standing::RolledBack);
+        let max_count = 1 + u32::from(!self.has_rule(EpochRule::RollbackLimit));
+        (others & !(1 << index)).count_ones() < max_count
+            && (0..=self.find_last_epoch(state)).all(|epoch| self.get_voters(epoch) != 1 << index)
+    }
+
+    pub(super) fn apply_step(&self, state: &State, step: Step) -> State {
+        let mut state = state.clone();
+        match step {
+            Step::StartView { epoch, voters } => {
+                let view = state.get_last_view() + 1;
+                let logs = iter_mask(voters).map(|index| state.replicas[index].log);
+                let parent = logs.max_by_key(|&log| get_rank(log)).expect("a quorum has a vote");
+                state.tree[view] = ViewLog { parent, head_op: parent.op + 1, commit_op: 0 };
+                state.epochs[view] = epoch;
+                iter_mask(voters).for_each(|index| state.replicas[index].view = view);
+            }
+            Step::AssignRequest { view } => state.tree[view].head_op += 1,
+            Step::SyncLog { index, view, log } => self.sync_log(&mut state, index, view, log),
+            Step::LoseDisk { index, standing } => {
+                let recovery_log = self.find_recovery_log(&state, index);
+                let replica = &mut state.replicas[index];
+                let (view, log) = Default::default();
+                *replica = ReplicaState { view, log, standing, recovery_log, ..*replica };
+            }
+        }
+        self.sort_replicas(&mut state);
+        state
+    }
+
+    /// Returns the head of the lowest view whose recovery quorum could answer a probe of `index`
+    /// from now on. Answers are never worth more later, because views and heads only rise. The last
+    /// view, and every future one, is granted without answers; that includes being listed in
+    /// `StartView`.
+    fn find_recovery_log(&self, state: &State, index: usize) -> Viewstamp {
+        let can_answer = |&view: &u8| {
+            let epoch = state.epochs[view];
+            let responders = state.select_replicas(|replica| replica.can_serve(view))
+                & self.get_counted_replicas(epoch, EpochRule::VotersAnswerProbes)
+                & !(1 << index);
+            view == state.get_last_view()
+                || responders.count_ones() as usize >= self.get_quorums(epoch).get_recovery_quorum()
+        };
+        let view = state.tree.iter_started_views().find(can_answer);
+        view.map_or_else(Viewstamp::default, |view| state.tree.get_head(view))
+    }
+
+    fn sync_log(&self, state: &mut State, index: usize, view: u8, log: Viewstamp) {
+        let replica = &mut state.replicas[index];
+        (replica.view, replica.log) = (view, log);
+        if is_verified_by(replica, view, log) {
+            (replica.standing, replica.recovery_log) = Default::default();
+        }
+        let epoch = state.epochs[view];
+        let is_counted =
+            self.get_counted_replicas(epoch, EpochRule::VotersAcknowledge) >> index & 1;
+        if replica.standing != Standing::Verified || log.view != view || is_counted == 0 {
+            return;
+        }
+        replica.acknowledged_ops[view] = replica.acknowledged_ops[view].max(log.op);
+        let holders = state.select_replicas(|replica| replica.acknowledged_ops[view] >= log.op);
+        let quorum = self.get_quorums(epoch).get_replication_quorum();
+        let commit_op = &mut state.tree[view].commit_op;
+        if holders.count_ones() as usize >= quorum {
+            *commit_op = log.op.max(*commit_op);
+        }
+        for replica in &mut state.replicas {
+            if replica.acknowledged_ops[view] <= *commit_op {
+                replica.acknowledged_ops[view] = 0;
+            }
+        }
+    }
+}
+
+pub(super) fn get_rank(log: Viewstamp) -> (u8, u8) {
+    (log.view, log.op)
+}
+
+fn is_verified_by(replica: &ReplicaState, view: u8, log: Viewstamp) -> bool {
+    log.view == view && get_rank(log) >= get_rank(replica.recovery_log)
+}
+
+/// A replica may follow any started view from its own on, and may stop after any entry, or after the
+/// truncation of a divergent suffix.
+fn list_syncs(state: &State, index: usize, steps: &mut Vec<Step>) {
+    let (replica, tree) = (&state.replicas[index], &state.tree);
+    for view in tree.iter_started_views().filter(|&view| view >= replica.view) {
+        let target = tree.get_head(view);
+        let matched_op = tree.find_matched_op(replica.log, target);
+        for op in matched_op + u8::from(matched_op == replica.log.op)..=target.op {
+            let log = tree.get_prefix(target, op);
+            // The log of an empty replica has no effect until it completes the recovery.
+            if replica.standing != Standing::Empty || is_verified_by(replica, view, log) {
+                steps.push(Step::SyncLog { index, view, log });
+            }
+        }
+    }
+}
