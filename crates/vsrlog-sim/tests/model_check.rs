@@ -201,7 +201,7 @@ fn every_rule_of_a_membership_change_is_necessary() {
         (EpochRule::HigherView, VIEWS_START_IN_ORDER),
         (EpochRule::CommittedReconfigure, COMMITS_SURVIVE),
         (EpochRule::VotersAcknowledge, COMMITS_SURVIVE),
-        (EpochRule::VotersAnswerProbes, VIEWS_START_IN_ORDER),
+        (EpochRule::VotersAnswerProbes, READS_ARE_CURRENT),
         (EpochRule::RollbackLimit, VIEWS_START_IN_ORDER),
     ] {
         let counterexample = run_epoch_check("ABC,CDE,CDE", 2, Some(rule)).counterexample;
