@@ -22,6 +22,14 @@ pub struct ProtocolConfig {
     pub lag_timeout_ms: u64,
     /// The shortest time for which a working primary stays before it yields to a better one.
     pub handover_interval_ms: u64,
+    /// The silence after which the primary demotes a voter to a standby, or 0 for never.
+    ///
+    /// With 10,000, six voters survive the loss of a zone and then of one more replica. It is off by
+    /// default because the four that remain must all return after a power loss. Turn it on where
+    /// long outages of a zone are the greater risk (see `journal/automatic-demotion.md`).
+    pub demotion_timeout_ms: u64,
+    /// How long a demoted voter must stay reachable and current before the primary promotes it.
+    pub promotion_delay_ms: u64,
     /// The idle time after which a session expires.
     pub session_timeout_ms: u64,
     /// The largest distance of an entry's timestamp from the median clock of the replicas.
@@ -75,6 +83,8 @@ impl Default for ProtocolConfig {
             suspicion_timeout_ms: 60,
             lag_timeout_ms: 400,
             handover_interval_ms: 1_000,
+            demotion_timeout_ms: 0,
+            promotion_delay_ms: 10_000,
             session_timeout_ms: 300_000,
             max_clock_offset_ms: 500,
             rollback_tolerance: 1,
@@ -126,9 +136,11 @@ impl ProtocolConfig {
             suspicion_timeout_ms: 2 * self.heartbeat_interval_ms, ONE_DAY_MS;
             lag_timeout_ms: 1, ONE_DAY_MS;
             handover_interval_ms: 1, ONE_DAY_MS;
+            demotion_timeout_ms: 0, 365 * ONE_DAY_MS;
+            promotion_delay_ms: 1, ONE_DAY_MS;
             session_timeout_ms: 1, 365 * ONE_DAY_MS;
             max_clock_offset_ms: 0, ONE_DAY_MS;
-            rollback_tolerance: 0, crate::quorum::MAX_REPLICA_COUNT;
+            rollback_tolerance: 0, crate::quorum::MAX_VOTER_COUNT;
             max_request_bytes: 1, MAX_PAYLOAD_SIZE;
             large_request_bytes: 1, u32::MAX;
             max_sessions: 1, u32::MAX;

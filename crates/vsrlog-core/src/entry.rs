@@ -70,6 +70,8 @@ pub enum EntryKind {
     Expire = 4,
     /// Makes every replica take a checkpoint. It has no body.
     Checkpoint = 5,
+    /// Defines the next epoch. The body is its [`Membership`](crate::quorum::Membership).
+    Reconfigure = 6,
 }
 
 /// The header of a log entry.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{ReplicaId, View};
+use crate::quorum::{InvalidMembership, Member};
+use crate::types::{Epoch, ReplicaId, View};
 
 /// A command for one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,43 @@ pub enum OperatorCommand {
         /// The new primary, or `None` for the best backup.
         successor: Option<ReplicaId>,
     },
+    /// Asks the primary to start the next epoch.
+    ChangeMembership(MembershipChange),
+}
+
+/// The members of the next epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipChange {
+    /// The epoch to end, so that neither a repetition nor a concurrent change has an effect.
+    pub epoch: Epoch,
+    /// All voters and standbys. A new member is a standby, and only a standby can be left out.
+    pub members: Vec<Member>,
+    /// Whether the voters of one zone may become a majority, so that the cluster stops without it.
+    pub allows_zone_majority: bool,
+}
+
+/// Why the primary refuses a [`MembershipChange`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum ChangeRefusal {
+    #[error(transparent)]
+    Invalid(#[from] InvalidMembership),
+    #[error("the change is for epoch {expected}, and the cluster is in epoch {actual}")]
+    WrongEpoch { expected: Epoch, actual: Epoch },
+    #[error("the primary is starting its view, has a full log or is making another change")]
+    Busy,
+    #[error("replica {replica} is a member with another zone or address; replace it instead")]
+    MovedMember { replica: ReplicaId },
+    #[error("replica {replica} cannot vote until it is a reachable standby that has caught up")]
+    NotReady { replica: ReplicaId },
+    #[error(
+        "the change needs {required_count} of the voters {:?}, and {live_count} are reachable and \
+         verified", voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
+    )]
+    NoLiveQuorum { voters: Vec<ReplicaId>, live_count: usize, required_count: usize },
+    #[error("one zone would hold a majority of the voters, so its loss would stop the cluster")]
+    ZoneMajority,
 }
 
 /// The result of an accepted [`OperatorCommand`].
@@ -26,6 +64,8 @@ pub enum OperatorReply {
         /// The replica that received the offer.
         successor: ReplicaId,
     },
+    /// The primary appends the change. It takes effect if that entry commits.
+    ChangeMembership,
 }
 
 /// Why a replica refuses an [`OperatorCommand`].
@@ -46,6 +86,8 @@ pub enum OperatorError {
          that a view change needs"
     )]
     UnsuitableSuccessor { replica: ReplicaId },
+    #[error("the membership change is refused: {0}")]
+    ChangeRefused(#[from] ChangeRefusal),
 }
 
 /// The answer to an [`OperatorCommand`].

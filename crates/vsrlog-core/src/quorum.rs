@@ -1,95 +1,285 @@
 //! Membership and quorum arithmetic. Every quorum size of the protocol is computed here.
 
-use crate::types::{Epoch, ReplicaId, View};
+use std::sync::Arc;
 
-/// The largest number of voting replicas.
-pub const MAX_REPLICA_COUNT: usize = 9;
+use serde::{Deserialize, Serialize};
 
-/// The number of replicas is outside 1 to [`MAX_REPLICA_COUNT`].
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a cluster has 1 to {MAX_REPLICA_COUNT} replicas, but {0} are configured")]
-pub struct InvalidReplicaCount(pub usize);
+use crate::message::Standing;
+use crate::types::{Epoch, ReplicaId, ReplicaSet, View};
 
-/// The replicas of one epoch and their zones.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Membership {
-    epoch: Epoch,
-    zones: Vec<u8>,
+/// The largest number of members. Their ids are below it.
+pub const MAX_REPLICA_COUNT: usize = 15;
+/// The largest number of voters.
+pub const MAX_VOTER_COUNT: usize = 9;
+/// The largest size of a member's address in bytes: a DNS name and a port.
+pub const MAX_ADDRESS_SIZE: usize = 260;
+/// The state machine version that is active in a new cluster.
+pub const INITIAL_VERSION: u32 = 1;
+
+/// Why members are not a valid [`Membership`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum InvalidMembership {
+    #[error("a cluster has 1 to {MAX_VOTER_COUNT} voters, not {0}")]
+    VoterCount(usize),
+    #[error("replica id {0} is repeated or not below {MAX_REPLICA_COUNT}")]
+    ReplicaId(ReplicaId),
+    #[error("the address of replica {0} is longer than {MAX_ADDRESS_SIZE} bytes")]
+    AddressSize(ReplicaId),
+    #[error("replica {0} is a voter; make it a standby before removing it")]
+    RemovedVoter(ReplicaId),
+    #[error("the first primary, replica {0}, is not a voter")]
+    FirstPrimary(ReplicaId),
+}
+
+/// Whether a member counts in quorums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberRole {
+    /// It acknowledges, votes and may lead.
+    Voter,
+    /// It follows and applies the log, and serves reads.
+    Standby,
+    /// A standby that was an unreachable voter. The primary promotes it once it is stable.
+    Demoted,
+}
+
+/// A replica of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The replica.
+    pub id: ReplicaId,
+    /// Its zone.
+    pub zone: u8,
+    /// Whether it counts in quorums.
+    pub role: MemberRole,
+    /// Its `host:port`, or `None` if only configuration files have it, as for the first members.
+    pub address: Option<String>,
+}
+
+/// The encoded content of a [`Membership`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipRecord {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The active version of the state machine.
+    pub version: u32,
+    /// The voters and standbys.
+    pub members: Vec<Member>,
+    /// The voters of the epoch before, if there is one.
+    pub previous_voters: ReplicaSet,
+    /// The voter that leads the first view of the epoch, or `None` for the next in order.
+    pub first_primary: Option<ReplicaId>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Content {
+    record: MembershipRecord,
+    replicas: ReplicaSet,
+    voters: ReplicaSet,
     primary_order: Vec<ReplicaId>,
+    largest_zone_size: usize,
     replication_quorum: usize,
 }
 
-impl Membership {
-    /// Creates the membership in which replica `i` is in zone `zones[i]`.
-    pub fn new(epoch: Epoch, zones: Vec<u8>) -> Result<Self, InvalidReplicaCount> {
-        let replica_count = zones.len();
-        if !(1..=MAX_REPLICA_COUNT).contains(&replica_count) {
-            return Err(InvalidReplicaCount(replica_count));
+/// The replicas of one epoch. Cloning copies a pointer.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "MembershipRecord", into = "MembershipRecord")]
+pub struct Membership(Arc<Content>);
+
+/// What a vote contributes to a quorum.
+#[derive(Clone, Copy, Debug)]
+pub struct VoteSummary {
+    /// The replica that votes.
+    pub replica: ReplicaId,
+    /// Its standing.
+    pub standing: Standing,
+    /// The epoch of the last entry in its log.
+    pub head_epoch: Epoch,
+}
+
+impl TryFrom<MembershipRecord> for Membership {
+    type Error = InvalidMembership;
+
+    fn try_from(mut record: MembershipRecord) -> Result<Self, InvalidMembership> {
+        record.members.sort_by_key(|member| member.id);
+        let voters: Vec<&Member> =
+            record.members.iter().filter(|member| member.role == MemberRole::Voter).collect();
+        if !(1..=MAX_VOTER_COUNT).contains(&voters.len()) {
+            return Err(InvalidMembership::VoterCount(voters.len()));
         }
-        let count_in_zone = |zones: &[u8], zone: u8| zones.iter().filter(|&&z| z == zone).count();
+        let mut replicas = ReplicaSet::default();
+        for &Member { id, ref address, .. } in &record.members {
+            if id.to_index() >= MAX_REPLICA_COUNT || replicas.contains(id) {
+                return Err(InvalidMembership::ReplicaId(id));
+            } else if address.as_ref().is_some_and(|address| address.len() > MAX_ADDRESS_SIZE) {
+                return Err(InvalidMembership::AddressSize(id));
+            }
+            replicas.insert(id);
+        }
+        // The first view of the epoch may need their votes, and their logs.
+        if let Some(id) = record.previous_voters.iter().find(|&id| !replicas.contains(id)) {
+            return Err(InvalidMembership::RemovedVoter(id));
+        }
+        if let Some(id) = record.first_primary.filter(|&id| voters.iter().all(|it| it.id != id)) {
+            return Err(InvalidMembership::FirstPrimary(id));
+        }
 
         // Zones are interleaved, so that consecutive primaries do not fail together.
-        let mut primary_order: Vec<ReplicaId> = (0..replica_count as u8).map(ReplicaId).collect();
-        primary_order.sort_by_key(|replica| {
-            let index = replica.to_index();
-            (count_in_zone(&zones[..index], zones[index]), zones[index])
-        });
+        let count_predecessors = |voter: &Member| {
+            voters.iter().filter(|other| other.zone == voter.zone && other.id < voter.id).count()
+        };
+        let mut order = voters.clone();
+        order.sort_by_key(|voter| (count_predecessors(voter), voter.zone));
+        let primary_order: Vec<ReplicaId> = order.iter().map(|voter| voter.id).collect();
 
-        let largest_zone = zones.iter().map(|&zone| count_in_zone(&zones, zone)).max().unwrap_or(0);
-        let spans_two_zones = if largest_zone < replica_count { largest_zone + 1 } else { 0 };
-        let has_two_copies = replica_count.min(2);
-        let replication_quorum = replica_count.div_ceil(2).max(spans_two_zones).max(has_two_copies);
-        Ok(Self { epoch, zones, primary_order, replication_quorum })
+        let largest_zone = voters.iter().map(|it| count_predecessors(it) + 1).max().unwrap_or(0);
+        let spans_two_zones = if largest_zone < voters.len() { largest_zone + 1 } else { 0 };
+        let has_two_copies = voters.len().min(2);
+        let replication_quorum = voters.len().div_ceil(2).max(spans_two_zones).max(has_two_copies);
+        Ok(Self(Arc::new(Content {
+            record,
+            replicas,
+            voters: primary_order.iter().copied().collect(),
+            primary_order,
+            largest_zone_size: largest_zone,
+            replication_quorum,
+        })))
+    }
+}
+
+impl From<Membership> for MembershipRecord {
+    fn from(membership: Membership) -> Self {
+        membership.0.record.clone()
+    }
+}
+
+impl std::fmt::Debug for Membership {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.record.fmt(formatter)
+    }
+}
+
+impl Membership {
+    /// Creates the membership of a new cluster, in which replica `i` is a voter in zone `zones[i]`.
+    pub fn new(epoch: Epoch, zones: Vec<u8>) -> Result<Self, InvalidMembership> {
+        let create_voter =
+            |(id, zone)| Member { id: ReplicaId(id), zone, role: MemberRole::Voter, address: None };
+        Self::from_members(epoch, (0..=u8::MAX).zip(zones).map(create_voter).collect())
+    }
+
+    /// Creates the membership of a new cluster with `members`.
+    pub fn from_members(epoch: Epoch, members: Vec<Member>) -> Result<Self, InvalidMembership> {
+        let (previous_voters, first_primary) = Default::default();
+        let version = INITIAL_VERSION;
+        MembershipRecord { epoch, version, members, previous_voters, first_primary }.try_into()
+    }
+
+    /// Returns the encoding on disk and on the wire.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.0.record).expect("a vector has no size limit")
+    }
+
+    /// Decodes what [`Membership::encode`] returns, or returns `None` if `bytes` are anything else.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (membership, remainder) = postcard::take_from_bytes(bytes).ok()?;
+        remainder.is_empty().then_some(membership)
     }
 
     /// Returns the epoch of this membership.
     pub fn get_epoch(&self) -> Epoch {
-        self.epoch
+        self.0.record.epoch
     }
 
-    /// Returns the zone of each replica.
-    pub fn get_zones(&self) -> &[u8] {
-        &self.zones
+    /// Returns the active version of the state machine.
+    pub fn get_version(&self) -> u32 {
+        self.0.record.version
     }
 
-    /// Returns the number of replicas.
-    pub fn get_replica_count(&self) -> usize {
-        self.zones.len()
+    /// Returns the voters and standbys in the order of their ids.
+    pub fn get_members(&self) -> &[Member] {
+        &self.0.record.members
     }
 
-    /// Iterates over all replicas.
+    /// Returns the member with the id `replica`.
+    pub fn find_member(&self, replica: ReplicaId) -> Option<&Member> {
+        self.get_members().iter().find(|member| member.id == replica)
+    }
+
+    /// Returns the zone of `replica`, if it is a member.
+    pub fn find_zone(&self, replica: ReplicaId) -> Option<u8> {
+        self.find_member(replica).map(|member| member.zone)
+    }
+
+    /// Iterates over all members.
     pub fn iter_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..self.zones.len() as u8).map(ReplicaId)
+        self.0.replicas.iter()
     }
 
     /// Returns whether `replica` is a member.
     pub fn contains(&self, replica: ReplicaId) -> bool {
-        replica.to_index() < self.zones.len()
+        self.0.replicas.contains(replica)
     }
 
-    /// Returns the primary of `view`. View 1 has the first replica of the lowest zone.
+    /// Returns the voters.
+    pub fn get_voters(&self) -> ReplicaSet {
+        self.0.voters
+    }
+
+    /// Returns n, the number of voters.
+    pub fn get_voter_count(&self) -> usize {
+        self.0.primary_order.len()
+    }
+
+    /// Returns whether `replica` is a voter.
+    pub fn is_voter(&self, replica: ReplicaId) -> bool {
+        self.0.voters.contains(replica)
+    }
+
+    /// Returns the number of voters among `replicas`.
+    pub fn count_voters(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> usize {
+        replicas.into_iter().filter(|&replica| self.is_voter(replica)).count()
+    }
+
+    /// Returns the replicas that take part in a view change: the voters and the previous voters.
+    pub fn get_electorate(&self) -> ReplicaSet {
+        ReplicaSet(self.0.voters.0 | self.0.record.previous_voters.0)
+    }
+
+    /// Returns whether the voters of one zone are a view-change quorum.
+    pub fn has_zone_majority(&self) -> bool {
+        self.0.largest_zone_size >= self.get_view_change_quorum()
+    }
+
+    /// Returns the primary of `view`. View 1 has the first voter of the lowest zone.
     pub fn get_primary(&self, view: View) -> ReplicaId {
-        let replica_count = self.zones.len();
-        self.primary_order[(view.0 as usize + replica_count - 1) % replica_count]
+        let voter_count = self.get_voter_count();
+        self.0.primary_order[(view.0 as usize + voter_count - 1) % voter_count]
     }
 
-    /// Returns the first view after `view` whose primary is `replica`.
+    /// Returns the first view after `view` whose primary is `replica`, or `view` for a standby.
     pub fn find_next_view(&self, view: View, replica: ReplicaId) -> View {
-        (1..=self.zones.len() as u32)
+        (1..=self.get_voter_count() as u32)
             .map(|distance| view + distance)
             .find(|&next_view| self.get_primary(next_view) == replica)
             .unwrap_or(view)
     }
 
+    /// Returns the view with which a replica in `view` enters this epoch.
+    pub fn find_first_view(&self, view: View) -> View {
+        self.0.record.first_primary.map_or(view + 1, |primary| self.find_next_view(view, primary))
+    }
+
     /// Returns R, the number of synced copies that commit an entry.
     pub fn get_replication_quorum(&self) -> usize {
-        self.replication_quorum
+        self.0.replication_quorum
     }
 
     /// Returns V, the number of complaints that start a view change and of verified votes that
     /// complete one. R + V > n and 2V > n.
     pub fn get_view_change_quorum(&self) -> usize {
-        self.zones.len() / 2 + 1
+        self.get_vote_quorum(0, 0)
     }
 
     /// Returns the number of votes that complete a view change when `unverified_count` of the
@@ -98,26 +288,49 @@ impl Membership {
     /// Any of those voters may have a disk that was silently rolled back. Each additional vote
     /// enlarges the intersection with every earlier quorum by one replica.
     pub fn get_vote_quorum(&self, unverified_count: usize, rollback_tolerance: usize) -> usize {
-        let quorum = self.get_view_change_quorum() + unverified_count.min(rollback_tolerance);
-        quorum.min(self.zones.len())
+        compute_vote_quorum(self.get_voter_count(), unverified_count, rollback_tolerance)
     }
 
-    /// Returns the number of other verified replicas that a restarted replica must hear from.
+    /// Returns how many of `votes` count, and how many complete a view change with such votes.
+    ///
+    /// Until a log ends in this epoch, the previous epoch may still commit. Its voters must then
+    /// give a quorum too, and if they do not, the numbers are theirs.
+    pub fn count_votes(&self, votes: impl Iterator<Item = VoteSummary> + Clone, rollback_tolerance: usize) -> (usize, usize) {
+        let votes = votes.filter(|vote| vote.standing != Standing::Empty);
+        let count_among = |voters: ReplicaSet| {
+            let votes = votes.clone().filter(|vote| voters.contains(vote.replica));
+            let unverified = votes.clone().filter(|vote| vote.standing == Standing::Unverified);
+            let voter_count = voters.count_replicas();
+            (votes.count(), compute_vote_quorum(voter_count, unverified.count(), rollback_tolerance))
+        };
+        let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
+        match count_among(self.0.record.previous_voters) {
+            (vote_count, quorum) if vote_count < quorum && !has_epoch_started => (vote_count, quorum),
+            _ => count_among(self.0.voters),
+        }
+    }
+
+    /// Returns the number of other verified voters that a restarted replica must hear from.
     /// They intersect every view-change quorum in a replica other than the restarted one.
     pub fn get_recovery_quorum(&self) -> usize {
-        self.zones.len() - self.get_view_change_quorum() + 1
+        self.get_voter_count() - self.get_view_change_quorum() + 1
     }
 
-    /// Returns the highest value that at least R of `values` reach.
+    /// Returns the highest value that at least R voters reach. Each replica has at most one value.
     pub fn find_replicated_value<T: Ord + Copy + Default>(
         &self,
-        values: impl IntoIterator<Item = T>,
+        values: impl IntoIterator<Item = (ReplicaId, T)>,
     ) -> T {
-        let mut sorted = [T::default(); MAX_REPLICA_COUNT];
-        for (slot, value) in sorted.iter_mut().zip(values) {
+        let mut sorted = [T::default(); MAX_VOTER_COUNT];
+        let values = values.into_iter().filter(|&(replica, _)| self.is_voter(replica));
+        for (slot, (_, value)) in sorted.iter_mut().zip(values) {
             *slot = value;
         }
         sorted.sort_unstable();
-        sorted[MAX_REPLICA_COUNT - self.replication_quorum]
+        sorted[MAX_VOTER_COUNT - self.get_replication_quorum()]
     }
+}
+
+fn compute_vote_quorum(voter_count: usize, unverified_count: usize, tolerance: usize) -> usize {
+    (voter_count / 2 + 1 + unverified_count.min(tolerance)).min(voter_count)
 }

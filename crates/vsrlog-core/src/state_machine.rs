@@ -1,6 +1,7 @@
 //! The interface that an application implements.
 
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
+use crate::quorum::INITIAL_VERSION;
 use crate::types::{OpNumber, Timestamp};
 
 /// The position and time of a request in the log. Both are the same on every replica.
@@ -11,12 +12,27 @@ pub struct ApplyContext {
     pub op: OpNumber,
     /// The time at which the primary ordered the request. It never decreases along the log.
     pub timestamp: Timestamp,
+    /// The active version of the state machine (see [`StateMachine::get_version`]).
+    pub version: u32,
+}
+
+/// The cluster has activated a version of the state machine that this binary does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster has activated state machine version {active}, and this binary supports versions up \
+     to {supported}; start a newer binary"
+)]
+pub struct UnsupportedVersion {
+    /// The cluster's version.
+    pub active: u32,
+    /// The result of [`StateMachine::get_version`].
+    pub supported: u32,
 }
 
 impl ApplyContext {
     /// Creates a context, for tests that call [`StateMachine::apply`] directly.
     pub fn new(op: OpNumber, timestamp: Timestamp) -> Self {
-        Self { op, timestamp }
+        Self { op, timestamp, version: INITIAL_VERSION }
     }
 }
 
@@ -49,6 +65,15 @@ pub trait StateMachine {
     ///
     /// After an error, the next call to the state machine is another `restore`.
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError>;
+
+    /// Returns the highest version of the behavior that this binary implements.
+    ///
+    /// A cluster starts in version 1, and activates a higher one through its log once every replica
+    /// supports it. To change what a request does, return a higher number here, and keep the old
+    /// behavior and snapshot format for requests with a lower [`ApplyContext::version`].
+    fn get_version(&self) -> u32 {
+        INITIAL_VERSION
+    }
 
     /// Reports that the last captured snapshot is written: from now on, the checkpoint that the
     /// prefetch methods receive contains it, so its data may be dropped from memory.

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
+use crate::quorum::Membership;
 use crate::types::{OpNumber, View};
 
 /// The protocol state that is stored outside the log.
@@ -48,6 +49,8 @@ pub struct StoredState {
 pub enum WriteOperation {
     /// Replaces the durable state.
     SaveState(DurableState),
+    /// Atomically replaces the membership and the durable state.
+    SaveMembership(Membership, DurableState),
     /// Appends `entries`, after removing any stored entries from their first op on.
     Append {
         /// The entries. The first one follows a stored entry, or is op 1.

@@ -214,7 +214,7 @@ impl ReplicaSet {
     }
 
     /// Iterates over the set in ascending order.
-    pub fn iter(self) -> impl Iterator<Item = ReplicaId> {
+    pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone {
         (0..(u32::BITS - self.0.leading_zeros()) as u8)
             .map(ReplicaId)
             .filter(move |&replica| self.contains(replica))

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::state_machine::UnsupportedVersion;
 use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
 
 /// A storage failure. The replica must stop unless [`StorageError::is_retryable`] returns true.
@@ -27,11 +27,8 @@ pub enum StorageError {
     WrongCluster { stored: ClusterId, expected: ClusterId },
     #[error("the data directory belongs to replica {stored}, not to replica {expected}")]
     WrongReplica { stored: ReplicaId, expected: ReplicaId },
-    #[error(
-        "the data directory has zones {:?} in epoch {}, but zones {:?} in epoch {} are configured",
-        stored.get_zones(), stored.get_epoch(), expected.get_zones(), expected.get_epoch()
-    )]
-    WrongMembership { stored: Box<Membership>, expected: Box<Membership> },
+    #[error(transparent)]
+    StateMachineTooOld(UnsupportedVersion),
     #[error("the data directory has format version {stored}; this binary supports {supported}")]
     UnsupportedVersion { stored: u32, supported: u32 },
     #[error("the superblock's {0} requires a newer binary")]

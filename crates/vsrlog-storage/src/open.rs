@@ -6,6 +6,8 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::state_machine::UnsupportedVersion;
 use vsrlog_core::storage::{DurableState, StoredState};
 
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
@@ -53,6 +55,8 @@ pub(crate) fn list_storage_files(disk: &dyn Disk) -> Result<Vec<String>, Storage
 pub struct Storage {
     /// What was found. All of it is synced.
     pub stored_state: StoredState,
+    /// The stored membership, or the given one if the directory had none.
+    pub membership: Membership,
     /// Performs write commands.
     pub writer: LogWriter,
     /// Performs read commands.
@@ -83,14 +87,12 @@ impl Storage {
         sync_directory(&*disk)?;
 
         let (mut superblock_files, superblock) = SuperblockFiles::read_copies(&*disk)?;
-        if let Some(Superblock { identity: stored, .. }) = &superblock {
-            identity.check_owner(stored.cluster, stored.replica)?;
-            if stored.membership != identity.membership {
-                return Err(StorageError::WrongMembership {
-                    stored: Box::new(stored.membership.clone()),
-                    expected: Box::new(identity.membership.clone()),
-                });
-            }
+        let stored = superblock.as_ref().map_or(identity, |it| &it.identity).clone();
+        identity.check_owner(stored.cluster, stored.replica)?;
+        let membership = stored.membership.clone();
+        let (active, supported) = (membership.get_version(), options.max_state_machine_version);
+        if active > supported {
+            return Err(StorageError::StateMachineTooOld(UnsupportedVersion { active, supported }));
         }
         let mut log = recover_log(&disk, &file_names, superblock, Some(identity))?;
         log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
@@ -101,7 +103,7 @@ impl Storage {
         let (Position { segment, block }, first_segment) =
             (log.anchor.position, log.anchor.start.first_segment);
         let superblock =
-            Superblock { identity: identity.clone(), state: log.state, salt, anchor: log.anchor };
+            Superblock { identity: stored, state: log.state, salt, anchor: log.anchor };
         superblock_files.write_copies(&*disk, &superblock)?;
         if log.has_discarded_tail {
             // The next boot would otherwise report the same torn write again.
@@ -124,6 +126,6 @@ impl Storage {
             superblock_files,
         );
         let preparer = SegmentPreparer::new(pool);
-        Ok(Self { stored_state, writer, reader, preparer, scrubber, chunks })
+        Ok(Self { stored_state, membership, writer, reader, preparer, scrubber, chunks })
     }
 }

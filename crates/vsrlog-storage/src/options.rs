@@ -15,7 +15,7 @@ pub struct ReplicaIdentity {
     pub cluster: ClusterId,
     /// The replica.
     pub replica: ReplicaId,
-    /// The replicas and their zones, which determine the quorums that the log was written under.
+    /// The membership to store in a directory that has none.
     pub membership: Membership,
 }
 
@@ -55,6 +55,8 @@ pub struct StorageOptions {
     /// The number of views in the stored history beyond which committed ones are dropped.
     /// Default: 128.
     pub max_history_run_count: usize,
+    /// A directory whose membership has a higher state machine version is refused. Default: none is.
+    pub max_state_machine_version: u32,
     /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
     /// The default, `None`, draws a random one; a simulation sets it to be deterministic.
     pub salt: Option<u64>,
@@ -68,6 +70,7 @@ impl Default for StorageOptions {
             max_log_size: 64 << 30,
             log_retention: 512 << 20,
             max_history_run_count: 128,
+            max_state_machine_version: u32::MAX,
             salt: None,
         }
     }

@@ -9,7 +9,7 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::DurableState;
-use vsrlog_core::types::{Checksum, ClusterId, Epoch, OpNumber, ReplicaId, View};
+use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, View};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
@@ -30,7 +30,7 @@ const MAX_COPY_SIZE: usize = 1 << 20;
 const HEADER_SIZE: usize = 512;
 const _: () = assert!(size_of::<Header>() == HEADER_SIZE);
 
-/// The start of a copy. The view history follows.
+/// The start of a copy. The view history and the encoded membership follow.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
@@ -50,18 +50,14 @@ struct Header {
     view: View,
     head: LogHead,
     commit: OpNumber,
-    epoch: Epoch,
+    membership_size: u32,
     history_run_count: u32,
     replica: ReplicaId,
     is_empty: u8,
-    replica_count: u8,
-    reserved: [u8; 5],
-    zones: [u8; 64],
-    /// One byte per replica: voter, standby or removed. Like `reserved` and `unassigned` it is zero,
-    /// and a binary that gives it no meaning refuses other values.
-    replica_roles: [u8; 64],
+    reserved: [u8; 6],
     start: LogStart,
-    unassigned: [u8; 88],
+    /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
+    unassigned: [u8; 216],
 }
 
 /// A synced state of the log.
@@ -101,13 +97,13 @@ impl Superblock {
     fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
         let Self { identity, state, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
-        let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE) / size_of::<ViewRun>();
+        let membership = identity.membership.encode();
+        let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE - membership.len()) / size_of::<ViewRun>();
         if run_count > max_run_count {
             return Err(StorageError::HistoryTooLong { run_count, max_run_count });
         }
-        let size = HEADER_SIZE + anchor.history.as_bytes().len();
-        let zones = identity.membership.get_zones();
-        let mut header = Header {
+        let size = HEADER_SIZE + anchor.history.as_bytes().len() + membership.len();
+        let header = Header {
             magic: MAGIC,
             format_version: FORMAT_VERSION,
             size: size as u32,
@@ -120,20 +116,17 @@ impl Superblock {
             view: state.view,
             head: anchor.head,
             commit: anchor.commit,
-            epoch: identity.membership.get_epoch(),
+            membership_size: membership.len() as u32,
             history_run_count: run_count as u32,
             replica: identity.replica,
             is_empty: state.is_empty.into(),
-            replica_count: zones.len() as u8,
             start: anchor.start,
             ..Header::new_zeroed()
         };
-        header.zones[..zones.len()].copy_from_slice(zones);
 
         let mut blocks = Block::allocate_zeroed(size.div_ceil(BLOCK_SIZE));
         let bytes = &mut blocks.as_mut_bytes()[..size];
-        bytes[..HEADER_SIZE].copy_from_slice(header.as_bytes());
-        bytes[HEADER_SIZE..].copy_from_slice(anchor.history.as_bytes());
+        bytes.copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &membership].concat());
         let (checksum, content) = bytes.split_at_mut(size_of::<Checksum>());
         checksum.copy_from_slice(Checksum::compute(content).as_bytes());
         Ok(blocks)
@@ -152,23 +145,17 @@ impl Superblock {
             let stored = header.format_version;
             return Err(StorageError::UnsupportedVersion { stored, supported: FORMAT_VERSION });
         }
-        for (name, field) in [
-            ("replica_roles", &header.replica_roles[..]),
-            ("reserved field", &header.reserved),
-            ("reserved field", &header.unassigned),
-        ] {
-            if field.iter().any(|&byte| byte != 0) {
-                return Err(StorageError::UnsupportedFeature(name));
-            }
+        if header.reserved.iter().chain(&header.unassigned).any(|&byte| byte != 0) {
+            return Err(StorageError::UnsupportedFeature("reserved field"));
         }
-        let history = bytes
-            .get(HEADER_SIZE..header.size as usize)
-            .filter(|runs| runs.len() == header.history_run_count as usize * size_of::<ViewRun>())
-            .and_then(|runs| ViewHistory::decode(runs).ok())
+        let history_size = header.history_run_count as usize * size_of::<ViewRun>();
+        let (history, membership) = (bytes.get(HEADER_SIZE..header.size as usize))
+            .filter(|rest| rest.len() == history_size + header.membership_size as usize)
+            .map(|rest| rest.split_at(history_size))
+            .and_then(|(runs, membership)| Some((ViewHistory::decode(runs).ok()?, membership)))
             .ok_or(StorageError::UnsupportedFeature("variable-length section"))?;
-        let membership = (header.zones.get(..header.replica_count.into()))
-            .and_then(|zones| Membership::new(header.epoch, zones.to_vec()).ok())
-            .ok_or(StorageError::UnsupportedFeature("replica_count"))?;
+        let membership =
+            Membership::decode(membership).ok_or(StorageError::UnsupportedFeature("membership"))?;
         let Header { cluster, replica, view, salt, generation, head, commit, .. } = *header;
         let Header { position, segment_block_count, start, .. } = *header;
         let superblock = Self {

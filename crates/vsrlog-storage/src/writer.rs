@@ -183,6 +183,11 @@ impl LogWriter {
                 self.superblock.state = *state;
                 return self.complete_superblock_command(queue);
             }
+            WriteOperation::SaveMembership(membership, state) => {
+                self.superblock.identity.membership = membership.clone();
+                self.superblock.state = *state;
+                return self.complete_superblock_command(queue);
+            }
             WriteOperation::SaveCheckpoint(checkpoint) => {
                 self.record_checkpoint(checkpoint)?;
                 return self.complete_superblock_command(queue);

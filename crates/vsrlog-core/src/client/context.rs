@@ -7,7 +7,7 @@ use super::primary::PrimaryTracker;
 use super::{CallError, CallId, ClientAction, ClientConfig, Reply};
 use crate::entry::Body;
 use crate::message::{AwaitReply, CLIENT, HEADER_SIZE, Message, Payload};
-use crate::quorum::Membership;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet, SessionId};
 
 /// A replica that is catching up ignores `AwaitReply`, so the client repeats it.
@@ -48,7 +48,7 @@ impl Context {
             now: Instant(0),
             config,
             rng: fastrand::Rng::with_seed(seed as u64 ^ (seed >> 64) as u64),
-            connected: membership.iter_replicas().collect(),
+            connected: ReplicaSet((1 << MAX_REPLICA_COUNT) - 1),
             primary: PrimaryTracker::new(membership),
             actions: VecDeque::new(),
             pending_count: 0,
@@ -89,20 +89,20 @@ impl Context {
 
     pub(super) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
         self.awaited = None;
-        let is_in_set =
-            |&other: &_| if other == replica { is_connected } else { self.is_connected(other) };
-        self.connected = self.primary.get_membership().iter_replicas().filter(is_in_set).collect();
+        let others = self.connected.iter().filter(|&other| other != replica);
+        self.connected = others.chain(is_connected.then_some(replica)).collect();
     }
 
     pub(super) fn is_connected(&self, replica: ReplicaId) -> bool {
-        self.connected.contains(replica)
+        self.connected.contains(replica) && self.primary.get_membership().contains(replica)
     }
 
-    /// Returns the first connected replica from index `first_index` on, cyclically.
-    pub(super) fn find_connected_replica(&self, first_index: usize) -> Option<ReplicaId> {
-        let replica_count = self.primary.get_membership().get_replica_count();
-        (first_index..first_index + replica_count)
-            .map(|index| ReplicaId((index % replica_count) as u8))
+    /// Returns the first connected member from `skip_count` members after the primary on, cyclically.
+    pub(super) fn find_connected_replica(&self, skip_count: usize) -> Option<ReplicaId> {
+        let members = self.primary.get_membership().get_members();
+        let first_index = members.partition_point(|it| it.id < self.primary.get_replica()) + skip_count;
+        (first_index..first_index + members.len())
+            .map(|index| members[index % members.len()].id)
             .find(|&replica| self.is_connected(replica))
     }
 

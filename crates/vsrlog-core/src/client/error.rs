@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::message::RejectionReason;
-use crate::types::ReplicaId;
+use crate::types::{Epoch, ReplicaId};
 
 /// Whether the request of a failed call took effect.
 ///
@@ -43,8 +43,8 @@ pub enum CallError {
     RequestTooLarge { size: usize, limit: usize },
     #[error("incomplete calls have reached max_pending_bytes = {limit}; the call had no effect")]
     QueueFull { limit: usize },
-    #[error("replica {replica} does not exist in a cluster of {replica_count} replicas")]
-    UnknownReplica { replica: ReplicaId, replica_count: usize },
+    #[error("replica {replica} is not a member of the cluster in epoch {epoch}")]
+    UnknownReplica { replica: ReplicaId, epoch: Epoch },
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,
     #[error(

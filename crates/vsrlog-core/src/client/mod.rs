@@ -106,7 +106,7 @@ pub enum ClientAction {
 pub struct Client {
     context: Context,
     requests: RequestPipeline,
-    /// One queue for each replica and a last one for [`ReadTarget::Primary`], so that an
+    /// One queue for each replica id that has been a target, and a last one for [`ReadTarget::Primary`], so that an
     /// unreachable target delays no other.
     queries: Vec<QueryQueue>,
     next_call_id: CallId,
@@ -122,14 +122,13 @@ impl Client {
     /// Registration nonces and jitter derive from `seed`, which must differ between all clients of
     /// a cluster, past and present.
     pub fn new(membership: Membership, config: ClientConfig, seed: u128) -> Self {
-        let targets = membership.iter_replicas().map(ReadTarget::Replica);
         let mut context = Context::new(membership, config, seed);
         // A random start keeps late answers to an earlier client from matching a read of this one.
         let next_call_id = CallId(context.rng.u64(..1 << 62));
         Self {
             context,
             requests: RequestPipeline::default(),
-            queries: targets.chain([ReadTarget::Primary]).map(QueryQueue::new).collect(),
+            queries: vec![QueryQueue::new(ReadTarget::Primary)],
             next_call_id,
             next_expiry_scan: None,
             is_closed: false,
@@ -223,6 +222,11 @@ impl Client {
         self.requests.get_session()
     }
 
+    /// Returns the latest membership that a replica has announced, or the configured one.
+    pub fn get_membership(&self) -> &Membership {
+        self.context.primary.get_membership()
+    }
+
     /// Returns the replica that the client believes to be the primary.
     pub fn get_primary(&self) -> ReplicaId {
         self.context.primary.get_replica()
@@ -278,6 +282,11 @@ impl Client {
             }
             Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
                 self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
+            }
+            Payload::MembershipNotice(_, body) => {
+                if let Some(membership) = Membership::decode(body.get_bytes()) {
+                    context.primary.learn_membership(membership);
+                }
             }
             Payload::Rejection(rejection) => match rejection.reason {
                 RejectionReason::ReadTooLarge => {
@@ -356,14 +365,17 @@ impl Client {
         body: Body,
         deadline: Instant,
     ) -> Result<CallId, CallError> {
-        let replica_count = self.queries.len() - 1;
         let index = match target {
-            ReadTarget::Primary => replica_count,
-            ReadTarget::Replica(replica) if replica.to_index() < replica_count => {
+            ReadTarget::Primary => self.queries.len() - 1,
+            ReadTarget::Replica(replica) if self.get_membership().contains(replica) => {
+                for index in self.queries.len() - 1..=replica.to_index() {
+                    let target = ReadTarget::Replica(ReplicaId(index as u8));
+                    self.queries.insert(index, QueryQueue::new(target));
+                }
                 replica.to_index()
             }
             ReadTarget::Replica(replica) => {
-                return Err(CallError::UnknownReplica { replica, replica_count });
+                return Err(CallError::UnknownReplica { replica, epoch: self.get_membership().get_epoch() });
             }
         };
         let call = self.accept_call(now, body, deadline)?;

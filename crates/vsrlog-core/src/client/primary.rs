@@ -37,6 +37,16 @@ impl PrimaryTracker {
         &self.membership
     }
 
+    /// Adopts `membership` unless a later one is known. The first one replaces the configured one.
+    pub(super) fn learn_membership(&mut self, membership: Membership) {
+        if membership.get_epoch() > self.membership.get_epoch() {
+            self.fallback_view = None;
+        }
+        if membership.get_epoch() >= self.membership.get_epoch() {
+            self.membership = membership;
+        }
+    }
+
     pub(super) fn get_view(&self) -> View {
         self.view
     }
@@ -57,7 +67,8 @@ impl PrimaryTracker {
                 notice.primary
             }
             Payload::Registered(_) | Payload::Reply(..)
-                if message.sender == self.membership.get_primary(message.view) =>
+                if message.epoch == self.membership.get_epoch()
+                    && message.sender == self.membership.get_primary(message.view) =>
             {
                 self.highest_replying_view = self.highest_replying_view.max(message.view);
                 if message.view >= self.view {

@@ -33,10 +33,7 @@ impl Query {
     fn send_attempt(&mut self, context: &mut Context, target: ReadTarget) {
         self.receiver = match target {
             ReadTarget::Replica(replica) => Some(replica),
-            ReadTarget::Primary => {
-                let primary_index = context.primary.get_replica().to_index();
-                context.find_connected_replica(primary_index + self.retry_count as usize)
-            }
+            ReadTarget::Primary => context.find_connected_replica(self.retry_count as usize),
         };
         self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
         let id = self.call.id.0;

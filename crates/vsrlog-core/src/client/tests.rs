@@ -408,7 +408,7 @@ fn read_window_is_per_target() {
     assert_eq!(fixture.take_receivers(), [2]);
     let replica = ReplicaId(3);
     let result = fixture.client.query_status(fixture.now, replica, Instant(1));
-    assert_eq!(result, Err(CallError::UnknownReplica { replica, replica_count: 3 }));
+    assert_eq!(result, Err(CallError::UnknownReplica { replica, epoch: Epoch(0) }));
 }
 
 /// A model primary behind a network that loses, duplicates and reorders messages, with view

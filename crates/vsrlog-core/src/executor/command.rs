@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
 use crate::entry::EntryRange;
 use crate::message::{Message, ReplyMark};
+use crate::quorum::Membership;
 use crate::session::SessionSummary;
 use crate::types::{ClientAddress, ConnectionId, RequestNumber, SessionId, View};
 
@@ -54,6 +55,8 @@ pub enum ExecutorEvent {
     SessionCommandDone,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.
     RestoreBegan,
+    /// A `Reconfigure` entry with this membership was applied, or a checkpoint after it restored.
+    MembershipApplied(Membership),
     /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
     CheckpointAdopted,
     /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].

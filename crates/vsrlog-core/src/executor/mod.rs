@@ -23,8 +23,9 @@ use crate::checkpoint::{ChunkId, ChunkStore, Manifest, Section};
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use crate::message::{Payload, ReadReply, RejectionReason, ReplyMark};
+use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::session::{Registration, SessionTable, ViewParameters};
-use crate::state_machine::{ApplyContext, StateMachine};
+use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
 use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
@@ -35,6 +36,8 @@ const MARK_INTERVAL_NS: u64 = 100_000_000;
 struct ExecutorState {
     applied: LogHead,
     view_start_op: OpNumber,
+    /// That of the last `Reconfigure` entry.
+    membership: Option<Membership>,
     sessions: SessionTable,
     /// Chains every reply so far.
     reply_checksum: u64,
@@ -199,7 +202,7 @@ impl<S: StateMachine> Executor<S> {
                 emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
             }
             ExecutorCommand::Restore(ref descriptor) => {
-                self.restore_state(descriptor)?;
+                self.restore_state(descriptor, emit)?;
                 emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
                 emit(self.state.report_applied());
             }
@@ -240,6 +243,15 @@ impl<S: StateMachine> Executor<S> {
                 self.routes.remove_route(header.session);
             }
             EntryKind::Checkpoint => {}
+            EntryKind::Reconfigure => {
+                let membership =
+                    Membership::decode(entry.get_body()).expect("the primary wrote a membership");
+                let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
+                if epoch < Some(membership.get_epoch()) {
+                    self.report_membership(&membership, emit)?;
+                    self.state.membership = Some(membership);
+                }
+            }
         }
         self.state.applied = header.to_head();
         if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
@@ -254,7 +266,8 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
-        let context = ApplyContext::new(header.op, header.timestamp);
+        let version = self.state.membership.as_ref().map_or(INITIAL_VERSION, Membership::get_version);
+        let context = ApplyContext { op: header.op, timestamp: header.timestamp, version };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
@@ -264,6 +277,20 @@ impl<S: StateMachine> Executor<S> {
         self.send_first_reply(header, reply.as_ref(), emit);
         self.state_machine.finish_request();
         self.state.sessions.record_reply(header, reply);
+        Ok(())
+    }
+
+    /// Fails, so that nothing more is applied, if the state machine is too old for `membership`.
+    fn report_membership(
+        &self,
+        membership: &Membership,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
+        emit(ExecutorOutput::Event(ExecutorEvent::MembershipApplied(membership.clone())));
+        let (active, supported) = (membership.get_version(), self.state_machine.get_version());
+        if active > supported {
+            return Err(CheckpointError::Fatal(UnsupportedVersion { active, supported }.to_string()));
+        }
         Ok(())
     }
 
@@ -285,11 +312,14 @@ impl<S: StateMachine> Executor<S> {
         }
     }
 
-    fn restore_state(&mut self, descriptor: &CheckpointDescriptor) -> Result<(), CheckpointError> {
+    fn restore_state(&mut self, descriptor: &CheckpointDescriptor, emit: &mut impl FnMut(ExecutorOutput)) -> Result<(), CheckpointError> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
+        if let Some(membership) = &state.membership {
+            self.report_membership(membership, emit)?;
+        }
         self.state_machine.restore(&self.checkpoint)?;
         self.routes.advance_view(state.applied.view);
         self.routes.retain_awaited(&state.sessions);

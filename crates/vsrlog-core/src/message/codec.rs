@@ -208,6 +208,7 @@ define_commands! {
         ReadIndex = 15,
         RequestChunk = 16,
         ChunkUnavailable = 18,
+        RequestMembership = 24,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
@@ -218,6 +219,8 @@ define_commands! {
     }
     with_body {
         Chunk = 17,
+        Membership = 25,
+        MembershipNotice = 140,
         Request = 65,
         Read = 67,
         OperatorRequest = 72,

@@ -59,6 +59,8 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    RequestMembership(NoFields),
+    Membership(NoFields, Body),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -73,6 +75,7 @@ pub enum Payload {
     ReadReply(ReadReply, Body),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
+    MembershipNotice(NoFields, Body),
     StatusReply(StatusQuery, Body),
     OperatorResponse(StatusQuery, Body),
 }
@@ -117,6 +120,8 @@ impl Payload {
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
             | Self::ChunkUnavailable(_)
+            | Self::RequestMembership(_)
+            | Self::Membership(..)
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)
@@ -134,6 +139,7 @@ impl Payload {
             | Self::Rejection(_)
             | Self::OperatorResponse(..)
             | Self::ViewNotice(_)
+            | Self::MembershipNotice(..)
             | Self::StatusReply(..) => Lane::ToClient,
         }
     }

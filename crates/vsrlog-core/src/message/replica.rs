@@ -7,7 +7,7 @@ use super::define_wire_struct;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{BootId, Instant, OpNumber, ReplicaSet, Timestamp, View};
+use crate::types::{BootId, Epoch, Instant, OpNumber, ReplicaSet, Timestamp, View};
 
 /// How far a replica's state can be relied on.
 #[derive(
@@ -85,6 +85,10 @@ define_wire_struct! {
         reply_marks: [ReplyMark; 2],
         /// The view of the entry at `head_op`.
         head_view: View,
+        /// The epoch of that entry.
+        head_epoch: Epoch,
+        /// The highest version of the state machine that the sender's binary has.
+        supported_version: u32,
         /// The replicas that the sender has recently heard.
         heard: ReplicaSet,
         /// The replicas that the sender has recently heard and that hear it.
@@ -252,4 +256,10 @@ define_wire_struct! {
         /// The chunk.
         id: ChunkId,
     }
+}
+
+define_wire_struct! {
+    /// Asks a replica for its membership (`RequestMembership`), or carries the sender's as the body,
+    /// to a replica (`Membership`) or to a client (`MembershipNotice`).
+    NoFields {}
 }

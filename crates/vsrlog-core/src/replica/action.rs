@@ -6,8 +6,9 @@ use super::determinism::Divergence;
 use crate::checkpoint::ChunkCommand;
 use crate::executor::ExecutorCommand;
 use crate::message::Message;
+use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
-use crate::types::{ConnectionId, ReplicaId};
+use crate::types::{ConnectionId, Epoch, ReplicaId};
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
 /// caller may send it at once. Only the order among writes, and among executor commands, matters.
@@ -45,6 +46,18 @@ pub enum FatalError {
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),
+    /// The replica is not a member any more.
+    #[error(
+        "this replica was removed from the cluster: epoch {epoch} has no member with its id and \
+         address; erase its data directory"
+    )]
+    Removed {
+        /// An epoch without the replica.
+        epoch: Epoch,
+    },
+    /// The binary is too old.
+    #[error(transparent)]
+    UnsupportedVersion(UnsupportedVersion),
 }
 
 pub(super) type Actions = VecDeque<Action>;
@@ -95,6 +108,16 @@ define_trace_events! {
     VerifiedByRecovery,
     /// An empty replica completed recovery.
     RecoveredFromEmpty,
+    /// A replica that started without a membership received one.
+    Joined,
+    /// The replica entered a higher epoch.
+    EnteredEpoch,
+    /// The primary proposed to demote unreachable voters.
+    DemotedVoter,
+    /// The primary proposed to promote demoted voters.
+    PromotedVoter,
+    /// The primary proposed a higher version of the state machine.
+    ActivatedVersion,
     /// A divergent suffix of the log was replaced.
     TruncatedLog,
     /// Entries older than the view history were accepted because they are committed.

@@ -17,6 +17,7 @@ use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::executor::ExecutorCommand;
 use crate::message::{CloseSession, HEADER_SIZE, Register, RejectionReason, Request};
+use crate::quorum::Membership;
 use crate::session::{Registration, SessionSummary};
 use crate::types::{
     ClientAddress, ConnectionId, Instant, OpNumber, RequestNumber, SessionId, Timestamp, View,
@@ -88,9 +89,23 @@ pub(super) struct Admission {
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     last_checkpoint_op: OpNumber,
+    /// A membership whose entry is not appended yet.
+    next_membership: Option<Membership>,
+    /// Whether this view ends with its epoch. Submissions then wait, so that the view change into the
+    /// next epoch finds equal logs.
+    is_reconfiguring: bool,
 }
 
 impl Admission {
+    /// With the sessions loaded, the executor has reported every `Reconfigure` entry of the log.
+    pub(super) fn can_reconfigure(&self) -> bool {
+        self.sessions.is_some() && !self.is_reconfiguring
+    }
+
+    pub(super) fn queue_membership(&mut self, membership: Membership) {
+        (self.next_membership, self.is_reconfiguring) = (Some(membership), true);
+    }
+
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
     pub(super) fn forget_session_request(&mut self) {
         self.has_requested_sessions = self.sessions.is_some();
@@ -157,6 +172,8 @@ impl Replica {
             queued_bytes,
             pipeline,
             last_checkpoint_op,
+            next_membership,
+            is_reconfiguring,
             ..
         } = admission
         else {
@@ -165,7 +182,7 @@ impl Replica {
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
         let is_checkpoint_due =
             self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
-        if queue.is_empty() && idle_sessions.len() == 0 && !is_checkpoint_due {
+        if queue.is_empty() && idle_sessions.len() == 0 && !is_checkpoint_due && next_membership.is_none() {
             return;
         }
         let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());
@@ -179,8 +196,13 @@ impl Replica {
             );
             *last_checkpoint_op = batch.head.op;
         }
+        if let Some(membership) = next_membership.take() {
+            let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
+            self.push_entry(&mut batch, content, pipeline);
+        }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
-        while batch.head.op < last_allowed_op
+        while !*is_reconfiguring
+            && batch.head.op < last_allowed_op
             && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
         {

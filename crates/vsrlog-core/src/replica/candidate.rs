@@ -18,6 +18,7 @@ use crate::history::ViewHistory;
 use crate::message::{
     CLIENT, DoViewChange, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
 };
+use crate::quorum::VoteSummary;
 use crate::session::ViewParameters;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -141,8 +142,13 @@ impl Replica {
     }
 
     fn is_vote_quorum(&self, votes: &Votes) -> bool {
-        let (vote_count, quorum) =
-            self.count_votes(votes.values().map(|vote| vote.fields.standing));
+        let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
+            replica,
+            standing: fields.standing,
+            head_epoch: fields.head.epoch,
+        };
+        let votes = votes.iter().map(summarize_vote);
+        let (vote_count, quorum) = self.membership.count_votes(votes, self.config.rollback_tolerance);
         vote_count >= quorum
     }
 
@@ -152,7 +158,7 @@ impl Replica {
         }
         // A discarded tail may have been a synced write that was damaged later. Such a voter counts
         // as rolled back, so more votes add a margin when the others are merely slower.
-        if candidate.votes.len() < self.membership.get_replica_count()
+        if candidate.votes.len() < self.membership.get_electorate().count_replicas()
             && candidate.votes.values().any(|vote| vote.fields.has_discarded_tail)
         {
             let now = self.get_now();

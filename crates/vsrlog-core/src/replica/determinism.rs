@@ -82,8 +82,10 @@ impl<T: Copy + Eq> Comparison<T> {
             self.reports.pop_first();
         }
         let own_value = reports[own_id.to_index()].filter(|_| is_new)?.value;
-        let (majority, iter_reports) =
-            (membership.get_view_change_quorum(), || reports.iter().flatten());
+        // A standby applies the same log, so its results count like a voter's.
+        let member_count = membership.get_members().len();
+        let majority = member_count / 2 + 1;
+        let iter_reports = || membership.iter_replicas().filter_map(|id| reports[id.to_index()].as_ref());
         let has_majority = |report: &&Report<T>| {
             report.is_independent
                 && iter_reports().filter(|other| other == report).count() >= majority
@@ -94,7 +96,7 @@ impl<T: Copy + Eq> Comparison<T> {
             Some(_) => Some(Verdict::Outvoted),
             None if report_count < majority => None,
             None if iter_reports().any(|report| report.value != own_value) => Some(Verdict::Split),
-            None => (report_count == membership.get_replica_count()).then_some(Verdict::Agreed),
+            None => (report_count == member_count).then_some(Verdict::Agreed),
         }
     }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::message::{Role, Standing, StartView};
+use crate::quorum::VoteSummary;
 use crate::types::{BootId, Instant, OpNumber, ReplicaId};
 
 /// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts.
@@ -174,34 +175,43 @@ impl Replica {
 
     fn count_complaints(&self) -> usize {
         let heartbeats = (self.peers.get_heard().iter())
+            .filter(|&replica| self.membership.is_voter(replica))
             .filter_map(|replica| self.peers.find_heartbeat_in_view(replica, self.view));
         heartbeats.filter(|heartbeat| heartbeat.is_complaining).count()
             + usize::from(self.election.is_complaining)
     }
 
-    /// Returns the number of linked replicas, this one included, that acknowledge the view's entries
+    /// Returns the number of linked voters, this one included, that acknowledge the view's entries
     /// or will without recovery.
     pub(super) fn count_supporters(&self, start: &StartView) -> usize {
         let supporters = self.peers.iter_linked().filter(|(replica, heartbeat)| {
             heartbeat.standing == Standing::Verified
                 || heartbeat.boot_id == start.voter_boot_ids[replica.to_index()]
         });
-        supporters.count() + 1
+        self.count_voters_with_self(supporters.map(|(replica, _)| replica))
     }
 
     /// Returns the number of votes within reach, and the number that a view change needs with them.
     pub(super) fn count_reachable_votes(&self) -> (usize, usize) {
-        let standings = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.standing);
-        self.count_votes(standings.chain([self.standing]))
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.standing, it.head_epoch));
+        let votes = (peers.chain([(self.id, self.standing, self.log.get_head().epoch)]))
+            .map(|(replica, standing, head_epoch)| VoteSummary { replica, standing, head_epoch });
+        self.membership.count_votes(votes, self.config.rollback_tolerance)
+    }
+
+    pub(super) fn count_voters_with_self(&self, peers: impl Iterator<Item = ReplicaId>) -> usize {
+        self.membership.count_voters(peers.chain([self.id]))
     }
 
     /// Returns whether this replica could start a view and commit in it.
     pub(super) fn can_lead(&self) -> bool {
         let (vote_count, quorum) = self.count_reachable_votes();
         self.standing != Standing::Empty
+            && self.is_voter()
+            && !self.epochs.is_joining
             && !self.is_shutting_down()
             && vote_count >= quorum
-            && self.peers.get_linked().count_replicas() + 1
+            && self.count_voters_with_self(self.peers.get_linked().iter())
                 >= self.membership.get_replication_quorum()
     }
 

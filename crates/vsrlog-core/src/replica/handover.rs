@@ -137,6 +137,7 @@ impl Replica {
             Ok(OperatorCommand::Handover { view, successor }) => {
                 self.request_handover(view, successor)
             }
+            Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

@@ -43,6 +43,8 @@ impl Replica {
             pinned_manifest: self.state_transfer.get_pinned_manifest(),
             reply_marks: self.determinism.get_own_marks(),
             head_view: head.view,
+            head_epoch: head.epoch,
+            supported_version: self.epochs.supported_version,
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
@@ -67,7 +69,7 @@ impl Replica {
     }
 
     pub(super) fn advance_heartbeat(&mut self) {
-        if !std::mem::take(&mut self.is_heartbeat_due) {
+        if !std::mem::take(&mut self.is_heartbeat_due) || self.epochs.is_joining {
             return;
         }
         let now = self.get_now();

@@ -14,6 +14,7 @@ use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
 use crate::entry::{Entry, EntryRange, LogHead};
 use crate::history::ViewHistory;
+use crate::quorum::Membership;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{OpNumber, ReplicaId, View};
@@ -66,6 +67,7 @@ pub(super) struct Log {
     pending_checkpoint_count: usize,
     synced_op: OpNumber,
     synced_view: View,
+    unsaved_membership: Option<Membership>,
     unsynced_bytes: usize,
     cache: EntryCache,
 
@@ -102,6 +104,7 @@ impl Log {
             pending_checkpoint_count: 0,
             synced_op: stored.head.op,
             synced_view: stored.durable_state.view,
+            unsaved_membership: None,
             unsynced_bytes: 0,
             cache: EntryCache::new(config.large_request_bytes),
             missing_ops: damaged_ops.clone(),
@@ -213,7 +216,16 @@ impl Log {
 
     pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) {
         let pending = PendingWrite::State { view: state.view };
-        self.issue_write(WriteOperation::SaveState(state), pending, actions);
+        let operation = match self.unsaved_membership.take() {
+            Some(membership) => WriteOperation::SaveMembership(membership, state),
+            None => WriteOperation::SaveState(state),
+        };
+        self.issue_write(operation, pending, actions);
+    }
+
+    /// Makes the next [`Log::save_state`] save `membership` too.
+    pub(super) fn stage_membership(&mut self, membership: Membership) {
+        self.unsaved_membership = Some(membership);
     }
 
     pub(super) fn save_checkpoint(

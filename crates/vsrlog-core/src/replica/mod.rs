@@ -11,6 +11,7 @@
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
+//! | `reconfiguration`, `epoch` | Proposing a membership, and entering its epoch |
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
@@ -28,6 +29,7 @@ mod chunks;
 mod clock;
 mod determinism;
 mod election;
+mod epoch;
 mod handover;
 mod heartbeat;
 mod log;
@@ -36,6 +38,7 @@ mod peers;
 mod placement;
 mod range_server;
 mod reads;
+mod reconfiguration;
 mod recovery;
 mod repair;
 mod salvage;
@@ -62,6 +65,8 @@ use self::chunks::ChunkFetcher;
 use self::clock::Clock;
 use self::determinism::Determinism;
 use self::election::Election;
+use self::epoch::Epochs;
+use self::reconfiguration::MemberHealth;
 use self::handover::Handover;
 use self::heartbeat::HeartbeatSchedule;
 use self::log::{Log, Reader};
@@ -89,8 +94,12 @@ use crate::types::{
 pub struct ReplicaOptions {
     /// The replica.
     pub id: ReplicaId,
-    /// The cluster's replicas.
+    /// The stored membership. For an empty directory it is a placeholder of epoch 0.
     pub membership: Membership,
+    /// The replica's configured address. A member with its id and another address is not this one.
+    pub address: Option<String>,
+    /// The result of [`StateMachine::get_version`](crate::state_machine::StateMachine::get_version).
+    pub state_machine_version: u32,
     /// Valid limits and timeouts.
     pub config: ProtocolConfig,
     /// A nonzero random number, drawn anew for this boot.
@@ -117,6 +126,8 @@ pub struct Replica {
     id: ReplicaId,
     boot_id: BootId,
     membership: Membership,
+    epochs: Epochs,
+    member_health: MemberHealth,
     config: ProtocolConfig,
     view: View,
     phase: Phase,
@@ -157,8 +168,9 @@ pub struct Replica {
 impl Replica {
     /// Boots a replica from what its storage holds. It starts unverified or empty.
     pub fn new(options: ReplicaOptions, stored: StoredState, now: Now) -> Self {
-        let ReplicaOptions { id, membership, config, boot_id, trust_disk } = options;
-        assert!(membership.contains(id) && boot_id != BootId(0));
+        let epochs = Epochs::new(&options, &stored);
+        let ReplicaOptions { id, membership, config, boot_id, trust_disk, .. } = options;
+        assert!(id.to_index() < MAX_REPLICA_COUNT && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
         let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
@@ -195,9 +207,12 @@ impl Replica {
             is_heartbeat_due: false,
             has_new_events: true,
             actions: Actions::new(),
+            member_health: MemberHealth::default(),
             membership,
+            epochs,
             config,
         };
+        replica.peers.set_membership(&replica.membership);
         replica.restore_stored_checkpoint();
         if is_restart {
             replica.record_interruption(Duration::MAX);
@@ -232,10 +247,16 @@ impl Replica {
     /// Handles a message that arrived from an authenticated replica.
     pub fn handle_replica_message(&mut self, message: Message) {
         let Message { epoch, view, sender, receiver, .. } = message;
-        if epoch != self.membership.get_epoch()
-            || !self.membership.contains(sender)
-            || sender == self.id
-        {
+        if sender.to_index() >= MAX_REPLICA_COUNT || sender == self.id {
+            return;
+        }
+        let is_in_epoch = epoch == self.membership.get_epoch() && !self.epochs.is_joining;
+        let is_about_epoch =
+            matches!(message.payload, Payload::Membership(..) | Payload::RequestMembership(_));
+        if receiver == self.id && (is_about_epoch || !is_in_epoch) {
+            return self.handle_epoch_message(message);
+        }
+        if !is_about_epoch && (!is_in_epoch || !self.membership.contains(sender)) {
             return;
         }
         if receiver != self.id {
@@ -286,6 +307,9 @@ impl Replica {
     /// Handles a message from a client. A client's view number is never evidence of anything.
     pub fn handle_client_message(&mut self, client: ClientAddress, message: Message) {
         self.has_new_events = true;
+        if message.epoch < self.membership.get_epoch() {
+            self.send_membership_notice(client.connection);
+        }
         match message.payload {
             Payload::Register(register) => {
                 self.queue_submission(client, Submission::Register(register))
@@ -303,8 +327,9 @@ impl Replica {
         }
     }
 
-    /// Tells a new client connection which replica is the primary.
+    /// Tells a new client connection the membership, and which replica is the primary.
     pub fn handle_client_connected(&mut self, connection: ConnectionId) {
+        self.send_membership_notice(connection);
         self.send_view_notice(connection);
     }
 
@@ -347,6 +372,7 @@ impl Replica {
     /// Returns the next action. Call it until it returns `None` after each batch of events.
     pub fn poll_action(&mut self) -> Option<Action> {
         if std::mem::take(&mut self.has_new_events) {
+            self.advance_epoch();
             self.advance_election();
             self.advance_checkpoints();
             self.advance_log();
@@ -354,6 +380,7 @@ impl Replica {
             self.advance_recovery();
             self.advance_normal_operation();
             self.advance_apply_feed();
+            self.advance_reconfiguration();
             self.advance_admission();
             self.advance_reads();
             self.advance_repair();
@@ -390,8 +417,11 @@ impl Replica {
     }
 
     fn is_in_own_zone(&self, replica: ReplicaId) -> bool {
-        let zones = self.membership.get_zones();
-        zones[replica.to_index()] == zones[self.id.to_index()]
+        self.membership.find_zone(replica) == self.membership.find_zone(self.id)
+    }
+
+    fn is_voter(&self) -> bool {
+        self.membership.is_voter(self.id)
     }
 
     fn save_state(&mut self) {

@@ -140,10 +140,10 @@ impl Replica {
 
     /// Returns the op up to which this replica counts as a copy of its view's log.
     ///
-    /// Only a verified replica counts, only for what it has synced, and only in its current view:
+    /// Only a verified voter counts, only for what it has synced, and only in its current view:
     /// entering a view is a promise to acknowledge nothing more in earlier ones.
     pub(super) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.standing != Standing::Verified {
+        if self.standing != Standing::Verified || !self.is_voter() {
             return OpNumber(0);
         }
         self.log.get_durable_op().min(self.get_matched_op())
@@ -158,7 +158,8 @@ impl Replica {
     pub(super) fn advance_normal_operation(&mut self) {
         let Some((&StartView { view_start_op, .. }, _)) = self.find_view_start() else { return };
         self.send_acknowledgement();
-        let replicated_op = self.membership.find_replicated_value(self.acknowledgements.ops);
+        let ops = (0..).map(ReplicaId).zip(self.acknowledgements.ops);
+        let replicated_op = self.membership.find_replicated_value(ops);
         // R copies of an entry from an earlier view do not commit it: a log that ends in a view
         // between the two would still outrank them. It commits with `ViewStart`.
         if replicated_op >= view_start_op {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::clock::Clock;
 use crate::message::Heartbeat;
-use crate::quorum::MAX_REPLICA_COUNT;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 
 /// Round-trip times are the minimum over one to two of these periods, which excludes queueing and
@@ -59,6 +59,7 @@ pub(super) struct Peers {
     own_id: ReplicaId,
     own_boot_id: BootId,
     peers: [Option<Box<Peer>>; MAX_REPLICA_COUNT],
+    voters: ReplicaSet,
     heard: ReplicaSet,
     linked: ReplicaSet,
     base_timeout: Duration,
@@ -76,6 +77,7 @@ impl Peers {
             own_id,
             own_boot_id,
             peers: Default::default(),
+            voters: ReplicaSet::default(),
             heard: ReplicaSet::default(),
             linked: ReplicaSet::default(),
             base_timeout,
@@ -84,6 +86,16 @@ impl Peers {
             next_period_at: Instant(0) + SAMPLING_PERIOD,
             period_count: 0,
         }
+    }
+
+    /// Forgets the replicas that are not in `membership`.
+    pub(super) fn set_membership(&mut self, membership: &Membership) {
+        self.voters = membership.get_voters();
+        for (peer, id) in self.peers.iter_mut().zip(0..) {
+            peer.take_if(|_| !membership.contains(ReplicaId(id)));
+        }
+        let keep_members = |set: ReplicaSet| set.iter().filter(|&id| membership.contains(id)).collect();
+        (self.heard, self.linked) = (keep_members(self.heard), keep_members(self.linked));
     }
 
     /// Returns the suspicion timeout, from which the timeouts of all exchanges derive.
@@ -115,11 +127,11 @@ impl Peers {
         !excess.is_zero()
     }
 
-    /// Returns for how long fewer than `peer_count` replicas have been heard, or zero if that many
+    /// Returns for how long fewer than `peer_count` voters have been heard, or zero if that many
     /// never were.
     pub(super) fn compute_silence(&self, now: Instant, peer_count: usize) -> Duration {
         let mut silences: Vec<Duration> =
-            self.peers.iter().flatten().map(|peer| now - peer.heard_at).collect();
+            self.voters.iter().filter_map(|id| Some(now - self.find_peer(id)?.heard_at)).collect();
         silences.push(Duration::ZERO);
         silences.sort_unstable();
         silences.get(peer_count).copied().unwrap_or_default()
@@ -156,7 +168,7 @@ impl Peers {
             .filter(|_| self.find_peer(replica).is_some_and(|peer| peer.view == view))
     }
 
-    pub(super) fn iter_heard(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+    pub(super) fn iter_heard(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> + Clone {
         self.heard.iter().filter_map(|replica| Some((replica, self.find_heartbeat(replica)?)))
     }
 
@@ -173,7 +185,7 @@ impl Peers {
             .map(|peer| &peer.heartbeat)
     }
 
-    pub(super) fn iter_linked(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+    pub(super) fn iter_linked(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> + Clone {
         self.iter_heard().filter(|&(replica, _)| self.linked.contains(replica))
     }
 
@@ -194,9 +206,9 @@ impl Peers {
         })
     }
 
-    /// Returns the round trips to this replica and the linked ones, in ascending order.
+    /// Returns the round trips to this replica and the linked voters, in ascending order.
     fn list_round_trips(&self, select_window: impl Fn(&Peer) -> MinimumWindow) -> Vec<Duration> {
-        let mut round_trips: Vec<Duration> = (self.linked.iter())
+        let mut round_trips: Vec<Duration> = (self.linked.iter().filter(|&replica| self.voters.contains(replica)))
             .filter_map(|replica| select_window(self.find_peer(replica)?).find_minimum())
             .chain([Duration::ZERO])
             .collect();
@@ -284,7 +296,7 @@ impl Peers {
         }
         self.update_links(now);
         let round_trips = self.list_round_trips(|peer| peer.round_trips);
-        let median_index = self.linked.count_replicas().div_ceil(2);
+        let median_index = round_trips.len() / 2;
         self.round_trip = round_trips.get(median_index).copied().unwrap_or(self.round_trip);
     }
 

@@ -105,7 +105,7 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
-        if self.standing == Standing::Verified {
+        if self.standing == Standing::Verified && self.is_voter() {
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
     }
@@ -200,8 +200,7 @@ impl Replica {
         }
         let (confirmed, round) = (*confirmed, self.reads.round_number);
         if self.get_primary() == self.id {
-            for replica in
-                self.iter_other_replicas().filter(|&replica| !confirmed.contains(replica))
+            for replica in self.membership.get_voters().iter().filter(|&it| !confirmed.contains(it))
             {
                 self.send_to_replica(replica, Payload::ConfirmView(ViewConfirmation { round }));
             }

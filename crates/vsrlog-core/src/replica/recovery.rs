@@ -35,7 +35,7 @@ pub(super) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Stand
 
 impl Replica {
     pub(super) fn handle_recovery(&mut self, sender: ReplicaId, recovery: Recovery) {
-        if self.standing == Standing::Verified {
+        if self.standing == Standing::Verified && self.is_voter() {
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
@@ -109,9 +109,9 @@ impl Replica {
         if matches!(self.phase, Phase::Backup(_))
             && self.recovery.resend_timer.poll_due(now, interval)
         {
-            let responders = self.recovery.responders;
+            let (responders, voters) = (self.recovery.responders, self.membership.get_voters());
             for replica in
-                self.iter_other_replicas().filter(|&replica| !responders.contains(replica))
+                self.iter_other_replicas().filter(|&it| voters.contains(it) && !responders.contains(it))
             {
                 self.send_to_replica(
                     replica,

@@ -6,6 +6,7 @@ use super::{Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::message::{Role, Standing};
+use crate::quorum::Membership;
 use crate::types::{BootId, OpNumber, ReplicaId, View};
 
 /// The state of one replica.
@@ -16,6 +17,10 @@ pub struct ReplicaStatus {
     pub id: ReplicaId,
     /// Its zone.
     pub zone: u8,
+    /// The membership of its epoch. It is a placeholder while the replica waits for one.
+    pub membership: Membership,
+    /// The highest version of the state machine that its binary has.
+    pub supported_version: u32,
     /// Its current boot.
     pub boot_id: BootId,
     /// Its view.
@@ -69,6 +74,11 @@ pub struct ReplicaStatus {
 #[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum WaitReason {
     #[error(
+        "the replica waits for a member to contact it: start the other replicas, or add this one to \
+         the cluster"
+    )]
+    Membership,
+    #[error(
         "a new view needs {required_count} votes and {vote_count} are reachable: start or \
          reconnect more replicas that have their data"
     )]
@@ -110,7 +120,9 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         ReplicaStatus {
             id: self.id,
-            zone: self.membership.get_zones()[self.id.to_index()],
+            zone: self.membership.find_zone(self.id).unwrap_or_default(),
+            membership: self.membership.clone(),
+            supported_version: self.epochs.supported_version,
             boot_id: self.boot_id,
             view: self.view,
             primary: self.get_primary(),
@@ -137,6 +149,9 @@ impl Replica {
     }
 
     fn find_quorum_wait(&self) -> Option<WaitReason> {
+        if self.epochs.is_joining {
+            return Some(WaitReason::Membership);
+        }
         let has_working_primary =
             self.find_view_start().is_some() && !self.election.is_complaining();
         if has_working_primary {
@@ -152,7 +167,7 @@ impl Replica {
         }
         let replica_count = match &self.phase {
             Phase::Primary(primary) => self.count_supporters(&primary.start),
-            _ => self.peers.get_linked().count_replicas() + 1,
+            _ => self.count_voters_with_self(self.peers.get_linked().iter()),
         };
         let required_count = self.membership.get_replication_quorum();
         (replica_count < required_count)

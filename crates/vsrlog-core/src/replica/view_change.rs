@@ -32,7 +32,8 @@ impl Replica {
         assert!(view > self.view);
         self.view = view;
         self.save_state();
-        self.phase = if self.standing == Standing::Empty {
+        let is_in_electorate = self.membership.get_electorate().contains(self.id);
+        self.phase = if self.standing == Standing::Empty || !is_in_electorate {
             Phase::Observer
         } else {
             let candidate = (self.get_primary() == self.id).then(Box::default);
@@ -63,19 +64,6 @@ impl Replica {
             has_discarded_tail: self.has_discarded_tail,
             reserved: [0; 6],
         })
-    }
-
-    /// Returns the number of votes that replicas of these standings have, and the quorum for them.
-    pub(super) fn count_votes(&self, standings: impl Iterator<Item = Standing>) -> (usize, usize) {
-        let (mut vote_count, mut unverified_count) = (0, 0);
-        for standing in standings {
-            vote_count += usize::from(standing != Standing::Empty);
-            unverified_count += usize::from(standing == Standing::Unverified);
-        }
-        (
-            vote_count,
-            self.membership.get_vote_quorum(unverified_count, self.config.rollback_tolerance),
-        )
     }
 
     pub(super) fn advance_view_change(&mut self) {

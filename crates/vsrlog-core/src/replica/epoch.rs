@@ -1,0 +1,147 @@
+//! How a replica learns its membership and enters a new epoch (section 7 of the 2012 paper).
+//!
+//! A membership is defined by a committed entry, so it is a fact that may come from anywhere: from
+//! the executor, or from a peer. Entering its epoch is entering a higher view. The view change that
+//! follows needs the previous voters too (see [`Membership::count_votes`]), so to the old epoch it
+//! is a view change like any other, and the restart rules hold across the boundary unchanged.
+
+use super::action::{Action, FatalError, TraceEvent};
+use super::{Replica, ReplicaOptions};
+use crate::entry::Body;
+use crate::message::{CLIENT, Message, NoFields, Payload};
+use crate::quorum::Membership;
+use crate::state_machine::UnsupportedVersion;
+use crate::storage::StoredState;
+use crate::types::{ConnectionId, Epoch, ReplicaId, View};
+
+#[derive(Clone, Debug)]
+pub(super) struct Epochs {
+    /// Whether the membership is only a placeholder. The replica then sends nothing but requests
+    /// for the real one.
+    pub(super) is_joining: bool,
+    /// The membership of the last `Reconfigure` entry that the executor has applied.
+    applied: Option<Membership>,
+    address: Option<String>,
+    pub(super) supported_version: u32,
+}
+
+impl Epochs {
+    pub(super) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
+        let (address, epoch) = (options.address.clone(), options.membership.get_epoch());
+        let supported_version = options.state_machine_version;
+        let mut epochs = Self { is_joining: false, applied: None, address, supported_version };
+        // An empty directory gets epoch 0 from a configuration file, which may list other replicas.
+        epochs.is_joining = stored.durable_state.is_empty && epoch == Epoch(0)
+            || stored.head.epoch > epoch
+            || !epochs.is_member(options.id, &options.membership);
+        epochs
+    }
+
+    /// An id may be reused, so a member at another address is another replica.
+    fn is_member(&self, id: ReplicaId, membership: &Membership) -> bool {
+        membership.find_member(id).is_some_and(|member| {
+            member.address.is_none() || self.address.is_none() || member.address == self.address
+        })
+    }
+}
+
+impl Replica {
+    /// Handles a message that is about the membership, or that was sent under another one.
+    pub(super) fn handle_epoch_message(&mut self, message: Message) {
+        let is_sender_behind = message.epoch < self.membership.get_epoch();
+        match message.payload {
+            Payload::Membership(_, body) => {
+                if let Some(membership) = Membership::decode(body.get_bytes()) {
+                    self.learn_membership(membership, message.view);
+                }
+            }
+            Payload::Heartbeat(_) if self.epochs.is_joining || !is_sender_behind => {
+                self.send_to_replica(message.sender, Payload::RequestMembership(NoFields {}));
+            }
+            Payload::Heartbeat(_) | Payload::RequestMembership(_) if !self.epochs.is_joining => {
+                self.send_membership(message.sender);
+            }
+            _ => {}
+        }
+    }
+
+    /// Records a membership that the executor has applied or restored.
+    pub(super) fn handle_membership_applied(&mut self, membership: Membership) {
+        if self.require_version(&membership) {
+            self.epochs.applied = Some(membership);
+        }
+    }
+
+    pub(super) fn advance_epoch(&mut self) {
+        // The log of a replica that is joining may have epochs from before it was added.
+        if let Some(membership) = self.epochs.applied.take_if(|_| !self.epochs.is_joining) {
+            self.learn_membership(membership, View(0));
+        }
+    }
+
+    /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
+    fn learn_membership(&mut self, membership: Membership, view: View) {
+        let (epoch, own_epoch) = (membership.get_epoch(), self.membership.get_epoch());
+        let is_joining = self.epochs.is_joining;
+        let is_new = if is_joining {
+            epoch >= own_epoch.max(self.log.get_head().epoch) && membership.contains(self.id)
+        } else {
+            epoch > own_epoch
+        };
+        if !is_new {
+            return;
+        }
+        if !self.epochs.is_member(self.id, &membership) {
+            return self.actions.push_back(Action::Stop(FatalError::Removed { epoch }));
+        }
+        if !self.require_version(&membership) {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.membership, membership);
+        (self.epochs.is_joining, self.has_new_events) = (false, true);
+        self.peers.set_membership(&self.membership);
+        self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
+        self.log.stage_membership(self.membership.clone());
+        if view > self.view {
+            self.enter_view(view);
+        } else if is_joining {
+            // It stays an observer, as after a restart in this view.
+            self.save_state();
+        } else {
+            // Its own view number may have started in the old epoch.
+            self.enter_view(self.membership.find_first_view(self.view));
+        }
+        // Heartbeats would spread it too, a round trip later, and would not reach a removed replica.
+        let own_id = self.id;
+        for replica in previous.iter_replicas().filter(|&it| it != own_id && !is_joining) {
+            self.send_membership(replica);
+        }
+        let notice = self.create_message(CLIENT, self.create_membership_notice());
+        self.actions.push_back(Action::SendToAllClients(notice));
+    }
+
+    /// Stops the replica, and returns false, if its state machine is too old for `membership`.
+    fn require_version(&mut self, membership: &Membership) -> bool {
+        let (active, supported) = (membership.get_version(), self.epochs.supported_version);
+        if active > supported {
+            let error = FatalError::UnsupportedVersion(UnsupportedVersion { active, supported });
+            self.actions.push_back(Action::Stop(error));
+        }
+        active <= supported
+    }
+
+    fn send_membership(&mut self, replica: ReplicaId) {
+        let body = Body::new(self.membership.encode());
+        self.send_to_replica(replica, Payload::Membership(NoFields {}, body));
+    }
+
+    fn create_membership_notice(&self) -> Payload {
+        Payload::MembershipNotice(NoFields {}, Body::new(self.membership.encode()))
+    }
+
+    pub(super) fn send_membership_notice(&mut self, connection: ConnectionId) {
+        if !self.epochs.is_joining {
+            self.send_to_client(connection, self.create_membership_notice());
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! The primary's part of a membership change: it checks the change, and appends its entry.
+//!
+//! Any committed membership is safe (see `epoch`). The checks protect availability: the view change
+//! into the new epoch needs both the old and the new voters, and there is no way back from it.
+//!
+//! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
+//! when they are stable again, and activates a state machine version that every replica supports.
+
+use std::time::Duration;
+
+use super::action::TraceEvent;
+use super::{Phase, Replica};
+use crate::message::{Heartbeat, Standing};
+use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
+use crate::operator::OperatorResult;
+use crate::quorum::{MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord};
+use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
+
+/// Automatic demotion leaves at least this many voters, which survive one more failure.
+const MIN_VOTERS_AFTER_DEMOTION: usize = 4;
+
+/// When each member was last seen in two states. Every replica tracks this, so that a view change
+/// does not restart the delays.
+#[derive(Clone, Debug, Default)]
+pub(super) struct MemberHealth {
+    heard_at: [Instant; MAX_REPLICA_COUNT],
+    unready_at: [Instant; MAX_REPLICA_COUNT],
+}
+
+impl Replica {
+    pub(super) fn request_membership_change(&mut self, change: MembershipChange) -> OperatorResult {
+        if !matches!(self.phase, Phase::Primary(_)) {
+            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        }
+        let epoch = self.membership.get_epoch();
+        if change.epoch != epoch {
+            return Err(ChangeRefusal::WrongEpoch { expected: change.epoch, actual: epoch }.into());
+        }
+        if !self.can_reconfigure() {
+            return Err(ChangeRefusal::Busy.into());
+        }
+        let version = self.membership.get_version();
+        let next = self.check_change(change.members, version, change.allows_zone_majority)?;
+        self.queue_membership(next);
+        Ok(OperatorReply::ChangeMembership)
+    }
+
+    fn can_reconfigure(&self) -> bool {
+        matches!(&self.phase, Phase::Primary(primary) if primary.admission.can_reconfigure())
+            && self.standing == Standing::Verified
+            && self.has_space
+    }
+
+    fn queue_membership(&mut self, next: Membership) {
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission.queue_membership(next);
+        }
+    }
+
+    /// Returns the linked replicas, this one included, that satisfy `predicate`.
+    fn select_replicas(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
+        let peers = self.peers.iter_linked().filter(|(_, heartbeat)| predicate(heartbeat));
+        peers.map(|(replica, _)| replica).chain([self.id]).collect()
+    }
+
+    /// Returns the replicas that could become voters without delaying any commit.
+    fn find_ready_replicas(&self) -> ReplicaSet {
+        self.select_replicas(|it| it.standing == Standing::Verified && !it.is_lagging && it.has_space)
+    }
+
+    /// Returns the next membership, unless the cluster could not continue with it.
+    fn check_change(
+        &self,
+        members: Vec<Member>,
+        version: u32,
+        allows_zone_majority: bool,
+    ) -> Result<Membership, ChangeRefusal> {
+        let current = &self.membership;
+        let (epoch, previous_voters) = (Epoch(current.get_epoch().0 + 1), current.get_voters());
+        let record =
+            MembershipRecord { epoch, version, members, previous_voters, first_primary: None };
+        let next = Membership::try_from(record.clone())?;
+        let ready = self.find_ready_replicas();
+        for member in next.get_members() {
+            let replica = member.id;
+            let is_moved = |it: &Member| (it.zone, &it.address) != (member.zone, &member.address);
+            if current.find_member(replica).is_some_and(is_moved) {
+                return Err(ChangeRefusal::MovedMember { replica });
+            } else if next.is_voter(replica) && !current.is_voter(replica) && !ready.contains(replica)
+            {
+                return Err(ChangeRefusal::NotReady { replica });
+            }
+        }
+        let verified = self.select_replicas(|heartbeat| heartbeat.standing == Standing::Verified);
+        let next_quorum = next.get_view_change_quorum().max(next.get_replication_quorum());
+        for (voters, required_count) in [(current, current.get_view_change_quorum()), (&next, next_quorum)]
+        {
+            let live_count = voters.count_voters(verified.iter());
+            if live_count < required_count {
+                let voters = voters.get_voters().iter().collect();
+                return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
+            }
+        }
+        if next.has_zone_majority() && !current.has_zone_majority() && !allows_zone_majority {
+            return Err(ChangeRefusal::ZoneMajority);
+        }
+        // This primary stays if it may, because its clients are connected and its log is complete.
+        let first_primary = (verified.iter().filter(|&replica| next.is_voter(replica)))
+            .min_by_key(|&it| (it != self.id, !ready.contains(it), !self.is_in_own_zone(it)));
+        Ok(MembershipRecord { first_primary, ..record }.try_into()?)
+    }
+
+    pub(super) fn advance_reconfiguration(&mut self) {
+        if !self.is_heartbeat_due {
+            return;
+        }
+        self.update_member_health();
+        if !self.can_reconfigure() {
+            return;
+        }
+        let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
+            .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
+            .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)));
+        if let Some((next, event)) = proposal {
+            self.trace_event(event);
+            self.queue_membership(next);
+        }
+    }
+
+    fn update_member_health(&mut self) {
+        let (now, ready) = (self.get_now(), self.find_ready_replicas());
+        let heard = (self.peers.iter_heard())
+            .fold(self.peers.get_heard().0, |mask, (_, heartbeat)| mask | heartbeat.heard.0);
+        for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
+            if ReplicaSet(heard).contains(replica) || replica == self.id {
+                self.member_health.heard_at[replica.to_index()] = now;
+            }
+            if !ready.contains(replica) {
+                self.member_health.unready_at[replica.to_index()] = now;
+            }
+        }
+    }
+
+    /// Gives `role` to as many of `replicas` as the checks allow, or returns `None` if that is none.
+    fn assign_role(
+        &self,
+        replicas: impl Iterator<Item = ReplicaId>,
+        role: MemberRole,
+    ) -> Option<Membership> {
+        let mut replicas: Vec<ReplicaId> = replicas.collect();
+        while !replicas.is_empty() {
+            let mut members = self.membership.get_members().to_vec();
+            (members.iter_mut().filter(|it| replicas.contains(&it.id))).for_each(|it| it.role = role);
+            if let Ok(next) = self.check_change(members, self.membership.get_version(), false) {
+                return Some(next);
+            }
+            replicas.pop();
+        }
+        None
+    }
+
+    /// Returns the members with `role` whose entry in `times` is older than `delay_ms`, if one is.
+    /// Those that are halfway there are included, so that a zone changes in one step.
+    fn select_overdue(
+        &self,
+        role: MemberRole,
+        times: &[Instant],
+        delay_ms: u64,
+    ) -> impl Iterator<Item = ReplicaId> {
+        let (now, delay) = (self.get_now(), Duration::from_millis(delay_ms));
+        let members = self.membership.get_members().iter().filter(move |it| it.role == role);
+        let ages = members.map(move |member| (member.id, now - times[member.id.to_index()]));
+        let is_due = ages.clone().any(|(_, age)| age >= delay);
+        ages.filter(move |&(_, age)| is_due && age >= delay / 2).map(|(replica, _)| replica)
+    }
+
+    fn propose_promotion(&self) -> Option<Membership> {
+        let (times, delay_ms) = (&self.member_health.unready_at, self.config.promotion_delay_ms);
+        self.assign_role(self.select_overdue(MemberRole::Demoted, times, delay_ms), MemberRole::Voter)
+    }
+
+    fn propose_demotion(&self) -> Option<Membership> {
+        let (times, delay_ms) = (&self.member_health.heard_at, self.config.demotion_timeout_ms);
+        let max_count = self.membership.get_voter_count().saturating_sub(MIN_VOTERS_AFTER_DEMOTION);
+        let voters = self.select_overdue(MemberRole::Voter, times, delay_ms);
+        self.assign_role(voters.take(if delay_ms == 0 { 0 } else { max_count }), MemberRole::Demoted)
+    }
+
+    /// A standby that is down does not hold the version back. It stops when it returns.
+    fn propose_version(&self) -> Option<Membership> {
+        let members = self.membership.get_members();
+        let find_version = |member: &Member| match self.peers.find_heartbeat(member.id) {
+            Some(heartbeat) => heartbeat.supported_version,
+            None if member.id == self.id || member.role == MemberRole::Standby => u32::MAX,
+            None => 0,
+        };
+        let version = members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
+        (version > self.membership.get_version())
+            .then(|| self.check_change(members.to_vec(), version, false).ok())?
+    }
+}
