@@ -295,17 +295,26 @@ impl Membership {
     ///
     /// Until a log ends in this epoch, the previous epoch may still commit. Its voters must then
     /// give a quorum too, and if they do not, the numbers are theirs.
-    pub fn count_votes(&self, votes: impl Iterator<Item = VoteSummary> + Clone, rollback_tolerance: usize) -> (usize, usize) {
+    pub fn count_votes(
+        &self,
+        votes: impl Iterator<Item = VoteSummary> + Clone,
+        rollback_tolerance: usize,
+    ) -> (usize, usize) {
         let votes = votes.filter(|vote| vote.standing != Standing::Empty);
         let count_among = |voters: ReplicaSet| {
             let votes = votes.clone().filter(|vote| voters.contains(vote.replica));
             let unverified = votes.clone().filter(|vote| vote.standing == Standing::Unverified);
             let voter_count = voters.count_replicas();
-            (votes.count(), compute_vote_quorum(voter_count, unverified.count(), rollback_tolerance))
+            (
+                votes.count(),
+                compute_vote_quorum(voter_count, unverified.count(), rollback_tolerance),
+            )
         };
         let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
         match count_among(self.0.record.previous_voters) {
-            (vote_count, quorum) if vote_count < quorum && !has_epoch_started => (vote_count, quorum),
+            (vote_count, quorum) if vote_count < quorum && !has_epoch_started => {
+                (vote_count, quorum)
+            }
             _ => count_among(self.0.voters),
         }
     }

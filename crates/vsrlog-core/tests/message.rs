@@ -65,6 +65,8 @@ fn create_samples() -> Vec<Message> {
         pinned_manifest: id,
         reply_marks: [ReplyMark { op, checksum: 9 }; 2],
         head_view: View(2),
+        head_epoch: Epoch(2),
+        supported_version: 3,
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
         successor: ReplicaSet(2),
@@ -98,7 +100,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ConfirmVote(confirmation),
         Payload::ConfirmVoteOk(confirmation),
         Payload::StartView(
-            Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 9] }),
+            Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 15] }),
             history,
         ),
         Payload::Recovery(Recovery { boot_id }),

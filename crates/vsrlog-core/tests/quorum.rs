@@ -1,6 +1,6 @@
 //! The quorum sizes intersect as the safety argument requires, for every assignment of zones.
 
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_core::quorum::{MAX_VOTER_COUNT, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, View};
 
 fn create_membership(zones: &[u8]) -> Membership {
@@ -8,7 +8,7 @@ fn create_membership(zones: &[u8]) -> Membership {
 }
 
 fn iter_memberships() -> impl Iterator<Item = Membership> {
-    (1..=MAX_REPLICA_COUNT as u32).flat_map(|replica_count| {
+    (1..=MAX_VOTER_COUNT as u32).flat_map(|replica_count| {
         (0..3u32.pow(replica_count)).map(move |code| {
             let zones: Vec<u8> =
                 (0..replica_count).map(|i| (code / 3u32.pow(i) % 3) as u8).collect();
@@ -27,14 +27,18 @@ fn six_replicas_in_three_zones_use_quorums_of_three_and_four() {
     let primaries = [1, 2, 3, 4, 5, 6, 7].map(|view| membership.get_primary(View(view)).0);
     assert_eq!(primaries, [0, 2, 4, 1, 3, 5, 0]);
     assert_eq!(membership.find_next_view(View(1), ReplicaId(0)), View(7));
-    assert_eq!(membership.find_replicated_value([9, 1, 7, 0, 8, 2]), 7);
-    assert_eq!(membership.find_replicated_value([9, 8]), 0);
+    assert_eq!(
+        membership.find_replicated_value(membership.iter_replicas().zip([9, 1, 7, 0, 8, 2])),
+        7
+    );
+    assert_eq!(membership.find_replicated_value(membership.iter_replicas().zip([9, 8])), 0);
 }
 
 #[test]
 fn quorums_intersect_and_span_zones() {
     for membership in iter_memberships() {
-        let (zones, replica_count) = (membership.get_zones(), membership.get_replica_count());
+        let zones: Vec<u8> = membership.get_members().iter().map(|member| member.zone).collect();
+        let replica_count = membership.get_voter_count();
         let (replication, view_change) =
             (membership.get_replication_quorum(), membership.get_view_change_quorum());
         assert!(replication <= replica_count && replication + view_change > replica_count);
@@ -48,7 +52,7 @@ fn quorums_intersect_and_span_zones() {
                 "{zones:?}"
             );
         }
-        for zone in zones {
+        for zone in &zones {
             let zone_size = zones.iter().filter(|&other| other == zone).count();
             assert!(zone_size == replica_count || replication > zone_size, "{zones:?}");
         }
@@ -59,9 +63,6 @@ fn quorums_intersect_and_span_zones() {
 fn replica_count_outside_the_range_is_refused() {
     for replica_count in [0, 10] {
         let error = Membership::new(Epoch(0), vec![0; replica_count]).unwrap_err();
-        assert_eq!(
-            error.to_string(),
-            format!("a cluster has 1 to 9 replicas, but {replica_count} are configured")
-        );
+        assert_eq!(error.to_string(), format!("a cluster has 1 to 9 voters, not {replica_count}"));
     }
 }

@@ -71,12 +71,13 @@ pub(crate) struct HashChain {
     captured_changes: Changes,
     prefetched_cell: Option<u64>,
     deviation: Deviation,
+    supported_version: u32,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
 }
 
 impl HashChain {
-    pub(crate) fn new(deviation: Deviation) -> Self {
-        Self { deviation, ..Self::default() }
+    pub(crate) fn new(deviation: Deviation, supported_version: u32) -> Self {
+        Self { deviation, supported_version, ..Self::default() }
     }
 
     pub(crate) fn get_state(&self) -> State {
@@ -117,7 +118,11 @@ impl HashChain {
 
 impl StateMachine for HashChain {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        let salt = self.state.digest ^ context.op.0.rotate_left(32) ^ context.timestamp.0;
+        assert!(context.version <= self.supported_version, "a binary applies a later version");
+        let salt = self.state.digest
+            ^ u64::from(context.version)
+            ^ context.op.0.rotate_left(32)
+            ^ context.timestamp.0;
         let salt = salt.wrapping_add(self.prefetched_cell.take().unwrap_or(0));
         let digest = get_word(&Checksum::compute_salted(salt, request).0, 0);
         self.state = State { version: self.state.version + 1, digest };
@@ -171,6 +176,10 @@ impl StateMachine for HashChain {
         let [version, digest, error] = checkpoint.read_value()?;
         (self.state, self.error) = (State { version, digest }, error);
         Ok(())
+    }
+
+    fn get_version(&self) -> u32 {
+        self.supported_version
     }
 
     fn preview_request(&mut self, request: &[u8]) {

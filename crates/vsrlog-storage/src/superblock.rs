@@ -126,7 +126,8 @@ impl Superblock {
 
         let mut blocks = Block::allocate_zeroed(size.div_ceil(BLOCK_SIZE));
         let bytes = &mut blocks.as_mut_bytes()[..size];
-        bytes.copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &membership].concat());
+        bytes
+            .copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &membership].concat());
         let (checksum, content) = bytes.split_at_mut(size_of::<Checksum>());
         checksum.copy_from_slice(Checksum::compute(content).as_bytes());
         Ok(blocks)

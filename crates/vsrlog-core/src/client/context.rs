@@ -100,7 +100,8 @@ impl Context {
     /// Returns the first connected member from `skip_count` members after the primary on, cyclically.
     pub(super) fn find_connected_replica(&self, skip_count: usize) -> Option<ReplicaId> {
         let members = self.primary.get_membership().get_members();
-        let first_index = members.partition_point(|it| it.id < self.primary.get_replica()) + skip_count;
+        let first_index =
+            members.partition_point(|it| it.id < self.primary.get_replica()) + skip_count;
         (first_index..first_index + members.len())
             .map(|index| members[index % members.len()].id)
             .find(|&replica| self.is_connected(replica))

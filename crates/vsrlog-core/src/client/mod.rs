@@ -375,7 +375,10 @@ impl Client {
                 replica.to_index()
             }
             ReadTarget::Replica(replica) => {
-                return Err(CallError::UnknownReplica { replica, epoch: self.get_membership().get_epoch() });
+                return Err(CallError::UnknownReplica {
+                    replica,
+                    epoch: self.get_membership().get_epoch(),
+                });
             }
         };
         let call = self.accept_call(now, body, deadline)?;

@@ -266,7 +266,8 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
-        let version = self.state.membership.as_ref().map_or(INITIAL_VERSION, Membership::get_version);
+        let version =
+            self.state.membership.as_ref().map_or(INITIAL_VERSION, Membership::get_version);
         let context = ApplyContext { op: header.op, timestamp: header.timestamp, version };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
@@ -289,7 +290,9 @@ impl<S: StateMachine> Executor<S> {
         emit(ExecutorOutput::Event(ExecutorEvent::MembershipApplied(membership.clone())));
         let (active, supported) = (membership.get_version(), self.state_machine.get_version());
         if active > supported {
-            return Err(CheckpointError::Fatal(UnsupportedVersion { active, supported }.to_string()));
+            return Err(CheckpointError::Fatal(
+                UnsupportedVersion { active, supported }.to_string(),
+            ));
         }
         Ok(())
     }
@@ -312,7 +315,11 @@ impl<S: StateMachine> Executor<S> {
         }
     }
 
-    fn restore_state(&mut self, descriptor: &CheckpointDescriptor, emit: &mut impl FnMut(ExecutorOutput)) -> Result<(), CheckpointError> {
+    fn restore_state(
+        &mut self,
+        descriptor: &CheckpointDescriptor,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;

@@ -182,7 +182,11 @@ impl Replica {
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
         let is_checkpoint_due =
             self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
-        if queue.is_empty() && idle_sessions.len() == 0 && !is_checkpoint_due && next_membership.is_none() {
+        if queue.is_empty()
+            && idle_sessions.len() == 0
+            && !is_checkpoint_due
+            && next_membership.is_none()
+        {
             return;
         }
         let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());

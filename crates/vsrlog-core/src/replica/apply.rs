@@ -64,7 +64,9 @@ impl Replica {
             ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
             ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
-            ExecutorEvent::MembershipApplied(membership) => self.handle_membership_applied(membership),
+            ExecutorEvent::MembershipApplied(membership) => {
+                self.handle_membership_applied(membership)
+            }
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;

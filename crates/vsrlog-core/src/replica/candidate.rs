@@ -148,7 +148,8 @@ impl Replica {
             head_epoch: fields.head.epoch,
         };
         let votes = votes.iter().map(summarize_vote);
-        let (vote_count, quorum) = self.membership.count_votes(votes, self.config.rollback_tolerance);
+        let (vote_count, quorum) =
+            self.membership.count_votes(votes, self.config.rollback_tolerance);
         vote_count >= quorum
     }
 

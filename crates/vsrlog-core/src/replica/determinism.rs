@@ -85,7 +85,8 @@ impl<T: Copy + Eq> Comparison<T> {
         // A standby applies the same log, so its results count like a voter's.
         let member_count = membership.get_members().len();
         let majority = member_count / 2 + 1;
-        let iter_reports = || membership.iter_replicas().filter_map(|id| reports[id.to_index()].as_ref());
+        let iter_reports =
+            || membership.iter_replicas().filter_map(|id| reports[id.to_index()].as_ref());
         let has_majority = |report: &&Report<T>| {
             report.is_independent
                 && iter_reports().filter(|other| other == report).count() >= majority

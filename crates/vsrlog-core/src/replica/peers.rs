@@ -94,7 +94,8 @@ impl Peers {
         for (peer, id) in self.peers.iter_mut().zip(0..) {
             peer.take_if(|_| !membership.contains(ReplicaId(id)));
         }
-        let keep_members = |set: ReplicaSet| set.iter().filter(|&id| membership.contains(id)).collect();
+        let keep_members =
+            |set: ReplicaSet| set.iter().filter(|&id| membership.contains(id)).collect();
         (self.heard, self.linked) = (keep_members(self.heard), keep_members(self.linked));
     }
 
@@ -208,10 +209,11 @@ impl Peers {
 
     /// Returns the round trips to this replica and the linked voters, in ascending order.
     fn list_round_trips(&self, select_window: impl Fn(&Peer) -> MinimumWindow) -> Vec<Duration> {
-        let mut round_trips: Vec<Duration> = (self.linked.iter().filter(|&replica| self.voters.contains(replica)))
-            .filter_map(|replica| select_window(self.find_peer(replica)?).find_minimum())
-            .chain([Duration::ZERO])
-            .collect();
+        let mut round_trips: Vec<Duration> =
+            (self.linked.iter().filter(|&replica| self.voters.contains(replica)))
+                .filter_map(|replica| select_window(self.find_peer(replica)?).find_minimum())
+                .chain([Duration::ZERO])
+                .collect();
         round_trips.sort_unstable();
         round_trips
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::message::{Heartbeat, Standing};
-use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
 use crate::operator::OperatorResult;
+use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
 use crate::quorum::{MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord};
 use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
@@ -65,7 +65,9 @@ impl Replica {
 
     /// Returns the replicas that could become voters without delaying any commit.
     fn find_ready_replicas(&self) -> ReplicaSet {
-        self.select_replicas(|it| it.standing == Standing::Verified && !it.is_lagging && it.has_space)
+        self.select_replicas(|it| {
+            it.standing == Standing::Verified && !it.is_lagging && it.has_space
+        })
     }
 
     /// Returns the next membership, unless the cluster could not continue with it.
@@ -86,14 +88,17 @@ impl Replica {
             let is_moved = |it: &Member| (it.zone, &it.address) != (member.zone, &member.address);
             if current.find_member(replica).is_some_and(is_moved) {
                 return Err(ChangeRefusal::MovedMember { replica });
-            } else if next.is_voter(replica) && !current.is_voter(replica) && !ready.contains(replica)
+            } else if next.is_voter(replica)
+                && !current.is_voter(replica)
+                && !ready.contains(replica)
             {
                 return Err(ChangeRefusal::NotReady { replica });
             }
         }
         let verified = self.select_replicas(|heartbeat| heartbeat.standing == Standing::Verified);
         let next_quorum = next.get_view_change_quorum().max(next.get_replication_quorum());
-        for (voters, required_count) in [(current, current.get_view_change_quorum()), (&next, next_quorum)]
+        for (voters, required_count) in
+            [(current, current.get_view_change_quorum()), (&next, next_quorum)]
         {
             let live_count = voters.count_voters(verified.iter());
             if live_count < required_count {
@@ -150,7 +155,8 @@ impl Replica {
         let mut replicas: Vec<ReplicaId> = replicas.collect();
         while !replicas.is_empty() {
             let mut members = self.membership.get_members().to_vec();
-            (members.iter_mut().filter(|it| replicas.contains(&it.id))).for_each(|it| it.role = role);
+            (members.iter_mut().filter(|it| replicas.contains(&it.id)))
+                .for_each(|it| it.role = role);
             if let Ok(next) = self.check_change(members, self.membership.get_version(), false) {
                 return Some(next);
             }
@@ -176,14 +182,20 @@ impl Replica {
 
     fn propose_promotion(&self) -> Option<Membership> {
         let (times, delay_ms) = (&self.member_health.unready_at, self.config.promotion_delay_ms);
-        self.assign_role(self.select_overdue(MemberRole::Demoted, times, delay_ms), MemberRole::Voter)
+        self.assign_role(
+            self.select_overdue(MemberRole::Demoted, times, delay_ms),
+            MemberRole::Voter,
+        )
     }
 
     fn propose_demotion(&self) -> Option<Membership> {
         let (times, delay_ms) = (&self.member_health.heard_at, self.config.demotion_timeout_ms);
         let max_count = self.membership.get_voter_count().saturating_sub(MIN_VOTERS_AFTER_DEMOTION);
         let voters = self.select_overdue(MemberRole::Voter, times, delay_ms);
-        self.assign_role(voters.take(if delay_ms == 0 { 0 } else { max_count }), MemberRole::Demoted)
+        self.assign_role(
+            voters.take(if delay_ms == 0 { 0 } else { max_count }),
+            MemberRole::Demoted,
+        )
     }
 
     /// A standby that is down does not hold the version back. It stops when it returns.
@@ -194,7 +206,8 @@ impl Replica {
             None if member.id == self.id || member.role == MemberRole::Standby => u32::MAX,
             None => 0,
         };
-        let version = members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
+        let version =
+            members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
         (version > self.membership.get_version())
             .then(|| self.check_change(members.to_vec(), version, false).ok())?
     }

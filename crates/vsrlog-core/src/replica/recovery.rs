@@ -110,8 +110,9 @@ impl Replica {
             && self.recovery.resend_timer.poll_due(now, interval)
         {
             let (responders, voters) = (self.recovery.responders, self.membership.get_voters());
-            for replica in
-                self.iter_other_replicas().filter(|&it| voters.contains(it) && !responders.contains(it))
+            for replica in self
+                .iter_other_replicas()
+                .filter(|&it| voters.contains(it) && !responders.contains(it))
             {
                 self.send_to_replica(
                     replica,

@@ -118,7 +118,8 @@ impl Replica {
                 transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
             }
         }
-        let processed_ops = self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
+        let processed_ops =
+            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
         if self.membership.find_replicated_value(processed_ops) > transfer.initial_commit {
             self.extend_log_to(transfer.checkpoint);
         }

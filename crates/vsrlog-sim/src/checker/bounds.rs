@@ -107,7 +107,7 @@ impl QueueSizes {
 }
 
 pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
-    matches!(kind, EntryKind::ViewStart | EntryKind::Checkpoint)
+    matches!(kind, EntryKind::ViewStart | EntryKind::Checkpoint | EntryKind::Reconfigure)
 }
 
 fn count_limited_bytes(command: &WriteCommand) -> usize {

@@ -9,15 +9,18 @@
 use std::collections::BTreeMap;
 
 use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View};
 
+use super::epochs::{EpochChecker, Quorums};
 use crate::network::Node;
 
 struct EntryRecord {
     header: EntryHeader,
     /// The replicas whose disks have held the entry.
     synced_on: ReplicaSet,
+    /// The body of a `Reconfigure` entry.
+    membership: Option<Membership>,
 }
 
 /// The entries that one view has created.
@@ -37,7 +40,7 @@ impl Branch {
 }
 
 pub(crate) struct LogChecker {
-    replication_quorum: usize,
+    pub(crate) epochs: EpochChecker,
     branches: BTreeMap<View, Branch>,
     /// The committed log. Op 1 is at index 0.
     committed: Vec<EntryHeader>,
@@ -45,16 +48,9 @@ pub(crate) struct LogChecker {
 }
 
 impl LogChecker {
-    pub(crate) fn new(zones: &[u8]) -> Self {
-        // The quorum is restated here, so that a mistake in the core's arithmetic is not shared. It
-        // is larger than every zone, so its replicas are in at least two.
-        let zone_sizes =
-            zones.iter().map(|zone| zones.iter().filter(|&other| other == zone).count());
-        let largest_zone = zone_sizes.filter(|&size| size < zones.len()).max().unwrap_or(0);
-        let replication_quorum =
-            zones.len().div_ceil(2).max(zones.len().min(2)).max(largest_zone + 1);
+    pub(crate) fn new(membership: &Membership) -> Self {
         let (branches, committed, last_request_numbers) = Default::default();
-        Self { replication_quorum, branches, committed, last_request_numbers }
+        Self { epochs: EpochChecker::new(membership), branches, committed, last_request_numbers }
     }
 
     pub(crate) fn get_committed_log(&self) -> &[EntryHeader] {
@@ -101,7 +97,9 @@ impl LogChecker {
     pub(crate) fn observe_entry(&mut self, entry: &Entry) -> bool {
         let header = *entry.get_header();
         let (view, op) = (header.view, header.op);
-        let record = EntryRecord { header, synced_on: ReplicaSet(0) };
+        let membership = (header.kind == EntryKind::Reconfigure)
+            .then(|| Membership::decode(entry.get_body()).expect("the body is a membership"));
+        let record = EntryRecord { header, synced_on: ReplicaSet(0), membership };
         let Some(branch) = self.branches.get_mut(&view) else {
             self.start_view(record);
             return true;
@@ -185,6 +183,11 @@ impl LogChecker {
             synced_head.view,
             synced_head.op
         );
+        let quorums = self.get_quorums(view);
+        assert!(
+            quorums.voters.contains(replica),
+            "{name} acknowledges as a standby of view {view}"
+        );
         let branch = self.branches.get_mut(&view).expect("checked above");
         let acknowledged_op = &mut branch.acknowledged_ops[replica.to_index()];
         if op <= *acknowledged_op {
@@ -196,7 +199,8 @@ impl LogChecker {
         let find_holders =
             |op| (0..).zip(ops).filter(move |&(_, other)| other >= op).map(|(id, _)| ReplicaId(id));
         let candidates = ops.into_iter().filter(|&op| op >= lowest_op);
-        if let Some(op) = candidates.filter(|&op| self.is_quorum(find_holders(op).collect())).max()
+        if let Some(op) =
+            candidates.filter(|&op| quorums.is_replication_quorum(find_holders(op).collect())).max()
         {
             self.commit_entries(view, op);
         }
@@ -224,7 +228,11 @@ impl LogChecker {
         for op in (self.get_commit().0 + 1..=commit.0).map(OpNumber) {
             let record = self.find_record(view, op).expect("an acknowledged entry is known");
             let (header, synced_on) = (record.header, record.synced_on);
-            assert!(self.is_quorum(synced_on), "op {op} committed without a quorum of disks");
+            let is_replicated = self.get_quorums(view).is_replication_quorum(synced_on);
+            assert!(is_replicated, "op {op} committed without a quorum of disks");
+            if let Some(membership) = record.membership.clone() {
+                self.epochs.record_commit(header.epoch, &membership);
+            }
             if header.kind == EntryKind::Request {
                 let last_number = self.last_request_numbers.entry(header.session).or_default();
                 assert!(
@@ -239,12 +247,8 @@ impl LogChecker {
         }
     }
 
-    pub(crate) fn get_replication_quorum(&self) -> usize {
-        self.replication_quorum
-    }
-
-    fn is_quorum(&self, replicas: ReplicaSet) -> bool {
-        replicas.count_replicas() >= self.replication_quorum
+    fn get_quorums(&self, view: View) -> Quorums {
+        self.epochs.get_quorums(self.branches[&view].entries[0].header.epoch)
     }
 
     /// Returns the highest op that has committed in `view` or an earlier one. The log of `view` may
@@ -291,5 +295,8 @@ fn check_parent(parent: &EntryHeader, child: &EntryHeader) {
     let (view, op) = (child.view, child.op);
     let is_chained = child.parent_checksum == parent.checksum && op == parent.op + 1;
     assert!(is_chained, "entry {view}.{op} does not follow the last entry of its view");
+    let is_in_epoch = child.epoch == parent.epoch
+        || child.kind == EntryKind::ViewStart && child.epoch.0 == parent.epoch.0 + 1;
+    assert!(is_in_epoch, "entry {view}.{op} has epoch {} after {}", child.epoch, parent.epoch);
     assert!(child.timestamp >= parent.timestamp, "the timestamp decreases at entry {view}.{op}");
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod bounds;
 mod checkpoints;
+pub(crate) mod epochs;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;

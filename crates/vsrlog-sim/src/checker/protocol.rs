@@ -6,6 +6,7 @@
 use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryHeader, EntryRange, LogHead};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
@@ -59,12 +60,12 @@ pub(crate) struct ProtocolChecker {
 }
 
 impl ProtocolChecker {
-    pub(crate) fn new(zones: &[u8], config: ProtocolConfig) -> Self {
+    pub(crate) fn new(membership: &Membership, config: ProtocolConfig) -> Self {
         Self {
-            restarts: RestartChecker::new(zones.len(), config.rollback_tolerance),
-            timestamps: TimestampChecker::new(zones.len(), &config),
-            replicas: vec![ReplicaRecord::default(); zones.len()],
-            log: LogChecker::new(zones),
+            restarts: RestartChecker::new(config.rollback_tolerance),
+            timestamps: TimestampChecker::new(membership.get_voter_count(), &config),
+            replicas: vec![ReplicaRecord::default(); MAX_REPLICA_COUNT],
+            log: LogChecker::new(membership),
             checkpoints: CheckpointChecker::default(),
             config,
         }
@@ -101,11 +102,13 @@ impl ProtocolChecker {
     }
 
     /// Returns whether the guarantees cover a rollback of `replica` now. They cover
-    /// `rollback_tolerance` disks, but never a whole quorum.
+    /// `rollback_tolerance` disks, but never a whole quorum of any epoch.
     pub(crate) fn can_roll_back(&self, replica: ReplicaId) -> bool {
-        let limit = (self.config.rollback_tolerance)
-            .min(self.log.get_replication_quorum() - 1)
-            .min(self.replicas.len() / 2);
+        let limit = (self.log.epochs.iter_quorums())
+            .map(|quorums| {
+                (quorums.replication_quorum - 1).min(quorums.voters.count_replicas() / 2)
+            })
+            .fold(self.config.rollback_tolerance, usize::min);
         let others = (0..).zip(&self.replicas).filter(|&(id, _)| ReplicaId(id) != replica);
         others.filter(|(_, record)| record.is_rolled_back).count() < limit
     }
@@ -181,7 +184,9 @@ impl ProtocolChecker {
                     self.log.find_header(entries.get_head().view, entries.get_first_op() - 1);
                 record.synced_head = parent.map(|header| header.to_head()).unwrap_or_default();
             }
-            WriteOperation::SaveState(state) => record.synced_state.is_empty &= state.is_empty,
+            WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
+                record.synced_state.is_empty &= state.is_empty
+            }
             WriteOperation::SaveCheckpoint(checkpoint) => record.trimmable_op = checkpoint.head.op,
             WriteOperation::ResetLog(checkpoint) => {
                 let op = checkpoint.head.op;
@@ -206,7 +211,9 @@ impl ProtocolChecker {
         let mut new_head = last_entry.map(|entry| entry.get_header().to_head());
         for command in completed {
             match command.operation {
-                WriteOperation::SaveState(state) => record.synced_state = state,
+                WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
+                    record.synced_state = state
+                }
                 WriteOperation::SaveCheckpoint(checkpoint) => record.saved_checkpoint = checkpoint,
                 WriteOperation::ResetLog(checkpoint) => new_head = Some(checkpoint.head),
                 WriteOperation::Append { .. } | WriteOperation::Repair(_) => {}
@@ -272,7 +279,7 @@ impl ProtocolChecker {
         if is_verified && !record.is_verified {
             require_complete(status.id, record, "becomes verified");
             self.log.check_caught_up(status.id, &record.synced_head, view);
-            self.restarts.check_verification(status);
+            self.restarts.check_verification(status, &self.log.epochs);
             record.is_rolled_back = false;
         }
         (record.view, record.commit, record.is_verified) = (view, commit, is_verified);
@@ -311,7 +318,7 @@ impl ProtocolChecker {
                 // Joining the view later in the same batch may have changed the log again.
                 let is_current = vote.head == record.issued_head || status.role != Role::Voter;
                 assert!(is_current, "{name} votes with {:?}, which is not its head", vote.head);
-                self.restarts.record_vote(view, **vote);
+                self.restarts.record_vote(status.id, view, **vote);
             }
             Payload::ConfirmVoteOk(confirmation) => {
                 self.restarts.record_confirmation(
@@ -323,15 +330,24 @@ impl ProtocolChecker {
             Payload::StartView(start, _) if status.role == Role::Primary && status.view == view => {
                 let selected = self.log.find_header(view, start.view_start_op - 1);
                 let selected_head = selected.map(EntryHeader::to_head).unwrap_or_default();
-                self.restarts.check_view_start(status, start, selected_head);
+                self.restarts.check_view_start(status, start, selected_head, &self.log.epochs);
             }
             Payload::RecoveryResponse(response) => {
                 require_verified(status, "a probe");
+                self.require_voter(message, "a probe");
                 self.restarts.record_probe_answer(status.id, response.boot_id);
             }
-            Payload::ConfirmViewOk(_) => require_verified(status, "a round of reads"),
+            Payload::ConfirmViewOk(_) => {
+                require_verified(status, "a round of reads");
+                self.require_voter(message, "a round of reads");
+            }
             _ => {}
         }
+    }
+
+    fn require_voter(&self, message: &Message, subject: &str) {
+        let is_voter = self.log.epochs.get_quorums(message.epoch).voters.contains(message.sender);
+        assert!(is_voter, "{} answers {subject} as a standby", Node::from(message.sender));
     }
 
     fn check_acknowledgement(&mut self, status: &ReplicaStatus, view: View, op: OpNumber) {
@@ -349,6 +365,12 @@ impl ProtocolChecker {
     fn check_write(&mut self, now: Instant, status: &ReplicaStatus, operation: &WriteOperation) {
         match operation {
             WriteOperation::SaveState(_) => {}
+            WriteOperation::SaveMembership(membership, _) => {
+                let is_committed =
+                    membership == self.log.epochs.get_membership(membership.get_epoch());
+                assert!(is_committed, "{} saves {membership:?}", Node::from(status.id));
+                self.timestamps.record_voter_count(membership.get_voter_count());
+            }
             WriteOperation::SaveCheckpoint(checkpoint) => {
                 self.checkpoints.check_descriptor(&self.log, status.id, checkpoint);
                 self.replicas[status.id.to_index()].has_deviated |=

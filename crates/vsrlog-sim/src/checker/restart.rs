@@ -11,9 +11,11 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::message::{DoViewChange, Standing, StartView};
 use vsrlog_core::types::{BootId, ReplicaId, ReplicaSet, View};
 
+use super::epochs::{CastVote, EpochChecker};
 use crate::network::Node;
 
 struct Vote {
+    replica: ReplicaId,
     fields: DoViewChange,
     /// The values of `sequence` at the first vote and at the last confirmation.
     cast_at: u64,
@@ -22,7 +24,6 @@ struct Vote {
 }
 
 pub(super) struct RestartChecker {
-    replica_count: usize,
     rollback_tolerance: usize,
     sequence: u64,
     votes: BTreeMap<(View, BootId), Vote>,
@@ -33,15 +34,20 @@ pub(super) struct RestartChecker {
 }
 
 impl RestartChecker {
-    pub(super) fn new(replica_count: usize, rollback_tolerance: usize) -> Self {
+    pub(super) fn new(rollback_tolerance: usize) -> Self {
         let (votes, quorums, responders) = Default::default();
-        Self { replica_count, rollback_tolerance, sequence: 0, votes, quorums, responders }
+        Self { rollback_tolerance, sequence: 0, votes, quorums, responders }
     }
 
-    pub(super) fn record_vote(&mut self, view: View, fields: DoViewChange) {
+    pub(super) fn record_vote(&mut self, replica: ReplicaId, view: View, fields: DoViewChange) {
         self.sequence += 1;
-        let vote =
-            Vote { fields, cast_at: self.sequence, confirmed_at: 0, confirmed_primary: None };
+        let vote = Vote {
+            replica,
+            fields,
+            cast_at: self.sequence,
+            confirmed_at: 0,
+            confirmed_primary: None,
+        };
         self.votes.entry((view, fields.boot_id)).or_insert(vote);
     }
 
@@ -64,6 +70,7 @@ impl RestartChecker {
         primary: &ReplicaStatus,
         start: &StartView,
         selected_head: LogHead,
+        epochs: &EpochChecker,
     ) {
         let view = primary.view;
         if self.quorums.insert(view, *start).is_some() {
@@ -89,27 +96,38 @@ impl RestartChecker {
             );
         }
 
-        let own_standing =
-            start.voter_boot_ids.contains(&primary.boot_id).then_some(primary.standing);
-        let standings = votes.iter().map(|vote| vote.fields.standing).chain(own_standing);
-        let vote_count = standings.clone().filter(|&standing| standing != Standing::Empty).count();
+        let to_cast_vote = |&&Vote { replica, fields, .. }: &&Vote| CastVote {
+            replica,
+            standing: fields.standing,
+            head_epoch: fields.head.epoch,
+        };
+        // The primary's own head is no higher than the selected one.
+        let own_vote = start.voter_boot_ids.contains(&primary.boot_id).then_some(CastVote {
+            replica: primary.id,
+            standing: primary.standing,
+            head_epoch: selected_head.epoch,
+        });
+        let votes: Vec<CastVote> = votes.iter().map(to_cast_vote).chain(own_vote).collect();
         let unverified_count =
-            standings.filter(|&standing| standing == Standing::Unverified).count();
-        let quorum = self.replica_count / 2 + 1 + unverified_count.min(self.rollback_tolerance);
+            votes.iter().filter(|it| it.standing == Standing::Unverified).count();
         assert!(
-            vote_count >= quorum.min(self.replica_count),
-            "view {view} started with {vote_count} votes, {unverified_count} of them unverified"
+            epochs.is_vote_quorum(primary.membership.get_epoch(), &votes, self.rollback_tolerance),
+            "view {view} started with {} votes, {unverified_count} of them unverified: {votes:?}",
+            votes.len()
         );
     }
 
     /// Checks that a replica that has become verified has led, voted or recovered.
-    pub(super) fn check_verification(&self, status: &ReplicaStatus) {
+    pub(super) fn check_verification(&self, status: &ReplicaStatus, epochs: &EpochChecker) {
         let quorum = self.quorums.get(&status.view);
         let has_voted = quorum.is_some_and(|start| start.voter_boot_ids.contains(&status.boot_id));
+        let quorums = epochs.get_quorums(status.membership.get_epoch());
         let answer_count =
-            self.responders.get(&status.boot_id).map_or(0, |set| set.count_replicas());
+            self.responders.get(&status.boot_id).map_or(0, |&set| quorums.count_voters(set));
         assert!(
-            status.primary == status.id || has_voted || 2 * answer_count >= self.replica_count,
+            status.primary == status.id
+                || has_voted
+                || 2 * answer_count >= quorums.voters.count_replicas(),
             "{} is verified after only {answer_count} answers to its probe",
             Node::from(status.id)
         );

@@ -8,6 +8,7 @@ use vsrlog_core::checkpoint::{
 use vsrlog_core::client::{CallError, Execution as Effect, Reply};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, Standing, StartView};
+use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::storage::StoredState;
 use vsrlog_core::types::{
@@ -19,6 +20,7 @@ use vsrlog_core::{
 
 use super::bounds::QueueSizes;
 use super::checkpoints::CheckpointChecker;
+use super::epochs::EpochChecker;
 use super::history::{CallKind, HistoryChecker};
 use super::log::LogChecker;
 use super::protocol::ProtocolChecker;
@@ -56,9 +58,13 @@ fn acknowledge_head(log: &mut LogChecker, replicas: &[ReplicaId], head: &LogHead
     }
 }
 
+fn create_membership(zones: &[u8]) -> Membership {
+    Membership::new(Epoch(0), zones.to_vec()).unwrap()
+}
+
 /// Returns a log with `ViewStart` and one request in view 1, and the head after each.
 fn create_log(zones: &[u8]) -> (LogChecker, [LogHead; 2]) {
-    let mut log = LogChecker::new(zones);
+    let mut log = LogChecker::new(&create_membership(zones));
     let start = append_entry(&mut log, &LogHead::default(), 1, EntryKind::ViewStart, 0);
     let request = append_entry(&mut log, &start, 1, EntryKind::Request, 1);
     (log, [start, request])
@@ -166,10 +172,17 @@ fn unbounded_queue_is_caught() {
 
 /// Returns the status of replica A after its first boot, whose id is 1.
 fn create_status() -> ReplicaStatus {
-    let membership = vsrlog_core::quorum::Membership::new(Epoch(0), ZONES.to_vec()).unwrap();
+    let membership = create_membership(&ZONES);
     let config = ProtocolConfig::default();
-    let options =
-        ReplicaOptions { id: A, membership, config, boot_id: BootId(1), trust_disk: false };
+    let options = ReplicaOptions {
+        id: A,
+        membership,
+        address: None,
+        state_machine_version: 1,
+        config,
+        boot_id: BootId(1),
+        trust_disk: false,
+    };
     let now = Now { monotonic: Instant(0), wall: Timestamp(0) };
     Replica::new(options, StoredState::default(), now).get_status()
 }
@@ -181,7 +194,7 @@ fn create_vote(boot_id: u64, standing: Standing) -> DoViewChange {
 
 fn check_sent_payload(payload: Payload) {
     let message = Message { epoch: Epoch(0), view: View(1), sender: A, receiver: B, payload };
-    let mut checker = ProtocolChecker::new(&ZONES, ProtocolConfig::default());
+    let mut checker = ProtocolChecker::new(&create_membership(&ZONES), ProtocolConfig::default());
     checker.check_step(Instant(0), &create_status(), &[Action::SendToReplica(B, message)]);
 }
 
@@ -201,7 +214,7 @@ fn vote_before_sync_is_caught() {
 #[test]
 #[should_panic(expected = "the view of A decreased from 2 to 0")]
 fn decreasing_view_is_caught() {
-    let mut checker = ProtocolChecker::new(&ZONES, ProtocolConfig::default());
+    let mut checker = ProtocolChecker::new(&create_membership(&ZONES), ProtocolConfig::default());
     let mut status = create_status();
     status.view = View(2);
     checker.check_step(Instant(0), &status, &[]);
@@ -211,21 +224,26 @@ fn decreasing_view_is_caught() {
 #[test]
 #[should_panic(expected = "the commit of A decreased to 0")]
 fn decreasing_commit_is_caught() {
-    let mut checker = ProtocolChecker::new(&ZONES, ProtocolConfig::default());
+    let mut checker = ProtocolChecker::new(&create_membership(&ZONES), ProtocolConfig::default());
     checker.record_boot(A, &StoredState { commit: OpNumber(1), ..Default::default() }, false);
     checker.check_step(Instant(0), &create_status(), &[]);
 }
 
 /// Starts view 0 with the votes of A, which is unverified, and of B.
 fn start_view_with_two_votes(is_confirmed: bool) {
-    let mut checker = RestartChecker::new(ZONES.len(), 1);
-    checker.record_vote(View(0), create_vote(2, Standing::Verified));
+    let mut checker = RestartChecker::new(1);
+    checker.record_vote(B, View(0), create_vote(2, Standing::Verified));
     if is_confirmed {
         checker.record_confirmation(View(0), BootId(2), BootId(1));
     }
     let mut start = StartView { view_start_op: OpNumber(1), voter_boot_ids: Default::default() };
     start.voter_boot_ids[..2].copy_from_slice(&[BootId(1), BootId(2)]);
-    checker.check_view_start(&create_status(), &start, LogHead::default());
+    checker.check_view_start(
+        &create_status(),
+        &start,
+        LogHead::default(),
+        &EpochChecker::new(&create_membership(&ZONES)),
+    );
 }
 
 #[test]
@@ -343,5 +361,6 @@ fn missing_chunk_is_caught() {
 #[test]
 #[should_panic(expected = "A trims op 1, which no checkpoint covers")]
 fn trimming_without_a_checkpoint_is_caught() {
-    ProtocolChecker::new(&ZONES, ProtocolConfig::default()).check_trimmed_op(A, OpNumber(1));
+    ProtocolChecker::new(&create_membership(&ZONES), ProtocolConfig::default())
+        .check_trimmed_op(A, OpNumber(1));
 }

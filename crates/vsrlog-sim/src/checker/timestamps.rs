@@ -16,7 +16,8 @@ use crate::clock::get_true_wall_time;
 const MAX_EXTRAPOLATION_TIMEOUTS: u64 = 32;
 
 pub(crate) struct TimestampChecker {
-    replica_count: usize,
+    /// The smallest number of voters that the cluster has had.
+    voter_count: usize,
     max_clock_offset_ms: u64,
     extrapolation_error_ms: u64,
     /// The replicas whose wall clock has ever been off by more than `max_clock_offset_ms`.
@@ -25,9 +26,9 @@ pub(crate) struct TimestampChecker {
 }
 
 impl TimestampChecker {
-    pub(crate) fn new(replica_count: usize, config: &ProtocolConfig) -> Self {
+    pub(crate) fn new(voter_count: usize, config: &ProtocolConfig) -> Self {
         Self {
-            replica_count,
+            voter_count,
             max_clock_offset_ms: config.max_clock_offset_ms,
             extrapolation_error_ms: MAX_EXTRAPOLATION_TIMEOUTS * config.suspicion_timeout_ms,
             wrong_clocks: ReplicaSet(0),
@@ -41,6 +42,10 @@ impl TimestampChecker {
         }
     }
 
+    pub(crate) fn record_voter_count(&mut self, voter_count: usize) {
+        self.voter_count = self.voter_count.min(voter_count);
+    }
+
     pub(crate) fn record_wrong_monotonic_clock(&mut self) {
         self.has_wrong_monotonic_clock = true;
     }
@@ -48,8 +53,7 @@ impl TimestampChecker {
     /// Returns how far a timestamp may be from the true time, or `None` if a wall clock has
     /// been wrong and either another clock has been too, or there is no third one to outvote it.
     pub(crate) fn find_max_error(&self) -> Option<Duration> {
-        let max_wrong_count =
-            usize::from(self.replica_count >= 3 && !self.has_wrong_monotonic_clock);
+        let max_wrong_count = usize::from(self.voter_count >= 3 && !self.has_wrong_monotonic_clock);
         (self.wrong_clocks.count_replicas() <= max_wrong_count).then(|| {
             Duration::from_millis(2 * self.max_clock_offset_ms + self.extrapolation_error_ms)
         })

@@ -195,11 +195,20 @@ impl Cluster {
         }
     }
 
-    /// Stops `replica`, which needs a reason: a failed device, or results that are really wrong.
+    /// Stops `replica`, which needs a reason: a failed device, results that are really wrong, its
+    /// removal or an old binary.
     pub(super) fn stop_replica(&mut self, replica: ReplicaId, error: FatalError) {
         let (name, host) = (Node::from(replica), &self.hosts[replica.to_index()]);
         let is_justified = match error {
             FatalError::Diverged(_) => self.protocol.has_deviated(replica),
+            FatalError::Removed { epoch } => {
+                self.coverage.record_mark("host: Removed");
+                !self.protocol.log.epochs.get_membership(epoch).contains(replica)
+            }
+            FatalError::UnsupportedVersion(_) => {
+                self.coverage.record_mark("host: UnsupportedVersion");
+                self.get_status(replica).supported_version < self.get_membership().get_version()
+            }
             _ => host.disk.get_failure_count() > host.get_process().initial_failure_count,
         };
         assert!(is_justified, "{name} is healthy, but stops: {error}");

@@ -126,7 +126,7 @@ impl Cluster {
         let body = Body::new(encode_command(command));
         // No call has this id, so the client ignores the response.
         let payload = Payload::OperatorRequest(StatusQuery { query_id: u64::MAX }, body);
-        let (epoch, view) = (self.membership.get_epoch(), Default::default());
+        let (epoch, view) = (self.get_membership().get_epoch(), Default::default());
         let message = Message { epoch, view, sender: CLIENT, receiver: replica, payload };
         self.send_message(client, replica, message);
     }
@@ -188,7 +188,7 @@ impl Cluster {
     fn create_client_host(&mut self) -> ClientHost {
         let config = self.options.client.clone();
         ClientHost {
-            client: Client::new(self.membership.clone(), config, self.rng.u128(..)),
+            client: Client::new(self.get_membership().clone(), config, self.rng.u128(..)),
             pending_calls: BTreeMap::new(),
             connections: [None; MAX_REPLICA_COUNT],
             timer: None,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Executor, Replica, ReplicaOptions};
-use vsrlog_storage::{Storage, StorageOptions};
+use vsrlog_storage::{Storage, StorageError, StorageOptions};
 
 use super::Cluster;
 use super::checkpoints::Workers;
@@ -40,6 +40,8 @@ pub enum BootFailure {
     /// The disk has silently lost synced data, and the guarantees do not cover that now: another
     /// such replica is not verified yet, or the operator would vouch for this one.
     ExcessRollback,
+    /// The stored membership has a state machine version that the binary lacks.
+    BinaryTooOld,
 }
 
 impl Cluster {
@@ -152,15 +154,23 @@ impl Cluster {
 
         host.boot_count += 1;
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
-        let (membership, config) = (self.membership.clone(), self.options.protocol.clone());
+        let (membership, config) = (storage.membership.clone(), self.options.protocol.clone());
         let store = self.protocol.checkpoints.observe_store(Arc::clone(&storage.chunks) as _);
         let executor = Executor::new(
             id,
             &config,
-            HashChain::new(Rc::clone(&host.deviation)),
+            HashChain::new(Rc::clone(&host.deviation), host.binary_version),
             Arc::clone(&store),
         );
-        let options = ReplicaOptions { id, membership, config, boot_id, trust_disk };
+        let options = ReplicaOptions {
+            id,
+            membership,
+            address: None,
+            state_machine_version: host.binary_version,
+            config,
+            boot_id,
+            trust_disk,
+        };
         let replica = Replica::new(options, stored, host.read_clocks(self.now));
         let process = Process::new(replica, storage, executor, Workers::new(store), &host.disk);
         (host.process, host.fatal_error) = (Some(Box::new(process)), None);
@@ -178,12 +188,19 @@ impl Cluster {
         }
         host.has_undetectable_fault |= host.disk.take_undetectable_fault();
         let read_error_count = host.disk.get_read_error_count();
-        let options =
-            StorageOptions { salt: Some(self.rng.u64(..)), ..self.options.storage.clone() };
+        let options = StorageOptions {
+            salt: Some(self.rng.u64(..)),
+            max_state_machine_version: host.binary_version,
+            ..self.options.storage.clone()
+        };
         let result = Storage::open(Arc::clone(&host.disk) as _, &host.identity, &options);
         // A record that cannot be read now is as lost as one that is damaged.
         host.has_undetectable_fault |= host.disk.get_read_error_count() > read_error_count;
         result.map_err(|error| {
+            if matches!(error, StorageError::StateMachineTooOld(_)) {
+                self.coverage.record_mark("boot: BinaryTooOld");
+                return BootFailure::BinaryTooOld;
+            }
             check_storage_error(replica, &error);
             self.trace(Node::from(replica), format_args!("fails to boot: {error}"));
             self.coverage.record_mark("boot: DeviceError");

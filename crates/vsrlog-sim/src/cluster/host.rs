@@ -13,7 +13,7 @@ use std::time::Duration;
 use vsrlog_core::checkpoint::{CheckpointError, CheckpointerEvent, ChunkEvent};
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::message::{Message, Payload};
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Now};
@@ -96,6 +96,8 @@ pub(super) struct Host {
     pub(super) disk: Arc<SimulatedDisk>,
     pub(super) clock: Clock,
     pub(super) boot_count: u64,
+    /// The highest state machine version of the binary that boots next.
+    pub(super) binary_version: u32,
     /// Whether a fault since the last boot explains a silent loss of synced data.
     pub(super) has_undetectable_fault: bool,
     /// By [`Stage`].
@@ -117,12 +119,14 @@ impl Host {
     ) -> Self {
         let identity = ReplicaIdentity { cluster, replica, membership: membership.clone() };
         let disk = Arc::new(SimulatedDisk::new(seed));
-        format_directory(&*disk, &identity, DurableState::default()).expect("a new disk works");
+        let state = DurableState { is_empty: !membership.contains(replica), ..Default::default() };
+        format_directory(&*disk, &identity, state).expect("a new disk works");
         Self {
             identity,
             disk,
             clock: Clock::default(),
             boot_count: 0,
+            binary_version: INITIAL_VERSION,
             has_undetectable_fault: false,
             is_stalled: [false; 5],
             slowdown_factors: [1; 5],
@@ -530,7 +534,7 @@ impl Cluster {
                 ExecutorOutput::SendToClient(connection, message) => {
                     if matches!(message.payload, Payload::Reply(..)) {
                         self.milestones.push((replica, Milestone::Replied));
-                        if self.membership.get_primary(message.view) != replica {
+                        if self.get_status(replica).primary != replica {
                             self.coverage.record_mark("host: BackupReplied");
                         }
                     }

@@ -17,7 +17,7 @@ impl Cluster {
         replica: ReplicaId,
         payload: Payload,
     ) {
-        let epoch = self.membership.get_epoch();
+        let epoch = self.get_membership().get_epoch();
         let message = Message { epoch, view: View(0), sender: CLIENT, receiver: replica, payload };
         self.inject_packets([Packet {
             source: client.into(),

@@ -10,6 +10,7 @@
 //! | `checkpoints` | The checkpointer and the chunk worker; damage to chunks; nondeterminism |
 //! | `control` | Crashes, restarts, pauses, stalls, clocks and disks |
 //! | `links` | Cuts, and rules that drop, hold and copy packets |
+//! | `membership` | Membership changes and binary versions |
 //! | `client` | Calls and connections |
 
 mod checkpoints;
@@ -18,6 +19,7 @@ mod control;
 mod host;
 mod injection;
 mod links;
+mod membership;
 mod options;
 
 use std::fmt;
@@ -62,7 +64,6 @@ enum Event {
 /// A simulated cluster with its clients. See the [crate documentation](crate) for an example.
 pub struct Cluster {
     options: ClusterOptions,
-    membership: Membership,
     rng: Rng,
     now: Instant,
     events: EventQueue<Event>,
@@ -85,12 +86,13 @@ impl Cluster {
     pub fn new(options: ClusterOptions) -> Self {
         let mut rng = Rng::with_seed(options.seed);
         let membership = Membership::new(Epoch(0), options.zones.clone()).expect("1 to 9 replicas");
+        let host_count = options.zones.len() + options.spare_zones.len();
         let cluster_id = rng.u128(..).into();
         let create_host = |replica| Host::new(cluster_id, replica, &membership, rng.u64(..));
         let mut cluster = Self {
-            hosts: membership.iter_replicas().map(create_host).collect(),
+            hosts: (0..host_count as u8).map(ReplicaId).map(create_host).collect(),
             network: Network::new(options.network.clone(), cluster_id),
-            protocol: ProtocolChecker::new(&options.zones, options.protocol.clone()),
+            protocol: ProtocolChecker::new(&membership, options.protocol.clone()),
             history: HistoryChecker::default(),
             now: Instant(0),
             events: EventQueue::new(),
@@ -102,7 +104,6 @@ impl Cluster {
             steps_at_this_instant: 0,
             digest: 0,
             options,
-            membership,
             rng,
         };
         cluster.iter_replicas().for_each(|replica| cluster.restart_replica(replica));
@@ -114,7 +115,7 @@ impl Cluster {
     pub fn start(options: ClusterOptions) -> Self {
         let mut cluster = Self::new(options);
         // Any replica may win the first election, unless only one of them reaches a quorum.
-        let primary = cluster.membership.get_primary(View(1));
+        let primary = cluster.get_membership().get_primary(View(1));
         let backups: Vec<_> = cluster.iter_replicas().filter(|&id| id != primary).collect();
         cluster.cut_links(&backups, &backups);
         cluster.wait_for_primary_after(View(0));
@@ -152,10 +153,11 @@ impl Cluster {
         assert!(is_satisfied, "the condition is still false after {timeout:?}\n{self}");
     }
 
-    /// Runs until all running replicas [have converged](Cluster::has_converged).
+    /// Runs until all running members [have converged](Cluster::has_converged).
     #[track_caller]
     pub fn wait_for_convergence(&mut self) {
-        let replicas: Vec<_> = self.iter_replicas().filter(|&id| self.is_running(id)).collect();
+        let members = self.get_membership().iter_replicas();
+        let replicas: Vec<_> = members.filter(|&id| self.is_running(id)).collect();
         self.wait_until(|cluster| cluster.has_converged(&replicas));
     }
 
@@ -180,6 +182,7 @@ impl Cluster {
                     && status.standing == Standing::Verified
                     && matches!(status.role, Role::Primary | Role::Backup)
                     && status.view == status.head.view
+                    && status.head.epoch == self.get_membership().get_epoch()
                     && !matches!(status.wait_reason, Some(WaitReason::DamagedEntry { .. }))
                     && (status.damaged_op_count == 0
                         || status.checkpoint.head.op > status.trimmed_op)
@@ -205,14 +208,9 @@ impl Cluster {
         Duration::from_millis(self.options.protocol.suspicion_timeout_ms)
     }
 
-    /// Returns the replicas and their zones.
-    pub fn get_membership(&self) -> &Membership {
-        &self.membership
-    }
-
-    /// Iterates over all replicas, running or not.
+    /// Iterates over the replicas of all machines, running or not, and members or not.
     pub fn iter_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        self.membership.iter_replicas()
+        (0..self.hosts.len() as u8).map(ReplicaId)
     }
 
     /// Iterates over all clients.
@@ -353,6 +351,7 @@ impl fmt::Display for Cluster {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time_ms = self.now.0 as f64 / 1e6;
         write!(formatter, "at {time_ms:.3} ms, op {} is committed", self.get_commit())?;
+        write!(formatter, ", {:?}", self.get_membership())?;
         for replica in self.iter_replicas() {
             write!(formatter, "\n  {}: ", Node::Replica(replica))?;
             match self.find_status(replica) {
@@ -366,10 +365,11 @@ impl fmt::Display for Cluster {
 
 fn describe_status(status: &ReplicaStatus) -> String {
     let ReplicaStatus { view, role, standing, head, synced_op, commit, applied_op, .. } = status;
+    let epoch = status.membership.get_epoch();
     let linked: String =
         status.linked_replicas.iter().map(|&id| Node::from(id).to_string()).collect();
     format!(
-        "view {view} {role:?} {standing:?}, head {}.{}, synced {synced_op}, commit {commit}, \
+        "epoch {epoch} view {view} {role:?} {standing:?}, head {}.{}, synced {synced_op}, commit {commit}, \
          applied {applied_op}, checkpoint {}, trimmed {}, transfer {:?}, \
          damaged {} ops and {} chunks, linked [{linked}], waiting {:?}",
         head.view,

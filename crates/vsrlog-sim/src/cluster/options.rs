@@ -19,6 +19,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     /// The zone of each replica.
     pub zones: Vec<u8>,
+    /// The zones of further machines. Their replicas run with empty disks, and may be added.
+    pub spare_zones: Vec<u8>,
     /// The configuration of every replica.
     pub protocol: ProtocolConfig,
     /// The storage options of every replica. The salt is drawn from `seed`.
@@ -44,6 +46,7 @@ impl Default for ClusterOptions {
         Self {
             seed: 1,
             zones: vec![0, 0, 1, 1, 2, 2],
+            spare_zones: Vec::new(),
             protocol: ProtocolConfig::default(),
             storage: StorageOptions { segment_size: 256 << 10, ..StorageOptions::default() },
             client: ClientConfig::default(),

@@ -11,6 +11,7 @@ use vsrlog_core::message::Standing;
 use vsrlog_core::types::{OpNumber, ReplicaId, View};
 
 use super::Driver;
+use crate::checker::epochs::CastVote;
 use crate::cluster::Cluster;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,7 @@ pub(super) struct Premise {
 /// What one running replica can read.
 #[derive(Clone)]
 pub(super) struct Holder {
+    replica: ReplicaId,
     standing: Standing,
     head: LogHead,
     trimmed_op: OpNumber,
@@ -51,6 +53,7 @@ impl Holder {
 impl Driver {
     pub(super) fn inspect_holders(&mut self, group: &[ReplicaId]) -> Vec<Holder> {
         let inspect_holder = |&replica: &ReplicaId| Holder {
+            replica,
             damaged_ops: self.cluster.list_damaged_ops(replica),
             damaged_chunks: self.cluster.list_damaged_chunks(replica),
             standing: self.cluster.get_status(replica).standing,
@@ -86,7 +89,7 @@ impl Driver {
     }
 
     fn derive_expectation(&self, Premise { holders, commit }: &Premise) -> Expectation {
-        if !self.is_vote_quorum(holders.iter()) {
+        if !self.is_vote_quorum(holders.iter()) || !self.is_replication_quorum(holders) {
             return Expectation::WaitForReplicas;
         }
         let Some(base_op) = self.find_restorable_op(holders) else {
@@ -153,15 +156,29 @@ impl Driver {
         holders.iter().filter(is_restorable).map(|holder| holder.checkpoint.head.op).max()
     }
 
-    fn is_vote_quorum<'a>(&self, holders: impl Iterator<Item = &'a Holder> + Clone) -> bool {
-        let count_replicas =
-            |standing| holders.clone().filter(|holder| holder.standing == standing).count();
+    fn is_vote_quorum<'a>(&self, holders: impl Iterator<Item = &'a Holder>) -> bool {
+        let votes = list_votes(holders);
         let tolerance = self.cluster.get_options().protocol.rollback_tolerance;
-        let quorum =
-            self.get_replica_count() / 2 + 1 + count_replicas(Standing::Unverified).min(tolerance);
-        holders.clone().count() - count_replicas(Standing::Empty)
-            >= quorum.min(self.get_replica_count())
+        let epochs = &self.cluster.get_protocol_checker().log.epochs;
+        epochs.is_vote_quorum(self.cluster.get_membership().get_epoch(), &votes, tolerance)
     }
+
+    /// The previous voters may have to commit too, to learn that the last epoch exists.
+    fn is_replication_quorum(&self, holders: &[Holder]) -> bool {
+        let (votes, replicas) = (list_votes(holders.iter()), holders.iter().map(|it| it.replica));
+        let epochs = &self.cluster.get_protocol_checker().log.epochs;
+        (epochs.iter_required_quorums(self.cluster.get_membership().get_epoch(), &votes))
+            .all(|quorums| quorums.is_replication_quorum(replicas.clone().collect()))
+    }
+}
+
+fn list_votes<'a>(holders: impl Iterator<Item = &'a Holder>) -> Vec<CastVote> {
+    let to_vote = |&Holder { replica, standing, head, .. }: &Holder| CastVote {
+        replica,
+        standing,
+        head_epoch: head.epoch,
+    };
+    holders.map(to_vote).collect()
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 
+use super::membership_faults::LAST_VERSION;
 use super::{Driver, Step};
 use crate::cluster::{BootFailure, Stage};
 use crate::disk::DiskFaults;
@@ -37,6 +38,10 @@ define_faults! {
     Shutdown = 1,
     /// An operator asks a replica to hand over.
     Handover = 1,
+    /// An operator changes the membership. Only seeds with spare machines enable this and the next.
+    Reconfiguration = 0,
+    /// A replica restarts with a newer or an older binary.
+    Upgrade = 0,
     Pause = 2,
     Stall = 2,
     Slowdown = 1,
@@ -149,7 +154,8 @@ impl Driver {
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault, replica: ReplicaId) {
-        let is_harmless = matches!(fault, Fault::Replay | Fault::Calls | Fault::Reads);
+        let is_harmless =
+            matches!(fault, Fault::Replay | Fault::Calls | Fault::Reads | Fault::Reconfiguration);
         if !is_harmless && self.active_fault_count >= self.parameters.max_active_faults {
             return;
         }
@@ -159,6 +165,8 @@ impl Driver {
             Fault::PowerLoss => self.cut_power(replica),
             Fault::Shutdown => self.cluster.shut_down_replica(replica),
             Fault::Handover => self.request_handover(replica),
+            Fault::Reconfiguration => self.change_membership(replica),
+            Fault::Upgrade => self.replace_binaries(replica),
             Fault::Pause if self.cluster.is_running(replica) => {
                 self.cluster.pause_replica(replica);
                 self.schedule_end(FaultEnd::Resume(replica));
@@ -297,12 +305,12 @@ impl Driver {
     }
 
     fn cut_power(&mut self, replica: ReplicaId) {
-        let (zones, replica_count) =
-            (self.cluster.get_options().zones.clone(), self.get_replica_count());
+        let replica_count = self.get_replica_count();
         let group = match self.rng.u8(..4) {
             0 => {
-                let is_in_zone =
-                    |other: &ReplicaId| zones[other.to_index()] == zones[replica.to_index()];
+                let is_in_zone = |&other: &ReplicaId| {
+                    self.cluster.get_zone(other) == self.cluster.get_zone(replica)
+                };
                 self.cluster.iter_replicas().filter(is_in_zone).collect()
             }
             1 => {
@@ -341,6 +349,9 @@ impl Driver {
             }
             Err(BootFailure::DeviceError) => self.schedule_boot(replica),
             Err(BootFailure::ExcessRollback) => self.record_mark("boot: PostponedRollback"),
+            Err(BootFailure::BinaryTooOld) => {
+                self.cluster.set_binary_version(replica, LAST_VERSION)
+            }
         }
     }
 }

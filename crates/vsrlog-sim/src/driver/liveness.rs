@@ -10,6 +10,7 @@ use vsrlog_core::types::{Instant, ReplicaId};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
+use super::membership_faults::LAST_VERSION;
 use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
 use super::{Driver, Step};
 use crate::clock::get_true_wall_time;
@@ -25,7 +26,8 @@ const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 const WAIT_TIMEOUT_COUNT: u32 = 8;
 
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
-/// divergence, or trimmed entries that were the only substitute for a damaged checkpoint.
+/// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
+/// membership changed.
 struct StaleExpectation;
 
 impl Driver {
@@ -78,6 +80,7 @@ impl Driver {
             self.cluster.remove_rule(rule);
         }
         for replica in self.cluster.iter_replicas() {
+            self.cluster.set_binary_version(replica, LAST_VERSION);
             // This also cancels a scheduled power loss.
             self.cluster.get_disk(replica).get_memory().restore_power();
         }
@@ -95,14 +98,17 @@ impl Driver {
         };
     }
 
-    /// Draws a group that is about as large as a quorum. The other replicas stay down, stay paused
-    /// or keep arbitrary one-way cuts.
+    /// Draws a group that is about a quorum of voters, and some standbys. The other replicas stay down,
+    /// stay paused or keep arbitrary one-way cuts.
     fn heal_quorum(&mut self) -> Vec<ReplicaId> {
         let membership = self.cluster.get_membership();
         let quorum = membership.get_view_change_quorum().max(membership.get_replication_quorum());
-        let count = self.get_replica_count().min(quorum + self.rng.draw_element(&[0, 0, 1]));
-        let first = ReplicaId(self.rng.u8(..self.get_replica_count() as u8));
-        let group = self.draw_group(first, count);
+        let (mut group, mut others): (Vec<_>, Vec<_>) =
+            self.cluster.iter_replicas().partition(|&replica| membership.is_voter(replica));
+        self.rng.shuffle(&mut group);
+        group.truncate(quorum + self.rng.draw_element(&[0, 0, 1]));
+        others.retain(|_| self.rng.bool());
+        group.extend(others);
         self.cluster.trace("driver", format_args!("heals {group:?}"));
         for replica in self.list_other_replicas(&group) {
             match self.rng.u8(..4) {
@@ -139,10 +145,21 @@ impl Driver {
         }
     }
 
-    /// Boots `group`, and checks that it serves `clients` and converges if it has to.
+    /// Boots the members in `group`, and checks that they serve `clients` and converge if they must.
     fn await_progress(&mut self, group: &[ReplicaId], clients: &[ClientId]) -> Expectation {
         loop {
+            let membership = self.cluster.get_membership().clone();
+            self.expected_epoch = membership.get_epoch();
+            let group: &Vec<_> =
+                &group.iter().copied().filter(|&id| membership.contains(id)).collect();
             group.iter().for_each(|&replica| self.ensure_running(replica));
+            // A client needs the address of one member.
+            for &client in clients {
+                let mut known = self.cluster.get_client(client).get_membership().iter_replicas();
+                if !known.any(|replica| group.contains(&replica)) {
+                    self.cluster.restart_client(client);
+                }
+            }
             let expectation = self.compute_expectation(group);
             self.cluster.trace("driver", format_args!("expects {expectation:?}"));
             if expectation != Expectation::Progress {
@@ -175,7 +192,7 @@ impl Driver {
     ) -> Result<(), StaleExpectation> {
         let deadline =
             self.cluster.get_time() + self.cluster.get_suspicion_timeout() * PROGRESS_TIMEOUT_COUNT;
-        let is_everything_healed = group.len() == self.get_replica_count();
+        let is_everything_healed = group.len() == self.cluster.get_membership().get_members().len();
         for &client in clients {
             self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
             // A closed session leaves its slot to the next client. The last one stays.
@@ -187,6 +204,9 @@ impl Driver {
             }
         }
         let client = clients[clients.len() - 1];
+        while self.cluster.get_client(client).get_membership().get_epoch() < self.expected_epoch {
+            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
+        }
         for &replica in group {
             self.require_answer(group, deadline, |cluster| cluster.start_read(client, replica))?;
         }
@@ -251,7 +271,7 @@ impl Driver {
         let (deviant, correct): (Vec<_>, Vec<_>) =
             group.iter().partition(|&&id| self.cluster.has_deviant_state(id));
         let computed_count = correct.iter().filter(|&&id| !self.cluster.has_restored(id)).count();
-        let must_stop = 2 * computed_count > self.get_replica_count();
+        let must_stop = 2 * computed_count > self.cluster.get_membership().get_members().len();
         self.require_condition(group, deadline, "the detection of a wrong state", |cluster| {
             let is_reported = |&id: &ReplicaId| cluster.get_status(id).divergence.is_some();
             correct.is_empty() || deviant.iter().all(|id| !must_stop && is_reported(id))
@@ -296,10 +316,14 @@ impl Driver {
         goal: &str,
         condition: impl Fn(&Cluster) -> bool,
     ) -> Result<(), StaleExpectation> {
-        let has_stopped = |cluster: &Cluster| !group.iter().all(|&id| cluster.is_running(id));
+        let epoch = self.expected_epoch;
+        let is_stale = |cluster: &Cluster| {
+            cluster.get_membership().get_epoch() > epoch
+                || !group.iter().all(|&id| cluster.is_running(id))
+        };
         let timeout = deadline - self.cluster.get_time();
         let is_done =
-            self.cluster.run_until(timeout, |cluster| has_stopped(cluster) || condition(cluster));
+            self.cluster.run_until(timeout, |cluster| is_stale(cluster) || condition(cluster));
         if !is_done && self.has_trimmed_required_entries(group) {
             self.cluster.trace("driver", format_args!("finds required entries trimmed"));
             return Err(StaleExpectation);
@@ -309,7 +333,7 @@ impl Driver {
             "no progress: the healed replicas {group:?} never reached {goal}\n{}",
             self.cluster
         );
-        if has_stopped(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
+        if is_stale(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
     }
 }
 

@@ -10,6 +10,7 @@ mod disk_faults;
 mod expectation;
 mod faults;
 mod liveness;
+mod membership_faults;
 mod network_faults;
 mod parameters;
 mod workload;
@@ -17,7 +18,7 @@ mod workload;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{Epoch, ReplicaId};
 
 use self::disk_faults::Snapshot;
 use self::faults::{Fault, FaultEnd};
@@ -83,6 +84,8 @@ struct Driver {
     /// The rule that records packets for [`Fault::Replay`], if that is enabled.
     archive: Option<RuleId>,
     premise: expectation::Premise,
+    /// The last committed epoch when `premise` was taken.
+    expected_epoch: Epoch,
 }
 
 /// Runs `seed`. Panics on a violation.
@@ -111,7 +114,7 @@ impl Driver {
         if options.is_tracing {
             println!("{options:?}\n{parameters:?}");
         }
-        let replica_count = options.zones.len();
+        let replica_count = options.zones.len() + options.spare_zones.len();
         Self {
             cluster: Cluster::new(options),
             parameters,
@@ -124,6 +127,7 @@ impl Driver {
             snapshots: Vec::new(),
             archive: None,
             premise: Default::default(),
+            expected_epoch: Epoch(0),
         }
     }
 
@@ -237,8 +241,9 @@ impl Driver {
         self.cluster.iter_replicas().filter(|replica| !group.contains(replica)).collect()
     }
 
+    /// Returns the number of machines.
     fn get_replica_count(&self) -> usize {
-        self.cluster.get_membership().get_replica_count()
+        self.cluster.iter_replicas().count()
     }
 
     fn record_mark(&mut self, name: &'static str) {

@@ -34,6 +34,8 @@ const TRIGGER_MILESTONES: &[(Milestone, f64)] = &[
     (Milestone::Traced(TraceEvent::VerifiedByRecovery), 0.9),
     (Milestone::Traced(TraceEvent::VerifiedByViewChange), 0.3),
     (Milestone::Traced(TraceEvent::RepairedDamage), 0.5),
+    (Milestone::Traced(TraceEvent::EnteredEpoch), 0.5),
+    (Milestone::Traced(TraceEvent::Joined), 0.5),
     (Milestone::Captured, 0.1),
     (Milestone::WroteCheckpoint, 0.1),
     (Milestone::CollectedChunks, 0.1),
@@ -103,6 +105,23 @@ impl Parameters {
             let milestone = Milestone::Traced(TraceEvent::StartedView);
             triggers.push(Trigger { milestone, probability: rng.f64(), fault: Some(fault) });
         }
+        if !options.spare_zones.is_empty() {
+            let upgrade_count = rng.draw_element(&[0, 0, 1 + faults.len() / 4]);
+            faults.extend(std::iter::repeat_n(Fault::Reconfiguration, 1 + faults.len() / 2));
+            faults.extend(std::iter::repeat_n(Fault::Upgrade, upgrade_count));
+            // Only a primary that has started its view accepts a change.
+            for (milestone, max_probability) in [
+                (Milestone::Replied, 0.2),
+                (Milestone::Traced(TraceEvent::VerifiedByRecovery), 1.0),
+            ] {
+                let (probability, fault) =
+                    (max_probability * rng.f64(), Some(Fault::Reconfiguration));
+                triggers.push(Trigger { milestone, probability, fault });
+            }
+            let (milestone, probability) =
+                (Milestone::Traced(TraceEvent::EnteredEpoch), rng.f64() / 3.0);
+            triggers.push(Trigger { milestone, probability, fault: None });
+        }
         let trigger_probability = rng.draw_element(&[0.0, 0.15, 0.3, 0.6]);
         for &(milestone, max_probability) in TRIGGER_MILESTONES {
             if rng.draw_chance(trigger_probability) {
@@ -165,6 +184,7 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
     }
     ClusterOptions {
         seed: rng.u64(..),
+        spare_zones: draw_spare_zones(rng, &zones),
         zones,
         storage: StorageOptions {
             segment_size: BLOCK_SIZE as u64 * rng.draw_scaled(2, 32),
@@ -206,6 +226,12 @@ fn draw_zones(rng: &mut Rng) -> Vec<u8> {
     (0..replica_count).map(draw_zone).collect()
 }
 
+/// Half of the seeds have spare machines, and change the membership.
+fn draw_spare_zones(rng: &mut Rng, zones: &[u8]) -> Vec<u8> {
+    let count = if rng.bool() { rng.usize(1..=3) } else { 0 };
+    (0..count).map(|_| rng.draw_element(zones) + u8::from(rng.draw_chance(0.2))).collect()
+}
+
 /// Draws a limit from `min` to `max`, or in a third of the draws one that no run reaches.
 fn draw_limit(rng: &mut Rng, min: u64, max: u64) -> usize {
     if rng.u8(..3) == 0 { 1 << 22 } else { rng.draw_scaled(min, max) as usize }
@@ -219,6 +245,12 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         suspicion_timeout_ms: timeout_ms,
         lag_timeout_ms: timeout_ms * rng.draw_scaled(1, 8),
         handover_interval_ms: timeout_ms * rng.draw_scaled(1, 16),
+        demotion_timeout_ms: if rng.draw_chance(0.3) {
+            timeout_ms * rng.draw_scaled(1, 8)
+        } else {
+            0
+        },
+        promotion_delay_ms: timeout_ms * rng.draw_scaled(1, 8),
         session_timeout_ms: timeout_ms * rng.draw_scaled(3, 60),
         max_clock_offset_ms: timeout_ms * rng.draw_scaled(1, 8),
         rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),

@@ -135,9 +135,12 @@ impl ProtocolModel {
             }
         }
         let iter_ops = || replicas.iter().map(|replica| replica.messages[view].acknowledged_op);
-        // One more acknowledgement of everything has the effect of a quorum of R - 1.
-        let extra_op = (!self.has_rule(Rule::ReplicationQuorum)).then_some(tree[view].head_op);
-        let replicated_op = self.membership.find_replicated_value(iter_ops().chain(extra_op));
+        let quorum = self.membership.get_replication_quorum();
+        let is_replicated = |&op: &u8| {
+            iter_ops().filter(|&other| other >= op).count()
+                >= self.reduce_without(Rule::ReplicationQuorum, quorum)
+        };
+        let replicated_op = iter_ops().filter(is_replicated).max().unwrap_or(0);
         if replicated_op >= self.get_first_countable_op(&tree[view]) {
             if view == self.options.max_view && replicated_op > tree[view].get_start_op() {
                 self.coverage.record_event(Event::CommittedRequestInLastView);

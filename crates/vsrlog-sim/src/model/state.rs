@@ -10,7 +10,7 @@ use std::hash::{Hash, Hasher};
 use std::mem::offset_of;
 
 use vsrlog_core::message::Standing;
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::quorum::MAX_VOTER_COUNT;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::tree::{LogTree, PerView, Viewstamp};
@@ -25,7 +25,7 @@ pub(super) type ReplicaMask = u16;
 pub(super) const COMPLETE_QUORUM: ReplicaMask = ReplicaMask::MAX;
 
 pub(super) fn iter_mask(mask: ReplicaMask) -> impl Iterator<Item = usize> + Clone {
-    (0..MAX_REPLICA_COUNT).filter(move |index| mask >> index & 1 == 1)
+    (0..MAX_VOTER_COUNT).filter(move |index| mask >> index & 1 == 1)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, IntoBytes, Immutable)]
@@ -146,7 +146,7 @@ pub(super) struct State {
     pub(super) fault_count: u8,
     pub(super) has_view_started_twice: bool,
     /// The name of each replica in a printed schedule. Not part of the state's identity.
-    pub(super) names: [u8; MAX_REPLICA_COUNT],
+    pub(super) names: [u8; MAX_VOTER_COUNT],
 }
 
 impl State {
@@ -186,7 +186,7 @@ impl State {
     /// Sorts the replicas. The result is a renaming of this state, so the reduction is sound even
     /// where ties leave two equivalent states distinct.
     pub(super) fn sort_replicas(&mut self) {
-        let mut order: [usize; MAX_REPLICA_COUNT] = std::array::from_fn(|index| index);
+        let mut order: [usize; MAX_VOTER_COUNT] = std::array::from_fn(|index| index);
         let order = &mut order[..self.replicas.len()];
         order.sort_by_key(|&index| self.replicas[index].get_sort_key());
         if order.is_sorted() {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::{DurableState, StoredState};
-use vsrlog_core::types::{Checksum, Epoch, ReplicaId};
+use vsrlog_core::quorum::{Membership, MembershipRecord};
+use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
+use vsrlog_core::types::{Checksum, Epoch, ReplicaId, View};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
     Block, Disk, LogIterator, ReplicaIdentity, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
@@ -57,9 +57,6 @@ fn iterator_refuses_an_unformatted_directory() {
 fn directory_of_another_owner_is_refused_even_without_a_superblock() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);
-    let membership = Membership::new(Epoch(0), vec![0, 1, 2]).unwrap();
-    let identity = ReplicaIdentity { membership, ..create_identity() };
-    assert!(get_open_error(&fixture.disk, &identity).contains("zones [0, 1, 2] in epoch 0 are"));
     for _ in 0..2 {
         let identity = ReplicaIdentity { cluster: 8.into(), ..create_identity() };
         assert!(get_open_error(&fixture.disk, &identity).contains("belongs to cluster"));
@@ -70,10 +67,36 @@ fn directory_of_another_owner_is_refused_even_without_a_superblock() {
 }
 
 #[test]
+fn saved_membership_replaces_the_configured_one_and_refuses_an_old_binary() {
+    let disk = Fixture::new(create_options()).disk;
+    let open = |max_state_machine_version| {
+        let options = StorageOptions { max_state_machine_version, ..create_options() };
+        Storage::open(disk.clone(), &create_identity(), &options)
+    };
+    let record = create_identity().membership.into();
+    let membership: Membership =
+        MembershipRecord { epoch: Epoch(4), version: 2, ..record }.try_into().unwrap();
+    let state = DurableState { view: View(9), is_empty: false };
+    let operation = WriteOperation::SaveMembership(membership.clone(), state);
+    let mut queue = [WriteCommand { id: 1, operation }].into();
+    open(2).unwrap().writer.write_batch(&mut queue).unwrap();
+    let read_superblock = || {
+        let mut blocks = Block::allocate_zeroed(1);
+        disk.read_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &mut blocks).unwrap();
+        blocks.as_bytes().to_vec()
+    };
+    let superblock = read_superblock();
+
+    assert!(open(1).err().unwrap().to_string().contains("activated state machine version 2"));
+    assert_eq!(read_superblock(), superblock);
+    let storage = open(2).unwrap();
+    assert_eq!((storage.membership, storage.stored_state.durable_state), (membership, state));
+}
+
+#[test]
 fn newer_format_is_refused() {
     for (offset, expected_message) in [
         (24, "has format version 2; this binary supports 1"),
-        (216, "replica_roles requires a newer binary"),
         (424, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;

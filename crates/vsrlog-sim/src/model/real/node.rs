@@ -4,9 +4,9 @@
 //! them: it never consumes a message, offers evidence of every view, and offers every synced log to
 //! every replica as a `Prepare`.
 
-use vsrlog_core::entry::{Entry, EntryRange};
-use vsrlog_core::message::{CLIENT, Message, Payload, Prepare, Register};
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::entry::{Body, Entry, EntryRange};
+use vsrlog_core::message::{CLIENT, Message, NoFields, Payload, Prepare, Register};
+use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{
     BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, Timestamp, View,
@@ -58,7 +58,15 @@ pub(super) fn create_message(
 
 fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
     let (membership, config) = (membership.clone(), ProtocolConfig::default());
-    ReplicaOptions { id, membership, config, boot_id: BootId(1), trust_disk: false }
+    ReplicaOptions {
+        id,
+        membership,
+        address: None,
+        state_machine_version: INITIAL_VERSION,
+        config,
+        boot_id: BootId(1),
+        trust_disk: false,
+    }
 }
 
 /// Returns the first heartbeat of a new `sender`. It reports no links, so it starts no election and
@@ -81,6 +89,8 @@ impl Node {
     fn boot_node(options: ReplicaOptions, stored: StoredState, entries: Vec<Entry>) -> Self {
         let ReplicaOptions { id, ref membership, .. } = options;
         let mut replica = Replica::new(options.clone(), stored.clone(), NOW);
+        let payload = Payload::Membership(NoFields {}, Body::new(membership.encode()));
+        replica.handle_replica_message(create_message(membership, id, View(0), payload));
         for sender in membership.iter_replicas().filter(|&sender| sender != id) {
             replica.handle_replica_message(create_heartbeat(membership, sender, id));
         }
@@ -131,7 +141,9 @@ impl Node {
                     _ => output.messages.push(message),
                 },
                 Action::Write(command) => {
-                    if let WriteOperation::SaveState(state) = command.operation {
+                    if let WriteOperation::SaveState(state)
+                    | WriteOperation::SaveMembership(_, state) = command.operation
+                    {
                         self.stored.durable_state = state;
                     } else if let WriteOperation::Append { entries, commit } = command.operation {
                         self.append_entries(&entries, commit, &mut output);

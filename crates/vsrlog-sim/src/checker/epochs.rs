@@ -1,0 +1,118 @@
+//! The membership of each epoch, as the committed log defines it.
+//!
+//! The quorums are restated here, so that a mistake in the core's arithmetic is not shared.
+
+use vsrlog_core::message::Standing;
+use vsrlog_core::quorum::{MemberRole, Membership};
+use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+
+/// The voters of one epoch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quorums {
+    pub(crate) voters: ReplicaSet,
+    /// Larger than every zone, so that its replicas are in at least two.
+    pub(crate) replication_quorum: usize,
+}
+
+impl Quorums {
+    fn new(membership: &Membership) -> Self {
+        let voters = || membership.get_members().iter().filter(|it| it.role == MemberRole::Voter);
+        let zone_sizes = voters().map(|voter| voters().filter(|it| it.zone == voter.zone).count());
+        let count = voters().count();
+        let largest_zone = zone_sizes.filter(|&size| size < count).max().unwrap_or(0);
+        let replication_quorum = count.div_ceil(2).max(count.min(2)).max(largest_zone + 1);
+        Self { voters: voters().map(|voter| voter.id).collect(), replication_quorum }
+    }
+
+    pub(crate) fn count_voters(self, replicas: ReplicaSet) -> usize {
+        ReplicaSet(replicas.0 & self.voters.0).count_replicas()
+    }
+
+    pub(crate) fn is_replication_quorum(self, replicas: ReplicaSet) -> bool {
+        self.count_voters(replicas) >= self.replication_quorum
+    }
+
+    fn is_vote_quorum(self, votes: &[CastVote], rollback_tolerance: usize) -> bool {
+        let votes = || votes.iter().filter(|vote| self.voters.contains(vote.replica));
+        let count_votes = |standing| votes().filter(|vote| vote.standing == standing).count();
+        let count = self.voters.count_replicas();
+        let quorum = count / 2 + 1 + count_votes(Standing::Unverified).min(rollback_tolerance);
+        votes().count() - count_votes(Standing::Empty) >= quorum.min(count)
+    }
+}
+
+/// A vote that was cast, or that a replica could cast.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CastVote {
+    pub(crate) replica: ReplicaId,
+    pub(crate) standing: Standing,
+    pub(crate) head_epoch: Epoch,
+}
+
+pub(crate) struct EpochChecker {
+    /// By epoch.
+    epochs: Vec<(Membership, Quorums)>,
+}
+
+impl EpochChecker {
+    pub(crate) fn new(membership: &Membership) -> Self {
+        Self { epochs: vec![(membership.clone(), Quorums::new(membership))] }
+    }
+
+    /// Records the commit of a `Reconfigure` entry that was created in `epoch`.
+    pub(super) fn record_commit(&mut self, epoch: Epoch, next: &Membership) {
+        let last = self.get_last_membership();
+        let (last_epoch, next_epoch) = (last.get_epoch(), next.get_epoch());
+        assert!(
+            epoch == last_epoch && next_epoch.0 == epoch.0 + 1,
+            "an entry of epoch {epoch} defines epoch {next_epoch}, after epoch {last_epoch}"
+        );
+        assert!(next.get_version() >= last.get_version(), "epoch {next_epoch} lowers the version");
+        let voters = self.get_quorums(epoch).voters;
+        assert!(voters.iter().all(|id| next.contains(id)), "epoch {next_epoch} removes a voter");
+        self.epochs.push((next.clone(), Quorums::new(next)));
+    }
+
+    pub(crate) fn get_last_membership(&self) -> &Membership {
+        &self.epochs.last().expect("epoch 0 exists").0
+    }
+
+    pub(crate) fn get_membership(&self, epoch: Epoch) -> &Membership {
+        &self.get_epoch(epoch).0
+    }
+
+    pub(crate) fn get_quorums(&self, epoch: Epoch) -> Quorums {
+        self.get_epoch(epoch).1
+    }
+
+    fn get_epoch(&self, epoch: Epoch) -> &(Membership, Quorums) {
+        let record = self.epochs.get(epoch.0 as usize);
+        record
+            .unwrap_or_else(|| panic!("epoch {epoch} is in use, but no committed entry defines it"))
+    }
+
+    pub(crate) fn iter_quorums(&self) -> impl Iterator<Item = Quorums> {
+        self.epochs.iter().map(|&(_, quorums)| quorums)
+    }
+
+    /// Returns the epochs whose voters must be among `votes` to start a view in `epoch`.
+    pub(crate) fn iter_required_quorums(
+        &self,
+        epoch: Epoch,
+        votes: &[CastVote],
+    ) -> impl Iterator<Item = Quorums> {
+        let has_started =
+            votes.iter().any(|vote| vote.standing != Standing::Empty && vote.head_epoch == epoch);
+        let first_epoch = epoch.0.saturating_sub((!has_started).into());
+        (first_epoch..=epoch.0).map(|epoch| self.get_quorums(Epoch(epoch)))
+    }
+
+    pub(crate) fn is_vote_quorum(
+        &self,
+        epoch: Epoch,
+        votes: &[CastVote],
+        tolerance: usize,
+    ) -> bool {
+        self.iter_required_quorums(epoch, votes).all(|it| it.is_vote_quorum(votes, tolerance))
+    }
+}
