@@ -286,6 +286,7 @@ impl Client {
             Payload::MembershipNotice(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
                     context.primary.learn_membership(membership);
+                    self.queries.iter_mut().for_each(|queue| queue.check_target(context));
                 }
             }
             Payload::Rejection(rejection) => match rejection.reason {

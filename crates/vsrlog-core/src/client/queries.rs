@@ -115,6 +115,17 @@ impl QueryQueue {
         self.fail_calls(context, Instant(u64::MAX), &error);
     }
 
+    /// Fails all calls if the target has been removed from the cluster.
+    pub(super) fn check_target(&mut self, context: &mut Context) {
+        let membership = context.primary.get_membership();
+        if let ReadTarget::Replica(replica) = self.target
+            && !membership.contains(replica)
+        {
+            let error = CallError::UnknownReplica { replica, epoch: membership.get_epoch() };
+            self.fail_calls(context, Instant(u64::MAX), &error);
+        }
+    }
+
     /// Fails the calls whose deadline has passed, and returns the earliest remaining deadline.
     pub(super) fn expire_calls(&mut self, context: &mut Context) -> Option<Instant> {
         let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
