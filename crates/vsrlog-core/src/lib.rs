@@ -21,11 +21,12 @@ pub mod replica;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
+pub mod typed;
 pub mod types;
 
 pub use config::ProtocolConfig;
 pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
-    TransferProgress, WaitReason,
+    Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
+    TraceEvent, TransferProgress, WaitReason,
 };

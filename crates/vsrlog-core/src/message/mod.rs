@@ -67,12 +67,16 @@ pub enum Payload {
     AwaitReply(AwaitReply),
     CloseSession(CloseSession),
     Read(Read, Body),
+    StaleRead(StaleRead, Body),
+    RequestEntries(RequestEntries),
     RequestStatus(StatusQuery),
     OperatorRequest(StatusQuery, Body),
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
     ReadReply(ReadReply, Body),
+    Entries(ReadReply, EntryRange),
+    LogTrimmed(LogTrimmed),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     MembershipNotice(NoFields, Body),
@@ -132,10 +136,14 @@ impl Payload {
             | Self::CloseSession(_)
             | Self::OperatorRequest(..)
             | Self::Read(..)
+            | Self::StaleRead(..)
+            | Self::RequestEntries(_)
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReadReply(..)
+            | Self::Entries(..)
+            | Self::LogTrimmed(_)
             | Self::Rejection(_)
             | Self::OperatorResponse(..)
             | Self::ViewNotice(_)

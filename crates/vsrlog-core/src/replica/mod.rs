@@ -16,6 +16,7 @@
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
+//! | `local_reads` | Stale reads, and committed entries for subscribers |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
@@ -32,6 +33,7 @@ mod election;
 mod epoch;
 mod handover;
 mod heartbeat;
+mod local_reads;
 mod log;
 mod normal;
 mod peers;
@@ -55,7 +57,7 @@ pub use action::{Action, FatalError, TraceEvent};
 pub use clock::Now;
 pub use determinism::Divergence;
 pub use state_transfer::TransferProgress;
-pub use status::{ReplicaStatus, WaitReason};
+pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 
 use self::action::Actions;
 use self::admission::Submission;
@@ -68,6 +70,7 @@ use self::election::Election;
 use self::epoch::Epochs;
 use self::handover::Handover;
 use self::heartbeat::HeartbeatSchedule;
+use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
 use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
@@ -150,6 +153,7 @@ pub struct Replica {
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
     reads: Reads,
+    local_reads: LocalReads,
     checkpoints: Checkpoints,
     state_transfer: StateTransfer,
     /// The damaged chunks of the checkpoint in use.
@@ -197,6 +201,7 @@ impl Replica {
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
             reads: Reads::default(),
+            local_reads: LocalReads::default(),
             checkpoints: Checkpoints::default(),
             state_transfer: StateTransfer::default(),
             chunk_repair: ChunkFetcher::default(),
@@ -323,6 +328,12 @@ impl Replica {
                 self.handle_operator_request(client, query, &command)
             }
             Payload::Read(read, query) => self.handle_read(client.connection, read, &query),
+            Payload::StaleRead(read, query) => {
+                self.handle_stale_read(client.connection, read, &query)
+            }
+            Payload::RequestEntries(request) => {
+                self.handle_request_entries(client.connection, request)
+            }
             _ => {}
         }
     }
@@ -345,6 +356,7 @@ impl Replica {
         match self.log.complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.hold_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),
+            Some((Reader::Subscriber, entries)) => self.send_stored_entries(&entries),
             Some((Reader::Retry, entries)) => self.handle_retried_read(&entries),
             Some((Reader::Successor, entries)) => self.handle_successor_read(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
@@ -383,6 +395,7 @@ impl Replica {
             self.advance_reconfiguration();
             self.advance_admission();
             self.advance_reads();
+            self.advance_local_reads();
             self.advance_repair();
             self.advance_state_transfer();
             self.advance_chunk_repair();
