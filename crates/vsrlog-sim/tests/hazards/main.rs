@@ -11,6 +11,7 @@ mod agreement;
 mod backlog;
 mod checkpoints;
 mod clients;
+mod membership;
 mod progress;
 mod script;
 mod sizes;

@@ -1,0 +1,280 @@
+//! Membership changes: their checks, their cost, and the restart rules across an epoch boundary.
+
+use std::time::Duration;
+
+use vsrlog_core::message::{Payload, Role, Standing};
+use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
+use vsrlog_core::quorum::{InvalidMembership, MemberRole};
+use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_core::{FatalError, ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_sim::{A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F};
+
+use crate::script::*;
+
+/// Starts the voters ABC, each in its own zone, and adds the standbys DEF.
+fn start_with_standbys() -> (Cluster, ClientId) {
+    let options =
+        ClusterOptions { zones: vec![0, 1, 2], spare_zones: vec![0, 1, 2], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_membership(&[A, B, C], &[D, E, F]);
+    cluster.wait_for_convergence();
+    (cluster, client)
+}
+
+fn start_with_demotion() -> (Cluster, ClientId) {
+    start_with_protocol(ProtocolConfig {
+        demotion_timeout_ms: 1_000,
+        promotion_delay_ms: 2_000,
+        ..ProtocolConfig::default()
+    })
+}
+
+fn list_voters(cluster: &Cluster) -> Vec<ReplicaId> {
+    cluster.get_membership().get_voters().iter().collect()
+}
+
+fn get_refusal(cluster: &mut Cluster, client: ClientId, change: MembershipChange) -> OperatorError {
+    let rule =
+        cluster.copy_packets(|it| matches!(it.message.payload, Payload::OperatorResponse(..)));
+    cluster.request_membership_change(client, cluster.find_primary().unwrap(), change);
+    let Payload::OperatorResponse(_, body) = cluster.wait_for_packet(rule).message.payload else {
+        unreachable!("the rule matches only responses")
+    };
+    decode_result(body.get_bytes()).unwrap_err()
+}
+
+#[test]
+fn every_voter_is_replaced_under_load_without_a_timeout() {
+    let zones = vec![0, 0, 1, 1, 2, 2];
+    let options = ClusterOptions { spare_zones: zones, ..Default::default() }.with_checkpoints();
+    let (mut cluster, client) = start_with_options(options);
+    let mut voters = vec![A, B, C, D, E, F];
+    for index in 0..6 {
+        let (old, new) = (voters[index], ReplicaId(6 + index as u8));
+        let previous_voters = voters.clone();
+        voters[index] = new;
+        for (voters, standbys) in [(&previous_voters, &[new][..]), (&voters, &[old]), (&voters, &[])]
+        {
+            let (change, view_count) =
+                (cluster.create_change(voters, standbys), cluster.count_started_views());
+            cluster.request_membership_change(client, cluster.find_primary().unwrap(), change);
+            let max_latency = run_load(&mut cluster, client, Duration::from_millis(30));
+            assert!(max_latency < Duration::from_millis(10), "{max_latency:?}");
+            assert_eq!(cluster.count_started_views(), view_count + 1);
+            cluster.wait_for_convergence();
+        }
+        assert!(matches!(cluster.find_fatal_error(old), Some(FatalError::Removed { .. })));
+    }
+    assert_eq!((list_voters(&cluster), cluster.get_membership().get_epoch()), (voters, Epoch(18)));
+}
+
+#[test]
+fn cluster_grows_from_one_voter_to_nine_and_shrinks_again() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0; 8], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    let all: Vec<_> = cluster.iter_replicas().collect();
+    for indexes in [0..1, 0..9, 5..9, 1..3, 8..9] {
+        let voters = &all[indexes];
+        let standbys: Vec<_> = all.iter().copied().filter(|id| !voters.contains(id)).collect();
+        cluster.commit_membership(voters, &standbys);
+        let answer = cluster.commit_request(client);
+        cluster.wait_for_convergence();
+        cluster.assert_state(client, answer);
+        assert_eq!(list_voters(&cluster), voters);
+    }
+}
+
+#[test]
+fn standby_answers_reads_and_never_counts() {
+    let (mut cluster, client) = start_with_standbys();
+    let answer = cluster.commit_request(client);
+    let read = cluster.start_read(client, D);
+    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+
+    let view = cluster.get_status(A).view;
+    [B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    let calls = [cluster.submit_request(client), cluster.start_read(client, D)];
+    cluster.run_for_timeouts(20);
+
+    assert!(cluster.get_status(D).synced_op > cluster.get_commit());
+    assert_eq!(calls.map(|call| cluster.get_result(call)), [None, None]);
+    assert_eq!(cluster.get_status(D).view, view);
+}
+
+#[test]
+fn unsafe_changes_are_refused_with_the_reason() {
+    let (mut cluster, client) = start_with_standbys();
+    cluster.crash_replica(C);
+    cluster.erase_disk(F);
+    cluster.run_for_timeouts(2);
+    let create = |voters: &[_], standbys: &[_]| cluster.create_change(voters, standbys);
+    let mut moved = create(&[A, B, C], &[D]);
+    moved.members[3].address = Some("host:1".to_owned());
+    let no_quorum =
+        ChangeRefusal::NoLiveQuorum { voters: vec![A, C], live_count: 1, required_count: 2 };
+
+    for (change, expected) in [
+        (create(&[], &[A, B, C]), InvalidMembership::VoterCount(0).into()),
+        (create(&[A, B], &[]), InvalidMembership::RemovedVoter(C).into()),
+        (create(&[A, B, F], &[C]), ChangeRefusal::NotReady { replica: F }),
+        (create(&[A, C], &[B]), no_quorum),
+        (moved, ChangeRefusal::MovedMember { replica: D }),
+        (
+            MembershipChange { allows_zone_majority: false, ..create(&[A, B, D], &[C]) },
+            ChangeRefusal::ZoneMajority,
+        ),
+        (
+            MembershipChange { epoch: Epoch(0), ..create(&[A, B, C], &[]) },
+            ChangeRefusal::WrongEpoch { expected: Epoch(0), actual: Epoch(1) },
+        ),
+    ] {
+        assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
+    }
+    let (change, other_client) = (cluster.create_change(&[A, B, C], &[]), cluster.add_client());
+    assert_eq!(get_refusal(&mut cluster, other_client, change), OperatorError::NotPermitted);
+    assert_eq!(cluster.get_membership().get_epoch(), Epoch(1));
+}
+
+#[test]
+fn new_voters_wait_until_a_quorum_of_the_previous_voters_has_left_its_epoch() {
+    let (mut cluster, client) = start_with_standbys();
+    let answer = cluster.commit_request(client);
+    let votes = cluster.drop_packets(|packet| {
+        matches!(packet.message.payload, Payload::DoViewChange(..))
+            && [B, C].contains(&packet.message.sender)
+    });
+    let view_count = cluster.count_started_views();
+    cluster.commit_membership(&[D, E, F], &[A, B, C]);
+    cluster.run_for_timeouts(20);
+
+    assert_eq!(cluster.get_status(D).membership.get_epoch(), Epoch(2));
+    assert_eq!(cluster.count_started_views(), view_count);
+    cluster.remove_rule(votes);
+    cluster.assert_state(client, answer);
+
+    // Once the epoch has started, they are not needed again, not even after a power loss.
+    cluster.wait_for_convergence();
+    [A, B, C].into_iter().for_each(|replica| cluster.erase_disk(replica));
+    [D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    assert!(cluster.commit_request(client).op > answer.op);
+}
+
+#[test]
+fn epoch_starts_although_its_primary_dies_with_the_commit() {
+    let (mut cluster, client) = start_with_standbys();
+    cluster.commit_membership(&[A, E, F], &[B, C, D]);
+    cluster.crash_replica(A);
+
+    cluster.commit_request(client);
+
+    assert_eq!(cluster.get_committed_log().last().unwrap().epoch, Epoch(2));
+}
+
+/// A is still the primary of the old epoch, and B, which has voted in the new one, forgets that.
+#[test]
+fn old_epoch_stays_ended_when_a_voter_is_erased_or_rolled_back_into_it() {
+    for is_erased in [false, true] {
+        let (mut cluster, client) = start_with_standbys();
+        let image = cluster.copy_disk(B);
+        cluster.commit_membership(&[B, D, F], &[A, C, E]);
+        cluster.isolate_replicas(&[A]);
+        let answer = cluster.commit_request(client);
+        let (commit, view_count) = (cluster.get_commit(), cluster.count_started_views());
+        cluster.partition_replicas(&[&[A, B], &[C], &[D], &[E], &[F]]);
+        if is_erased { cluster.erase_disk(B) } else { cluster.restore_disk(B, &image) }
+        cluster.restart_replica(B);
+        let read = cluster.start_read(client, A);
+        cluster.run_for_timeouts(40);
+
+        assert_eq!(cluster.get_status(A).role, Role::Primary);
+        assert_eq!(cluster.get_status(B).membership.get_epoch(), Epoch(1));
+        assert_ne!(cluster.get_status(B).standing, Standing::Verified);
+        assert_eq!((cluster.get_commit(), cluster.count_started_views()), (commit, view_count));
+        assert_eq!(cluster.get_result(read), None);
+        cluster.heal_cluster();
+        cluster.assert_state(client, answer);
+    }
+}
+
+#[test]
+fn removed_replica_stops_when_it_returns_and_changes_no_view() {
+    let (mut cluster, client) = start_with_standbys();
+    cluster.crash_replica(C);
+    cluster.commit_membership(&[A, B, F], &[C]);
+    cluster.commit_membership(&[A, B, F], &[]);
+    cluster.wait_for_convergence();
+    let view = cluster.get_status(A).view;
+
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| !cluster.is_running(C));
+    assert_eq!(cluster.find_fatal_error(C), Some(&FatalError::Removed { epoch: Epoch(3) }));
+    cluster.erase_disk(C);
+    cluster.restart_replica(C);
+    run_load(&mut cluster, client, Duration::from_secs(1));
+
+    assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::Membership));
+    assert_eq!(cluster.get_status(A).view, view);
+}
+
+#[test]
+fn lost_zone_is_demoted_so_that_the_primary_may_fail_too_and_is_promoted_again() {
+    let (mut cluster, client) = start_with_demotion();
+    [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    run_load(&mut cluster, client, Duration::from_millis(1_500));
+    assert_eq!(list_voters(&cluster), [A, B, C, D]);
+    assert_eq!(cluster.get_membership().get_epoch(), Epoch(1));
+
+    cluster.crash_replica(A);
+    let max_latency = run_load(&mut cluster, client, Duration::from_secs(3));
+    assert!(max_latency < Duration::from_millis(200), "{max_latency:?}");
+    assert_eq!(list_voters(&cluster), [A, B, C, D], "four voters remain");
+
+    [A, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_until(|cluster| list_voters(cluster).len() == 6);
+    assert_eq!(cluster.get_membership().get_epoch(), Epoch(2));
+}
+
+#[test]
+fn flapping_voter_is_demoted_once_and_not_promoted() {
+    let (mut cluster, client) = start_with_demotion();
+    for _ in 0..5 {
+        cluster.isolate_replicas(&[F]);
+        run_load(&mut cluster, client, Duration::from_millis(1_200));
+        cluster.heal_links();
+        run_load(&mut cluster, client, Duration::from_millis(1_200));
+    }
+    assert_eq!(cluster.get_membership().get_epoch(), Epoch(1));
+    assert_eq!(cluster.get_membership().find_member(F).unwrap().role, MemberRole::Demoted);
+}
+
+#[test]
+fn voter_that_only_the_primary_does_not_hear_is_not_demoted() {
+    let (mut cluster, client) = start_with_demotion();
+    cluster.cut_links(&[F], &[A]);
+    run_load(&mut cluster, client, Duration::from_secs(3));
+    assert_eq!(cluster.count_event(TraceEvent::DemotedVoter), 0);
+}
+
+#[test]
+fn version_is_activated_after_the_last_voter_has_it_and_then_stops_old_binaries() {
+    let (mut cluster, client) = start_with_standbys();
+    cluster.crash_replica(F);
+    for replica in [A, B, D, E, C] {
+        cluster.run_for_timeouts(4);
+        assert_eq!(cluster.get_membership().get_version(), 1);
+        cluster.set_binary_version(replica, 2);
+        cluster.restart_replica(replica);
+        cluster.commit_request(client);
+        cluster.wait_for_convergence();
+    }
+    cluster.wait_until(|cluster| cluster.get_membership().get_version() == 2);
+    cluster.wait_for_convergence();
+
+    cluster.restart_replica(F);
+    cluster.wait_until(|cluster| !cluster.is_running(F));
+    assert!(matches!(cluster.find_fatal_error(F), Some(FatalError::UnsupportedVersion(_))));
+    cluster.crash_replica(B);
+    cluster.set_binary_version(B, 1);
+    assert_eq!(cluster.boot_replica(B, false), Err(BootFailure::BinaryTooOld));
+    cluster.commit_request(client);
+}
