@@ -37,5 +37,5 @@ pub use error::{ConnectionError, TransportError};
 pub use moderation::WakeModerator;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
-pub use statistics::TransportStatistics;
+pub use statistics::{Counters, TransportStatistics};
 pub use worker::PendingSends;
