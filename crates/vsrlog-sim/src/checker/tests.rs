@@ -267,7 +267,7 @@ fn create_history() -> (HistoryChecker, [CallId; 2]) {
 
 /// Executes `calls` on a new replica, and returns the last reply.
 fn execute_calls(history: &mut HistoryChecker, calls: &[CallId]) -> Option<Reply> {
-    let (mut state_machine, mut reply) = (HashChain::default(), None);
+    let (mut state_machine, mut reply) = (HashChain::new(Default::default(), 1), None);
     for (op, &call) in (1..).map(OpNumber).zip(calls) {
         let body =
             state_machine.apply(&ApplyContext::new(op, Timestamp(0)), &encode_call(call, 0, 0));

@@ -352,7 +352,8 @@ impl fmt::Display for Cluster {
         let time_ms = self.now.0 as f64 / 1e6;
         write!(formatter, "at {time_ms:.3} ms, op {} is committed", self.get_commit())?;
         let membership = self.get_membership();
-        let voters: String = membership.get_voters().iter().map(|id| Node::from(id).to_string()).collect();
+        let voters: String =
+            membership.get_voters().iter().map(|id| Node::from(id).to_string()).collect();
         write!(formatter, ", and epoch {} has the voters {voters}", membership.get_epoch())?;
         for replica in self.iter_replicas() {
             write!(formatter, "\n  {}: ", Node::Replica(replica))?;

@@ -53,7 +53,8 @@ fn every_voter_is_replaced_under_load_without_a_timeout() {
         let (old, new) = (voters[index], ReplicaId(6 + index as u8));
         let previous_voters = voters.clone();
         voters[index] = new;
-        for (voters, standbys) in [(&previous_voters, &[new][..]), (&voters, &[old]), (&voters, &[])]
+        for (voters, standbys) in
+            [(&previous_voters, &[new][..]), (&voters, &[old]), (&voters, &[])]
         {
             let (change, view_count) =
                 (cluster.create_change(voters, standbys), cluster.count_started_views());
@@ -181,7 +182,11 @@ fn old_epoch_stays_ended_when_a_voter_is_erased_or_rolled_back_into_it() {
         let answer = cluster.commit_request(client);
         let (commit, view_count) = (cluster.get_commit(), cluster.count_started_views());
         cluster.partition_replicas(&[&[A, B], &[C], &[D], &[E], &[F]]);
-        if is_erased { cluster.erase_disk(B) } else { cluster.restore_disk(B, &image) }
+        if is_erased {
+            cluster.erase_disk(B)
+        } else {
+            cluster.restore_disk(B, &image)
+        }
         cluster.restart_replica(B);
         let read = cluster.start_read(client, A);
         cluster.run_for_timeouts(40);

@@ -97,13 +97,15 @@ fn saved_membership_replaces_the_configured_one_and_refuses_an_old_binary() {
 fn newer_format_is_refused() {
     for (offset, expected_message) in [
         (24, "has format version 2; this binary supports 1"),
+        (512 + 5, "membership requires a newer binary"),
         (424, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;
         let mut blocks = Block::allocate_zeroed(1);
         disk.read_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &mut blocks).unwrap();
-        blocks[0].0[offset] = 2;
-        let checksum = Checksum::compute(&blocks[0].0[16..512]);
+        blocks[0].0[offset] = if offset < 512 { 2 } else { 9 };
+        let size = u32::from_le_bytes(blocks[0].0[28..32].try_into().unwrap()) as usize;
+        let checksum = Checksum::compute(&blocks[0].0[16..size]);
         blocks[0].0[..16].copy_from_slice(&checksum.0);
         disk.write_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &blocks).unwrap();
         let message = get_open_error(&disk, &create_identity());
@@ -157,5 +159,5 @@ fn format_version_1_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "b6eeb0c54c55f96bb3e7c736625d20b8");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "487c7aa13b1ab71022eb39b7db116a67");
 }
