@@ -16,6 +16,7 @@ use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use vsrlog_core::message::Message;
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{ClusterId, ReplicaId};
 
 use crate::certificates::{Credentials, Identity};
@@ -189,7 +190,7 @@ impl PoolState {
 /// The connections of one client to all replicas. Dropping it closes them.
 pub struct ClientTransport {
     socket: Arc<SharedSocket>,
-    /// One for each replica, in the order of their ids.
+    /// One for each possible replica, in the order of their ids.
     links: Range<LinkId>,
     owner: Arc<LinkOwner>,
     counters: Arc<Counters>,
@@ -207,7 +208,7 @@ impl ClientTransport {
         let mut state = pool.0.lock().unwrap_or_else(PoisonError::into_inner);
         let socket = state.assign_socket(&config)?;
         let first_link = state.next_link;
-        state.next_link += config.replica_addresses.len() as LinkId;
+        state.next_link += MAX_REPLICA_COUNT as LinkId;
         let links = first_link..state.next_link;
 
         let to_replica = move |link| ReplicaId((link - first_link) as u8);
@@ -231,16 +232,23 @@ impl ClientTransport {
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
     /// dial in progress ends within a second. The address must be of the same kind as the initial
-    /// one, if there was one: IPv4 or IPv6, and loopback or not.
+    /// ones: IPv4 or IPv6, and loopback or not.
     pub fn set_replica_address(
         &self,
         replica: ReplicaId,
         address: SocketAddr,
     ) -> Result<(), TransportError> {
-        validate_address(replica, address, self.links.clone().count())?;
+        validate_address(replica, address)?;
         let (link, owner) = (self.links.start + LinkId::from(replica.0), self.owner.clone());
         self.socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
         Ok(())
+    }
+
+    /// Closes the connection to `replica` and stops dialing it.
+    pub fn remove_replica(&self, replica: ReplicaId) {
+        if let Some(link) = self.links.clone().nth(replica.to_index()) {
+            self.socket.0.push_command(Command::RemoveLink(link));
+        }
     }
 
     /// Queues `message` for `replica`. Never blocks, and may be called from any thread. The

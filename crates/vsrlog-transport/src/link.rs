@@ -52,17 +52,16 @@ pub(crate) fn validate_addresses(
         )));
     }
     (0..).zip(addresses).skip(first_dialed_index).try_for_each(|(id, address)| {
-        address.map_or(Ok(()), |address| validate_address(ReplicaId(id), address, addresses.len()))
+        address.map_or(Ok(()), |address| validate_address(ReplicaId(id), address))
     })
 }
 
 pub(crate) fn validate_address(
     replica: ReplicaId,
     address: SocketAddr,
-    replica_count: usize,
 ) -> Result<(), TransportError> {
-    let problem = if replica.to_index() >= replica_count {
-        format!("replica {replica} does not exist among {replica_count} replicas")
+    let problem = if replica.to_index() >= MAX_REPLICA_COUNT {
+        format!("the replica id is {replica}, expected one below {MAX_REPLICA_COUNT}")
     } else if address.port() == 0 || address.ip().is_unspecified() {
         format!("replica {replica} has address {address}, expected a specific IP address and port")
     } else {

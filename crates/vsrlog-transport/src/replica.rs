@@ -12,9 +12,10 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId};
 
 use crate::body_pool::BodyPool;
@@ -126,13 +127,38 @@ pub enum ReplicaEvent {
 
 type Sink = Arc<dyn Fn(ReplicaEvent) + Send + Sync>;
 
+struct DialSettings {
+    local_address: SocketAddr,
+    options: NetworkOptions,
+    sink: Sink,
+    counters: Arc<Counters>,
+    body_pool: BodyPool,
+}
+
+impl DialSettings {
+    fn start_dialer(
+        &self,
+        worker: &mut Worker,
+        name: String,
+        (profile, route): (Profile, u8),
+    ) -> Result<(), TransportError> {
+        let socket = PacketSocket::bind(self.local_address, self.options, |_| Ok(()))?;
+        let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
+        let (options, acceptor, body_pool) = (self.options, None, Some(self.body_pool.clone()));
+        let config =
+            DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool };
+        worker.spawn_thread(name, Driver::new(socket, config), create_panic_reporter(&self.sink))
+    }
+}
+
 /// The connections of one replica to its peers and clients. Dropping it closes them.
 pub struct ReplicaTransport {
     routing_table: RoutingTable,
     /// In the order of [`RoutingTable`].
     acceptors: Vec<Worker>,
-    /// One for each replica with a higher id.
-    dialers: Vec<Worker>,
+    /// By replica id. One is started for each higher id that gets an address.
+    dialers: [OnceLock<Worker>; MAX_REPLICA_COUNT],
+    dial_settings: DialSettings,
     bulk_dialer: Worker,
     /// The owners of the links of `dialers` and of `bulk_dialer`.
     dial_owners: [Arc<LinkOwner>; 2],
@@ -157,23 +183,32 @@ impl ReplicaTransport {
         let turn_callback = Arc::default();
         let create_workers =
             |count| (0..count).map(|_| Worker::new(&turn_callback)).collect::<Result<_, _>>();
-        let bulk_dialer = Worker::new(&turn_callback)?;
+        let mut bulk_dialer = Worker::new(&turn_callback)?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
         let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
+        let dial_settings = DialSettings {
+            local_address: select_dial_address(&config.replica_addresses),
+            options: config.network,
+            sink: sink.clone(),
+            counters: Arc::default(),
+            body_pool: BodyPool::start()?,
+        };
+        let bulk_route = (Profile::Bulk, BULK_ROUTE);
+        dial_settings.start_dialer(&mut bulk_dialer, "net-bulk-out".into(), bulk_route)?;
         let mut transport = Self {
             routing_table,
             acceptors: create_workers(sockets.len())?,
-            dialers: create_workers(config.replica_addresses.len() - replica.to_index() - 1)?,
+            dialers: Default::default(),
             bulk_dialer,
             dial_owners: [Profile::Replica, Profile::Bulk].map(create_owner),
             local_address: sockets[0].get_local_address(),
             credentials: config.credentials.clone(),
-            counters: Arc::default(),
-            body_pool: BodyPool::start()?,
+            counters: dial_settings.counters.clone(),
+            body_pool: dial_settings.body_pool.clone(),
+            dial_settings,
             turn_callback,
         };
         transport.start_acceptors(&config, sockets, &sink, create_owner)?;
-        transport.start_dialers(&config, &sink)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
             address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
         }
@@ -182,22 +217,32 @@ impl ReplicaTransport {
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
     /// dial in progress ends within a second. The address must be of the same kind as the initial
-    /// one, if there was one: IPv4 or IPv6, and loopback or not.
+    /// ones: IPv4 or IPv6, and loopback or not.
     pub fn set_replica_address(
         &self,
         replica: ReplicaId,
         address: SocketAddr,
     ) -> Result<(), TransportError> {
-        let first_index = self.routing_table.replica.to_index() + 1;
         // A replica with a lower id dials this one.
-        let Some(index) = replica.to_index().checked_sub(first_index) else { return Ok(()) };
-        validate_address(replica, address, first_index + self.dialers.len())?;
-        let workers = [&self.dialers[index], &self.bulk_dialer];
+        if replica <= self.routing_table.replica {
+            return Ok(());
+        }
+        validate_address(replica, address)?;
+        let workers = [self.get_or_start_dialer(replica)?, &self.bulk_dialer];
         for (worker, owner) in workers.into_iter().zip(self.dial_owners.clone()) {
             let target = DialTarget { link: replica.0.into(), replica, address, owner };
             worker.mailbox.push_command(Command::AddLink(target));
         }
         Ok(())
+    }
+
+    /// Stops dialing `replica`, and closes the connections to it if this replica had dialed them.
+    pub fn remove_replica(&self, replica: ReplicaId) {
+        if let Some(dialer) = self.dialers.get(replica.to_index()).and_then(OnceLock::get) {
+            for worker in [dialer, &self.bulk_dialer] {
+                worker.mailbox.push_command(Command::RemoveLink(replica.0.into()));
+            }
+        }
     }
 
     /// Makes each network thread call `callback` after it has passed a batch of events to the sink.
@@ -223,7 +268,7 @@ impl ReplicaTransport {
         let worker = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
             (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer),
             (Lane::Bulk, None) => Some(&self.acceptors[own_index]),
-            (_, Some(dialer_index)) => self.dialers.get(dialer_index),
+            (_, Some(_)) => self.dialers.get(index).and_then(OnceLock::get),
             (_, None) => self.acceptors[..own_index].get(index),
         };
         self.queue_command(worker, Command::Send(replica.0.into(), message), pending);
@@ -324,31 +369,15 @@ impl ReplicaTransport {
         Ok(())
     }
 
-    fn start_dialers(
-        &mut self,
-        config: &ReplicaTransportConfig,
-        sink: &Sink,
-    ) -> Result<(), TransportError> {
-        let start_dialer = |worker: &mut Worker, name, profile, route, peers: Range<usize>| {
-            let local_address = select_dial_address(&config.replica_addresses[peers]);
-            let socket = PacketSocket::bind(local_address, config.network, |_| Ok(()))?;
-            let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
-            let (options, acceptor, body_pool) =
-                (config.network, None, Some(self.body_pool.clone()));
-            let driver_config =
-                DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool };
-            worker.spawn_thread(
-                name,
-                Driver::new(socket, driver_config),
-                create_panic_reporter(sink),
-            )
-        };
-        let peers = config.replica_id.to_index() + 1..config.replica_addresses.len();
-        for (index, worker) in peers.clone().zip(&mut self.dialers) {
-            let (name, route) = (format!("net-peer-{index}"), config.replica_id.0);
-            start_dialer(worker, name, Profile::Replica, route, index..index + 1)?;
+    fn get_or_start_dialer(&self, replica: ReplicaId) -> Result<&Worker, TransportError> {
+        let slot = &self.dialers[replica.to_index()];
+        if let Some(worker) = slot.get() {
+            return Ok(worker);
         }
-        start_dialer(&mut self.bulk_dialer, "net-bulk-out".into(), Profile::Bulk, BULK_ROUTE, peers)
+        let mut worker = Worker::new(&self.turn_callback)?;
+        let route = (Profile::Replica, self.routing_table.replica.0);
+        self.dial_settings.start_dialer(&mut worker, format!("net-peer-{replica}"), route)?;
+        Ok(slot.get_or_init(|| worker))
     }
 }
 

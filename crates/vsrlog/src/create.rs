@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use vsrlog_core::quorum::InvalidMembership;
 use vsrlog_core::storage::DurableState;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
@@ -76,6 +77,10 @@ pub fn create_cluster(
     let replicas = locations.iter().cloned().map(to_replica).collect();
     let config = Config::new(rand::random::<u128>().into(), replicas, &directory);
     let membership = config.to_membership()?;
+    if membership.get_voter_count() < locations.len() {
+        let error = InvalidMembership::VoterCount(locations.len());
+        return Err(ConfigError::InvalidValue(format!("replicas: {error}")).into());
+    }
     let config_path = directory.join(CONFIG_FILE_NAME);
     if config_path.symlink_metadata().is_ok() {
         return Err(CreateError::AlreadyExists(config_path));

@@ -14,6 +14,7 @@ mod config;
 mod create;
 mod files;
 mod log_reader;
+mod peer_addresses;
 mod plain_log;
 mod replica;
 pub mod testing;
@@ -26,13 +27,14 @@ pub use vsrlog_core::checkpoint::{
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing};
-pub use vsrlog_core::operator::OperatorError;
-pub use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
+pub use vsrlog_core::quorum::{InvalidMembership, Member, MemberRole, Membership};
+pub use vsrlog_core::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 pub use vsrlog_core::types::{
-    BootId, Checksum, ClusterId, OpNumber, ReplicaId, SessionId, Timestamp, View,
+    BootId, Checksum, ClusterId, Epoch, OpNumber, ReplicaId, SessionId, Timestamp, View,
 };
 pub use vsrlog_core::{
     CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,

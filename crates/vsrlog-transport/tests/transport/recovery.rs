@@ -159,7 +159,7 @@ fn unknown_and_changed_addresses_are_dialed_once_they_are_set() {
         dialer.wait_for_connections(2 * round);
         assert_delivery_on_both_connections(&dialer, &acceptor, 1);
     }
-    for (id, address) in [(1, ANY_PORT), (2, acceptor.get_address())] {
+    for (id, address) in [(1, ANY_PORT), (15, acceptor.get_address())] {
         assert!(dialer.transport.set_replica_address(ReplicaId(id), address).is_err());
         assert!(clients[0].transport.set_replica_address(ReplicaId(id), address).is_err());
     }

@@ -11,6 +11,7 @@ use super::driver::Driver;
 use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
 use crate::config::Config;
+use crate::peer_addresses::PeerAddresses;
 
 /// The settings of the clients of a [`Connector`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +44,7 @@ impl Default for ClientOptions {
 pub struct Connector {
     pub(super) options: ClientOptions,
     pub(super) membership: Membership,
+    pub(super) peers: PeerAddresses,
     pub(super) transport_config: ClientTransportConfig,
     pub(super) socket_pool: ClientSocketPool,
     max_request_bytes: usize,
@@ -57,12 +59,14 @@ impl Connector {
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
             .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
-        let addresses = config.resolve_addresses()?;
+        let peers = PeerAddresses::resolve_configured(config)?;
+        let addresses: Vec<_> = peers.iter_addresses().map(|(_, address)| address).collect();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
         config.network.apply_to(&mut transport_config.network);
         Ok(Self {
             membership,
+            peers,
             transport_config,
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,

@@ -4,7 +4,6 @@
 //! mutex, passes the event in, and hands the resulting messages to the transport. So no task stands
 //! between a caller and the connection, and the order of calls is the order of locking.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,15 +14,19 @@ use vsrlog_core::client::{
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::Clock;
+use crate::peer_addresses::PeerAddresses;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a replica with a host name is not connected, its address is checked this often.
+const ADDRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest wait for the delivery of `CloseSession`.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Follows `CloseSession`, which has no answer, on the same stream. No call has this id.
@@ -53,7 +56,11 @@ struct State {
     core: CoreClient,
     transport: Option<ClientTransport>,
     result_senders: HashMap<CallId, oneshot::Sender<CallResult>>,
+    /// By replica id.
     links: Vec<Link>,
+    peers: PeerAddresses,
+    /// Whether a request has been answered, which shows that the client has found the live cluster.
+    has_reply: bool,
     /// When the timer task wakes by itself.
     timer_time: Option<Instant>,
     has_call_since_timer: bool,
@@ -65,7 +72,6 @@ pub(super) struct Driver {
     state: Mutex<State>,
     pub(super) runtime: ClientRuntime,
     clock: Clock,
-    addresses: Vec<Option<SocketAddr>>,
     retry_timeout: Duration,
     timer_signal: Notify,
     link_signal: Notify,
@@ -80,10 +86,10 @@ impl Driver {
         connector: &Connector,
         runtime: ClientRuntime,
     ) -> Result<Arc<Self>, ClientError> {
-        let Connector { options, membership, transport_config, socket_pool, .. } = connector;
+        let Connector { options, membership, peers, transport_config, socket_pool, .. } = connector;
         let clock = Clock::new();
         let mut core = CoreClient::new(membership.clone(), options.limits.clone(), rand::random());
-        for replica in membership.iter_replicas() {
+        for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
             core.handle_disconnected(clock.read_monotonic(), replica);
         }
         let driver = Arc::new(Self {
@@ -91,7 +97,9 @@ impl Driver {
                 core,
                 transport: None,
                 result_senders: HashMap::default(),
-                links: vec![Link::Down; membership.get_replica_count()],
+                links: vec![Link::Down; MAX_REPLICA_COUNT],
+                peers: peers.clone(),
+                has_reply: false,
                 timer_time: None,
                 has_call_since_timer: false,
                 is_closed: false,
@@ -99,7 +107,6 @@ impl Driver {
             }),
             runtime: runtime.clone(),
             clock,
-            addresses: transport_config.replica_addresses.clone(),
             retry_timeout: options.limits.retry_timeout,
             timer_signal: Notify::new(),
             link_signal: Notify::new(),
@@ -126,7 +133,7 @@ impl Driver {
     ) -> Result<(CallId, oneshot::Receiver<CallResult>), ClientError> {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state, now| {
-            if let Some(error) = self.find_incompatibility(&state.links, kind) {
+            if let Some(error) = state.find_incompatibility(kind) {
                 return Err(error);
             }
             let deadline = now + timeout;
@@ -157,25 +164,25 @@ impl Driver {
         self.lock_state().core.has_capacity(size)
     }
 
-    pub(super) fn get_replica_count(&self) -> usize {
-        self.lock_state().links.len()
+    pub(super) fn get_membership(&self) -> Membership {
+        self.lock_state().core.get_membership().clone()
     }
 
     pub(super) fn get_primary(&self) -> ReplicaId {
         self.lock_state().core.get_primary()
     }
 
-    /// Returns each replica, and whether it is connected.
+    /// Returns each member, and whether it is connected.
     pub(super) fn list_links(&self) -> Vec<(ReplicaId, bool)> {
         let state = self.lock_state();
-        (0..).map(ReplicaId).zip(state.links.iter().map(|link| matches!(link, Link::Up))).collect()
+        state.core.get_membership().iter_replicas().map(|id| (id, state.is_connected(id))).collect()
     }
 
     /// Replaces a timeout by its cause, if that is known.
     pub(super) fn explain_error(&self, kind: CallKind, error: CallError) -> ClientError {
         match error {
             CallError::Timeout { execution: Execution::NotExecuted, .. } => {
-                self.find_incompatibility(&self.lock_state().links, kind).unwrap_or(error.into())
+                self.lock_state().find_incompatibility(kind).unwrap_or(error.into())
             }
             _ => error.into(),
         }
@@ -185,18 +192,20 @@ impl Driver {
         let mut deadline = self.clock.read_monotonic() + timeout;
         loop {
             let link_change = self.link_signal.notified();
-            let links = self.lock_state().links.clone();
             let now = self.clock.read_monotonic();
-            if links.iter().any(|link| matches!(link, Link::Up)) {
-                return Ok(());
-            }
-            match (0..).map(ReplicaId).take(links.len()).find_map(|id| self.to_error(&links, id)) {
-                Some(error) if now >= deadline || are_all_incompatible(&links) => {
-                    return Err(error);
-                }
+            let (error, are_all_incompatible) = match &*self.lock_state() {
+                state if state.iter_peers().any(|id| state.is_connected(id)) => return Ok(()),
+                state => (
+                    state.iter_peers().find_map(|id| state.to_error(id)),
+                    state.are_all_incompatible(),
+                ),
+            };
+            match error {
+                Some(error) if now >= deadline || are_all_incompatible => return Err(error),
                 Some(_) => deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT),
                 None if now >= deadline => {
-                    let addresses = self.addresses.iter().flatten().copied().collect();
+                    let addresses =
+                        self.lock_state().peers.iter_addresses().filter_map(|it| it.1).collect();
                     return Err(ClientError::Unreachable { timeout, addresses });
                 }
                 None => {}
@@ -257,12 +266,17 @@ impl Driver {
 
     fn handle_event(&self, event: ClientEvent) {
         let is_link_change = !matches!(event, ClientEvent::Messages(..));
-        let mut is_close_delivered = false;
+        let (mut is_close_delivered, mut may_change_peers) = (false, is_link_change);
         self.update_state(|state, now| match event {
             ClientEvent::Messages(_, messages) => {
                 for message in messages {
                     is_close_delivered |=
                         matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
+                    may_change_peers |= match message.payload {
+                        Payload::MembershipNotice(..) => true,
+                        Payload::Reply(..) => !std::mem::replace(&mut state.has_reply, true),
+                        _ => false,
+                    };
                     state.core.handle_message(now, message);
                 }
             }
@@ -278,6 +292,9 @@ impl Driver {
                 }
             }
         });
+        if may_change_peers {
+            self.timer_signal.notify_one();
+        }
         if is_link_change {
             self.link_signal.notify_waiters();
         }
@@ -285,27 +302,58 @@ impl Driver {
             self.close_delivered_signal.notify_one();
         }
     }
+}
+
+impl State {
+    fn iter_peers(&self) -> impl Iterator<Item = ReplicaId> {
+        self.peers.iter_addresses().map(|(replica, _)| replica)
+    }
+
+    fn is_connected(&self, replica: ReplicaId) -> bool {
+        matches!(self.links[replica.to_index()], Link::Up)
+    }
+
+    /// Makes the transport follow the membership. Returns whether a lookup may yet change an address.
+    fn update_peers(&mut self, now: Instant) -> bool {
+        let Some(transport) = &self.transport else { return false };
+        let membership = self.core.get_membership();
+        let is_connected = |replica: ReplicaId| matches!(self.links[replica.to_index()], Link::Up);
+        for (replica, address) in self.peers.update_peers(membership, self.has_reply, is_connected)
+        {
+            // An address that cannot be dialed leaves the replica disconnected.
+            if address
+                .is_none_or(|address| transport.set_replica_address(replica, address).is_err())
+            {
+                transport.remove_replica(replica);
+                self.links[replica.to_index()] = Link::Down;
+                self.core.handle_disconnected(now, replica);
+            }
+        }
+        self.iter_peers().any(|id| self.peers.has_host_name(id) && !self.is_connected(id))
+    }
+
+    fn are_all_incompatible(&self) -> bool {
+        self.iter_peers().all(|id| matches!(self.links[id.to_index()], Link::Incompatible(_)))
+    }
 
     /// Returns an error if every replica that could answer the call is incompatible.
-    fn find_incompatibility(&self, links: &[Link], kind: CallKind) -> Option<ClientError> {
+    fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
         match kind {
             CallKind::Read(ReadTarget::Replica(replica))
             | CallKind::StaleRead(replica, _)
             | CallKind::Entries(replica, _)
-            | CallKind::Status(replica) => self.to_error(links, replica),
-            _ if are_all_incompatible(links) => self.to_error(links, ReplicaId(0)),
+            | CallKind::Status(replica) => self.to_error(replica),
+            _ if self.are_all_incompatible() => self.to_error(self.iter_peers().next()?),
             _ => None,
         }
     }
 
-    fn to_error(&self, links: &[Link], replica: ReplicaId) -> Option<ClientError> {
-        let Link::Incompatible(cause) = links.get(replica.to_index())? else { return None };
-        let address = self.addresses[replica.to_index()]?;
+    fn to_error(&self, replica: ReplicaId) -> Option<ClientError> {
+        let Link::Incompatible(cause) = self.links.get(replica.to_index())? else { return None };
+        let address = self.peers.iter_addresses().find(|&(id, _)| id == replica)?.1?;
         Some(ClientError::Incompatible { replica, address, cause: cause.clone() })
     }
-}
 
-impl State {
     fn send_message(&self, replica: ReplicaId, message: Message) {
         if let Some(transport) = &self.transport {
             transport.send_to_replica(replica, message);
@@ -324,10 +372,6 @@ impl State {
     }
 }
 
-fn are_all_incompatible(links: &[Link]) -> bool {
-    links.iter().all(|link| matches!(link, Link::Incompatible(_)))
-}
-
 /// Stops the driver when it is dropped, so that no call outlives the runtime that would complete it.
 struct TimerTask(Arc<Driver>);
 
@@ -336,12 +380,14 @@ impl TimerTask {
         let driver = &self.0;
         loop {
             let (is_closed, timer_time) = driver.update_state(|state, now| {
+                let address_time = state.update_peers(now).then(|| now + ADDRESS_INTERVAL);
                 state.core.handle_time(now);
                 // The next call's retry time will be later than this, so a client that is idle
                 // only between calls does not have to wake this task for each of them.
                 let is_active = std::mem::take(&mut state.has_call_since_timer);
                 let idle_time = is_active.then(|| now + driver.retry_timeout);
-                state.timer_time = state.core.get_next_deadline().or(idle_time);
+                let deadline = state.core.get_next_deadline().or(idle_time);
+                state.timer_time = deadline.into_iter().chain(address_time).min();
                 (state.is_closed, state.timer_time)
             });
             let signal = driver.timer_signal.notified();

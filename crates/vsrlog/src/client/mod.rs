@@ -4,6 +4,7 @@ mod coalescer;
 mod connector;
 mod driver;
 mod error;
+mod membership;
 mod operator;
 mod poller;
 mod runtime;

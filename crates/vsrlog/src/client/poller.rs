@@ -57,13 +57,13 @@ impl Poller {
         pinned_replica: Option<ReplicaId>,
         time_limit: TimeLimit,
     ) -> Self {
-        let replica_count = client.owner.driver.get_replica_count();
+        let links = client.owner.driver.list_links();
         let mut poller = Self {
             client,
             pinned_replica,
             time_limit,
             // Spreads the pollers of all clients over the replicas.
-            replica: ReplicaId(rand::random_range(0..replica_count) as u8),
+            replica: links[rand::random_range(0..links.len())].0,
             call: None,
             attempt_timeout: MIN_ATTEMPT_TIMEOUT,
             wait_start: (time_limit == TimeLimit::Reply).then(Instant::now),
@@ -141,12 +141,14 @@ impl Poller {
                     self.suspicions.push((self.replica, Instant::now()));
                 }
             }
+            Err(ClientError::Call(CallError::UnknownReplica { .. }))
+                if self.pinned_replica.is_none() => {}
             Err(_) => return Some(result),
         }
         if let Some((asked, first_op)) = &mut self.trimmed {
             asked.insert(self.replica);
-            let replica_count = self.client.owner.driver.get_replica_count();
-            if self.pinned_replica.is_some() || asked.count_replicas() >= replica_count {
+            let mut members = self.client.owner.driver.get_membership().iter_replicas();
+            if self.pinned_replica.is_some() || members.all(|replica| asked.contains(replica)) {
                 return Some(Err(CallError::Trimmed { first_op: *first_op }.into()));
             }
         }

@@ -34,8 +34,17 @@ impl Address {
     }
 }
 
+/// Fails unless other machines could dial `address`.
+pub(crate) fn check_address(address: &str) -> Result<(), ConfigError> {
+    let to_error = |reason| ConfigError::InvalidValue(format!("address = {address:?} {reason}"));
+    match Address::parse(address).map_err(to_error)?.is_unspecified() {
+        true => Err(to_error("is a wildcard")),
+        false => Ok(()),
+    }
+}
+
 /// Picks the lowest address, IPv4 first, so that all hosts agree whatever their resolvers' order.
-pub(super) fn resolve_address(key: &str, address: &str) -> Result<SocketAddr, ConfigError> {
+pub(crate) fn resolve_address(key: &str, address: &str) -> Result<SocketAddr, ConfigError> {
     let no_address = || io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
     let result = address.to_socket_addrs().and_then(|list| list.min().ok_or_else(no_address));
     result.map_err(|cause| ConfigError::UnresolvedAddress {

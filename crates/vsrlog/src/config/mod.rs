@@ -4,6 +4,7 @@
 //! all present and absolute.
 
 mod address;
+mod new_replica;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -16,10 +17,11 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::quorum::{MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
+pub(crate) use self::address::{check_address, resolve_address};
 pub use self::tuning::{NetworkConfig, StorageConfig};
 use crate::files::replace_file;
 
@@ -52,7 +54,7 @@ pub struct Config {
     /// The private key of `operator_certificate`.
     #[serde(default)]
     pub operator_key: PathBuf,
-    /// The replicas. The id of a replica is its index.
+    /// The replicas that the cluster has or has had. The id of a replica is its index.
     pub replicas: Vec<ReplicaConfig>,
     /// The protocol's limits and timers.
     #[serde(
@@ -173,27 +175,23 @@ impl Config {
         config
     }
 
-    /// Validates the configuration and returns its membership.
+    /// Validates the configuration and returns the membership of a new cluster with its replicas. For
+    /// an existing cluster that is only a placeholder.
     pub(crate) fn to_membership(&self) -> Result<Membership, ConfigError> {
         self.validate()?;
         self.create_membership().map_err(ConfigError::InvalidValue)
     }
 
-    /// Resolves the address of every replica. It may block on DNS.
-    pub(crate) fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, ConfigError> {
-        let resolve = |(index, replica): (usize, &ReplicaConfig)| {
-            address::resolve_address(&format!("replicas[{index}].address"), &replica.address)
-        };
-        self.replicas.iter().enumerate().map(resolve).collect()
-    }
-
+    /// Resolves the address that `replica` binds. It may block on DNS.
     pub(crate) fn resolve_listen_address(
         &self,
         replica: ReplicaId,
-    ) -> Result<Option<SocketAddr>, ConfigError> {
-        let key = format!("replicas[{replica}].listen_address");
-        let address = self.replicas[replica.to_index()].listen_address.as_deref();
-        address.map(|address| address::resolve_address(&key, address)).transpose()
+    ) -> Result<SocketAddr, ConfigError> {
+        let (key, address) = match &self.replicas[replica.to_index()] {
+            ReplicaConfig { listen_address: Some(address), .. } => ("listen_address", address),
+            ReplicaConfig { address, .. } => ("address", address),
+        };
+        resolve_address(&format!("replicas[{replica}].{key}"), address)
     }
 
     fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
@@ -205,8 +203,13 @@ impl Config {
     }
 
     fn create_membership(&self) -> Result<Membership, String> {
-        let zones = self.replicas.iter().map(|replica| replica.zone).collect();
-        Membership::new(Epoch(0), zones).map_err(|error| format!("replicas: {error}"))
+        let to_member = |(id, replica): (ReplicaId, &ReplicaConfig)| {
+            let is_voter = id.to_index() < MAX_VOTER_COUNT;
+            let role = if is_voter { MemberRole::Voter } else { MemberRole::Standby };
+            Member { id, zone: replica.zone, role, address: None }
+        };
+        let members = self.iter_replica_ids().zip(&self.replicas).map(to_member).collect();
+        Membership::from_members(Epoch(0), members).map_err(|error| format!("replicas: {error}"))
     }
 
     fn check_values(&self) -> Result<(), String> {

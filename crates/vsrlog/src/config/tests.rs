@@ -35,7 +35,11 @@ fn paths_are_relative_to_the_file_and_have_defaults() {
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());
-    assert_eq!(config.resolve_addresses().unwrap(), expected);
+    let peers = crate::peer_addresses::PeerAddresses::resolve_configured(&config).unwrap();
+    assert_eq!(
+        peers.iter_addresses().filter_map(|(_, address)| address).collect::<Vec<_>>(),
+        expected
+    );
 }
 
 #[test]
@@ -80,7 +84,10 @@ fn errors_name_the_file_the_key_and_the_value() {
         (replace("[::1]:7001", "[::]:7001"), "is a wildcard"),
         (replace("[::1]:7001", "LOCALHOST:7000"), "is also the address of replicas[0]"),
         (replace("0.0.0.0:7000", ":7000"), r#"replicas[0].listen_address = ":7000""#),
-        (append(&"[[replicas]]\naddress = \"a:1\"\n".repeat(8)), "1 to 9 replicas, but 10"),
+        (
+            append(&"[[replicas]]\naddress = \"a:1\"\n".repeat(14)),
+            "replica id 15 is repeated or not below 15",
+        ),
         (append("[protocol]\nheartbeat = 1"), "unknown field `heartbeat`"),
         (
             append("[protocol]\nmax_request_bytes = 100000000"),

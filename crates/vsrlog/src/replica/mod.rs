@@ -17,6 +17,7 @@ mod error;
 mod lifecycle;
 mod monitor;
 mod paced_disk;
+mod peer_thread;
 mod protocol_host;
 mod protocol_runner;
 mod storage_threads;
@@ -30,7 +31,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
-use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
+use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
     Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
     TransportStatistics,
@@ -44,6 +45,7 @@ use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::peer_addresses::PeerAddresses;
 
 /// Protocol events that wait to be logged. Further ones are dropped.
 const MAX_TRACE_EVENT_COUNT: usize = 256;
@@ -98,18 +100,26 @@ impl Replica {
             disk = Some(open_disk().map_err(to_error)?);
         }
         let protocol = ProtocolRunner::new(&lifecycle);
-        let transport =
-            Arc::new(start_transport(config, Arc::clone(&lifecycle), Arc::clone(&protocol))?);
+        let peers = PeerAddresses::resolve_configured(config)?;
+        let transport = Arc::new(start_transport(
+            config,
+            &peers,
+            Arc::clone(&lifecycle),
+            Arc::clone(&protocol),
+        )?);
         let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
         let disk = Arc::new(PacedDisk::new(disk, &lifecycle, create_restore_pacer()));
-        let identity =
-            ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
-        let Storage { stored_state, writer, reader, preparer, scrubber, chunks } =
-            Storage::open(disk.clone(), &identity, &config.storage.to_options())
-                .map_err(to_error)?;
+        let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
+        let state_machine_version = state_machine.get_version();
+        let storage_options = StorageOptions {
+            max_state_machine_version: state_machine_version,
+            ..config.storage.to_options()
+        };
+        let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
+            Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
@@ -118,6 +128,8 @@ impl Replica {
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,
             membership,
+            address: Some(replica_config.address.clone()),
+            state_machine_version,
             config: protocol_config.clone(),
             boot_id: BootId(rand::random_range(1..=u64::MAX)),
             trust_disk: options.trust_disk,
@@ -193,6 +205,11 @@ impl Replica {
             );
             Ok(())
         })?;
+        let (dialing_transport, peer_status) = (Arc::clone(&transport), Arc::clone(&status));
+        workers.spawn_thread("peers", move |lifecycle| {
+            peer_thread::follow_membership(lifecycle, peers, &peer_status, &dialing_transport);
+            Ok(())
+        })?;
         workers.spawn_thread("apply", move |_| {
             apply_thread::run_executor(
                 &store_context,
@@ -226,7 +243,8 @@ impl Replica {
     /// Blocks until the replica has stopped and has released its port and its directory.
     ///
     /// A replica stops by itself, with an error, after a failed write or sync, after a panic in
-    /// the state machine or in one of its threads, or when a majority has other results than it.
+    /// the state machine or in one of its threads, when a majority has other results than it, when
+    /// it is removed from the cluster, or when the cluster activates a version that it lacks.
     pub fn wait(&self) -> Result<(), ReplicaError> {
         self.lifecycle.wait_until_stopped()
     }
@@ -253,6 +271,7 @@ impl fmt::Debug for Replica {
 
 fn start_transport(
     config: &Config,
+    peers: &PeerAddresses,
     lifecycle: Arc<Lifecycle>,
     protocol: Arc<ProtocolRunner>,
 ) -> Result<ReplicaTransport, ReplicaError> {
@@ -261,9 +280,8 @@ fn start_transport(
     let credentials =
         Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
             .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
-    let addresses = config.resolve_addresses()?;
-    let listen_address =
-        config.resolve_listen_address(replica)?.unwrap_or(addresses[replica.to_index()]);
+    let addresses: Vec<_> = peers.iter_addresses().map(|(_, address)| address).collect();
+    let listen_address = config.resolve_listen_address(replica)?;
     let mut transport_config = ReplicaTransportConfig::new(
         config.cluster_id,
         replica,

@@ -32,6 +32,9 @@ pub enum TestClusterError {
     /// A replica did not start, or had stopped with an error.
     #[error(transparent)]
     Replica(#[from] ReplicaError),
+    /// An operator's call failed.
+    #[error(transparent)]
+    Client(#[from] ClientError),
     /// The expected state, which the text describes, was not reached.
     #[error("timed out after {TEST_TIMEOUT:?} waiting until {0}")]
     Timeout(&'static str),
@@ -97,6 +100,16 @@ impl<S: StateMachine + Send + 'static> TestCluster<S> {
         })
     }
 
+    /// Configures one more replica in `zone`, adds it as a standby, starts it and returns its id.
+    pub async fn add_standby(&mut self, zone: u8) -> Result<ReplicaId, TestClusterError> {
+        let (operator, address) = (self.connect_operator().await?, find_free_address()?);
+        let (location, membership) =
+            (ReplicaLocation::new(address, zone), operator.get_membership().await?);
+        let id = self.config.add_replica(location, &membership, self.directory.path())?;
+        operator.add_standby(id, &address.to_string(), zone).await?;
+        self.start_replica(id).map(|()| id)
+    }
+
     /// Starts the stopped replica `id` from its data directory.
     pub fn start_replica(&mut self, id: ReplicaId) -> Result<(), TestClusterError> {
         self.start_replica_with(id, ReplicaOptions::default(), (self.create_state_machine)())
@@ -157,9 +170,12 @@ impl<S> TestCluster<S> {
 
     /// Connects a new client whose calls time out after [`TEST_TIMEOUT`].
     pub async fn connect_client(&self) -> Result<Client, ClientError> {
-        let (timeout, connect_timeout) = (TEST_TIMEOUT, TEST_TIMEOUT);
-        let options = ClientOptions { timeout, connect_timeout, ..ClientOptions::default() };
-        Connector::new(&self.config, options)?.connect().await
+        connect_to(&self.config).await
+    }
+
+    /// Like [`TestCluster::connect_client`], with the operator's certificate.
+    pub async fn connect_operator(&self) -> Result<Client, ClientError> {
+        connect_to(&self.config.to_operator_config()).await
     }
 
     /// Returns the replica `id`.
@@ -196,6 +212,12 @@ impl<S> TestCluster<S> {
     pub fn get_data_directory(&self, id: ReplicaId) -> &Path {
         &self.config.replicas[id.to_index()].data_directory
     }
+}
+
+async fn connect_to(config: &Config) -> Result<Client, ClientError> {
+    let (timeout, connect_timeout) = (TEST_TIMEOUT, TEST_TIMEOUT);
+    let options = ClientOptions { timeout, connect_timeout, ..ClientOptions::default() };
+    Connector::new(config, options)?.connect().await
 }
 
 impl<S> fmt::Debug for TestCluster<S> {

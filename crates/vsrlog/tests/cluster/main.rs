@@ -8,6 +8,7 @@ mod determinism;
 mod fatal_errors;
 mod fixture;
 mod local_reads;
+mod membership;
 mod plain_log;
 mod replication;
 mod snapshot_failures;

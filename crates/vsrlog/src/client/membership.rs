@@ -1,0 +1,164 @@
+//! The operator's calls that change the membership.
+//!
+//! Each states a goal, and proposes the next membership until a replica reports one that meets it.
+//! A call may therefore be repeated after any error, and concurrent ones do not undo each other.
+
+use std::time::{Duration, Instant};
+
+use vsrlog_core::ReplicaStatus;
+use vsrlog_core::client::CallError;
+use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
+use vsrlog_core::quorum::{Member, MemberRole, Membership};
+use vsrlog_core::types::{ReplicaId, View};
+
+use super::{Client, ClientError};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that has not answered within this time is reported as unreachable.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Returns the cluster's members. It needs no operator certificate.
+    pub async fn get_membership(&self) -> Result<Membership, ClientError> {
+        Ok(self.find_current_status().await?.membership)
+    }
+
+    /// Adds a standby, which copies the state once it is started with an empty data directory.
+    pub async fn add_standby(
+        &self,
+        id: ReplicaId,
+        address: &str,
+        zone: u8,
+    ) -> Result<Membership, ClientError> {
+        crate::config::check_address(address)?;
+        let member = Member { id, zone, role: MemberRole::Standby, address: Some(address.into()) };
+        self.change_members(false, |members| {
+            match members.iter_mut().find(|other| other.id == id) {
+                // The primary refuses this unless it is a repetition.
+                Some(other) => *other = Member { role: other.role, ..member.clone() },
+                None => members.push(member.clone()),
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes voters of `promoted` and standbys of `demoted`, in one step.
+    ///
+    /// It is refused if a promoted replica has not [caught up](Client::wait_until_caught_up), or if the
+    /// old or the new voters lack a live quorum. Unless it `allows_zone_majority`, it is also refused
+    /// if one zone would come to hold a majority of the voters.
+    pub async fn change_voters(
+        &self,
+        promoted: &[ReplicaId],
+        demoted: &[ReplicaId],
+        allows_zone_majority: bool,
+    ) -> Result<Membership, ClientError> {
+        self.change_members(allows_zone_majority, |members| {
+            for (ids, role) in [(demoted, MemberRole::Standby), (promoted, MemberRole::Voter)] {
+                for &id in ids {
+                    members.iter_mut().find(|member| member.id == id).ok_or(id)?.role = role;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Removes the standby `id`, if it is a member. It stops when it learns that. A voter must first
+    /// be [made a standby](Client::change_voters).
+    pub async fn remove_standby(&self, id: ReplicaId) -> Result<Membership, ClientError> {
+        self.change_members(false, |members| {
+            members.retain(|member| member.id != id);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits, without a time limit, until the member `id` is verified and has applied what was
+    /// committed at that time. Meanwhile `report_progress` gets its status, or `None` if it does not
+    /// answer, up to ten times per second.
+    pub async fn wait_until_caught_up(
+        &self,
+        id: ReplicaId,
+        mut report_progress: impl FnMut(Option<&ReplicaStatus>),
+    ) -> Result<(), ClientError> {
+        // The answer tells this client where the member is.
+        self.find_current_status().await?;
+        let (client, mut required_op) = (self.with_timeout(STATUS_TIMEOUT), None);
+        loop {
+            let status = match client.get_status(id).await {
+                Err(ClientError::Call(CallError::Timeout { .. })) => None,
+                result => Some(result?),
+            };
+            report_progress(status.as_ref());
+            match status.filter(|status| status.wait_reason.is_none()) {
+                Some(status) if status.applied_op >= *required_op.get_or_insert(status.commit) => {
+                    return Ok(());
+                }
+                Some(_) => {}
+                None => required_op = None,
+            }
+            self.sleep_for(PROGRESS_INTERVAL).await;
+        }
+    }
+
+    /// Returns the status of a replica in a started view of the last epoch that this client knows.
+    async fn find_current_status(&self) -> Result<ReplicaStatus, ClientError> {
+        let mut status = self.wait_for_view_after(View(0)).await?;
+        while status.membership.get_epoch() < self.owner.driver.get_membership().get_epoch() {
+            status = self.wait_for_view_after(status.view).await?;
+        }
+        Ok(status)
+    }
+
+    /// Proposes the result of `edit` until it changes nothing. `edit` fails with an id that is not a
+    /// member. A refusal that a view change or a short lag can cause is final only at the timeout.
+    async fn change_members(
+        &self,
+        allows_zone_majority: bool,
+        edit: impl Fn(&mut Vec<Member>) -> Result<(), ReplicaId>,
+    ) -> Result<Membership, ClientError> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let ReplicaStatus { membership, primary, view, .. } =
+                self.find_current_status().await?;
+            let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
+            edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
+            if members == membership.get_members() {
+                return Ok(membership);
+            }
+            let change = MembershipChange { epoch, members, allows_zone_majority };
+            let (client, command) =
+                (self.with_timeout(STATUS_TIMEOUT), OperatorCommand::ChangeMembership(change));
+            let error = match client.send_operator_command(primary, &command).await {
+                Ok(_) => ClientError::NoNewView { view, timeout: self.timeout },
+                Err(error) if is_temporary(&error) => error,
+                Err(error) => return Err(error),
+            };
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            self.sleep_for(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn sleep_for(&self, duration: Duration) {
+        let _ = self.owner.driver.runtime.limit_time(duration, std::future::pending::<()>()).await;
+    }
+}
+
+fn is_temporary(error: &ClientError) -> bool {
+    use ChangeRefusal::{Busy, NoLiveQuorum, NotReady, WrongEpoch};
+    matches!(
+        error,
+        ClientError::Call(CallError::Timeout { .. } | CallError::UnknownReplica { .. })
+            | ClientError::Operator(
+                OperatorError::NotPrimary { .. }
+                    | OperatorError::ChangeRefused(
+                        Busy | WrongEpoch { .. } | NotReady { .. } | NoLiveQuorum { .. }
+                    )
+            )
+    )
+}

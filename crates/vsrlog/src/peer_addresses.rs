@@ -1,0 +1,192 @@
+//! Keeps a transport dialing the right addresses while members come and go and host names move.
+//!
+//! A member's address comes from the membership, or else from the configuration. Nothing here blocks
+//! after the start: a host name is looked up on a thread of its own, and used once it is known.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::ReplicaId;
+
+use crate::config::{Config, ConfigError, resolve_address};
+
+/// The host name of a replica that is not connected is looked up this often.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Lookup {
+    address: Option<SocketAddr>,
+    /// When the last lookup ended, or `None` while one is running.
+    ended_at: Option<Instant>,
+}
+
+/// The last result for each host name. Clones share it.
+#[derive(Clone, Default)]
+struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
+
+impl Resolver {
+    /// Returns what `name` last resolved to, and starts another lookup if that is old.
+    fn poll_address(&self, name: &str) -> Option<SocketAddr> {
+        if let Ok(address) = name.parse() {
+            return Some(address);
+        }
+        let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_old =
+            |lookup: &Lookup| lookup.ended_at.is_some_and(|it| it.elapsed() >= LOOKUP_INTERVAL);
+        if lookups.get(name).is_none_or(is_old) {
+            let (resolver, owned_name) = (self.clone(), name.to_owned());
+            let thread = std::thread::Builder::new().name("vsr-resolve".to_owned());
+            let has_failed = thread.spawn(move || drop(resolver.look_up(&owned_name))).is_err();
+            lookups.entry(name.to_owned()).or_default().ended_at = has_failed.then(Instant::now);
+        }
+        lookups[name].address
+    }
+
+    /// Blocks on DNS. After a failure the last address stays in use.
+    fn look_up(&self, name: &str) -> Result<SocketAddr, ConfigError> {
+        let result = resolve_address("address", name);
+        let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let lookup = lookups.entry(name.to_owned()).or_default();
+        lookup.address = result.as_ref().ok().copied().or(lookup.address);
+        lookup.ended_at = Some(Instant::now());
+        result
+    }
+}
+
+#[derive(Clone)]
+struct Peer {
+    name: String,
+    address: Option<SocketAddr>,
+}
+
+/// The addresses that one transport dials.
+#[derive(Clone)]
+pub(crate) struct PeerAddresses {
+    /// By replica id.
+    configured_names: Arc<[String]>,
+    resolver: Resolver,
+    peers: BTreeMap<ReplicaId, Peer>,
+}
+
+impl PeerAddresses {
+    /// Resolves the configured addresses, which may block on DNS. Fails only if none resolves: the
+    /// name of a dead machine may not exist.
+    pub(crate) fn resolve_configured(config: &Config) -> Result<Self, ConfigError> {
+        let configured_names: Arc<[String]> =
+            config.replicas.iter().map(|replica| replica.address.clone()).collect();
+        let (resolver, mut peers, mut last_error) = (Resolver::default(), BTreeMap::new(), None);
+        for (id, name) in config.iter_replica_ids().zip(&*configured_names) {
+            let address = resolver.look_up(name).map_err(|error| last_error = Some(error)).ok();
+            peers.insert(id, Peer { name: name.clone(), address });
+        }
+        match last_error.filter(|_| peers.values().all(|peer| peer.address.is_none())) {
+            Some(error) => Err(error),
+            None => Ok(Self { configured_names, resolver, peers }),
+        }
+    }
+
+    /// Iterates over the replicas that are dialed, or would be if their names resolved.
+    pub(crate) fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, Option<SocketAddr>)> {
+        self.peers.iter().map(|(&id, peer)| (id, peer.address))
+    }
+
+    /// Returns whether [`Self::update_peers`] may find a new address for `replica` by waiting.
+    pub(crate) fn has_host_name(&self, replica: ReplicaId) -> bool {
+        self.peers.get(&replica).is_some_and(|peer| peer.name.parse::<SocketAddr>().is_err())
+    }
+
+    /// Returns, in order, the changes after which the transport dials the members of `membership`.
+    /// `None` ends a link. Unless the membership `is_current`, the other configured replicas stay
+    /// too, because they may be the only ones that know a later one.
+    pub(crate) fn update_peers(
+        &mut self,
+        membership: &Membership,
+        is_current: bool,
+        is_connected: impl Fn(ReplicaId) -> bool,
+    ) -> Vec<(ReplicaId, Option<SocketAddr>)> {
+        let mut names: BTreeMap<ReplicaId, &String> =
+            (0..).map(ReplicaId).zip(&*self.configured_names).collect();
+        names.retain(|&id, _| membership.contains(id) || !is_current);
+        let members = membership.get_members().iter();
+        names.extend(members.filter_map(|member| Some((member.id, member.address.as_ref()?))));
+
+        let ended = self.peers.extract_if(.., |id, peer| names.get(id) != Some(&&peer.name));
+        let mut changes: Vec<_> = ended.map(|(id, _)| (id, None)).collect();
+        for (id, name) in names {
+            let peer =
+                self.peers.entry(id).or_insert_with(|| Peer { name: name.clone(), address: None });
+            if peer.address.is_none() || !is_connected(id) {
+                let address = self.resolver.poll_address(name);
+                if std::mem::replace(&mut peer.address, address) != address {
+                    changes.push((id, address));
+                }
+            }
+        }
+        changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::quorum::{Member, MemberRole};
+    use vsrlog_core::types::Epoch;
+
+    use super::*;
+    use crate::ReplicaConfig;
+
+    fn resolve_names(names: &[&str]) -> Result<PeerAddresses, ConfigError> {
+        let to_replica =
+            |name: &&str| ReplicaConfig { address: name.to_string(), ..Default::default() };
+        let replicas = names.iter().map(to_replica).collect();
+        PeerAddresses::resolve_configured(&Config::new(1.into(), replicas, "/".as_ref()))
+    }
+
+    fn create_membership(members: &[(u8, Option<&str>)]) -> Membership {
+        let to_member = |&(id, address): &(u8, Option<&str>)| {
+            let address = address.map(str::to_owned);
+            Member { id: ReplicaId(id), zone: 0, role: MemberRole::Voter, address }
+        };
+        Membership::from_members(Epoch(1), members.iter().map(to_member).collect()).unwrap()
+    }
+
+    #[test]
+    fn membership_overrides_the_configuration() {
+        let mut peers = resolve_names(&["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]).unwrap();
+        let membership = create_membership(&[(0, None), (1, Some("127.0.0.1:9"))]);
+
+        let moved = [(ReplicaId(1), None), (ReplicaId(1), "127.0.0.1:9".parse().ok())];
+        assert_eq!(peers.update_peers(&membership, false, |_| true), moved);
+        assert_eq!(peers.update_peers(&membership, true, |_| false), [(ReplicaId(2), None)]);
+        assert_eq!(peers.update_peers(&membership, true, |_| false), []);
+    }
+
+    #[test]
+    fn host_name_is_looked_up_again_while_its_replica_is_not_connected() {
+        let mut peers = resolve_names(&["localhost:1"]).unwrap();
+        let (membership, old_address) =
+            (create_membership(&[(0, None)]), "127.0.0.9:1".parse().ok());
+        let address = std::mem::replace(
+            &mut peers.peers.get_mut(&ReplicaId(0)).unwrap().address,
+            old_address,
+        );
+        peers.resolver.0.lock().unwrap().get_mut("localhost:1").unwrap().address = old_address;
+
+        assert_eq!(peers.update_peers(&membership, true, |_| true), []);
+        let deadline = Instant::now() + crate::testing::TEST_TIMEOUT;
+        while peers.update_peers(&membership, true, |_| false) != [(ReplicaId(0), address)] {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// A name without a port fails without a query.
+    #[test]
+    fn start_fails_only_if_no_name_resolves() {
+        let peers = resolve_names(&["dead", "127.0.0.1:2"]).unwrap();
+        assert!(peers.iter_addresses().map(|(_, address)| address.is_some()).eq([false, true]));
+        assert!(matches!(resolve_names(&["dead"]), Err(ConfigError::UnresolvedAddress { .. })));
+    }
+}

@@ -1,0 +1,43 @@
+//! Makes the transport follow the replica's membership, and logs each new one.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use vsrlog_core::ReplicaStatus;
+use vsrlog_transport::ReplicaTransport;
+
+use super::lifecycle::Lifecycle;
+use crate::peer_addresses::PeerAddresses;
+
+/// A new member is a standby, so no request waits for its connection.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) fn follow_membership(
+    lifecycle: &Lifecycle,
+    mut peers: PeerAddresses,
+    shared_status: &Mutex<ReplicaStatus>,
+    transport: &ReplicaTransport,
+) {
+    let (replica, mut logged_epoch) = (lifecycle.replica.0, Default::default());
+    loop {
+        let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
+            shared_status.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(&peer);
+        for (peer, address) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
+            match address.map(|address| transport.set_replica_address(peer, address)) {
+                None => transport.remove_replica(peer),
+                Some(Ok(())) => {}
+                Some(Err(error)) => tracing::error!(replica, peer = peer.0, "cannot dial: {error}"),
+            }
+        }
+        let (epoch, version) = (membership.get_epoch(), membership.get_version());
+        if std::mem::replace(&mut logged_epoch, epoch) != epoch {
+            let members = membership.get_members().iter();
+            let members: Vec<_> = members.map(|member| (member.id.0, member.role)).collect();
+            tracing::info!(replica, epoch = epoch.0, version, ?members, "entered an epoch");
+        }
+        if !lifecycle.sleep_while_running(POLL_INTERVAL) {
+            return;
+        }
+    }
+}

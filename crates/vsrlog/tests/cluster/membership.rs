@@ -1,0 +1,234 @@
+//! Membership changes and rolling upgrades, while a client with the first configuration keeps writing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::task::JoinHandle;
+use vsrlog::testing::TestCluster;
+use vsrlog::{
+    ApplyContext, ChangeRefusal, Checkpoint, CheckpointError, Client, ClientError, Epoch,
+    FatalError, InvalidMembership, OperatorError, ReplicaError, ReplicaId, ReplicaOptions,
+    Snapshot, StateMachine,
+};
+
+use crate::fixture::*;
+
+/// One client that submits batches of requests, and checks that each executes once and in order.
+struct Load {
+    is_stopping: Arc<AtomicBool>,
+    task: JoinHandle<(Client, u64)>,
+}
+
+impl Load {
+    async fn start<S>(cluster: &TestCluster<S>) -> Self {
+        let (client, is_stopping) = (cluster.connect_client().await.unwrap(), Arc::default());
+        let stop_flag: Arc<AtomicBool> = Arc::clone(&is_stopping);
+        let task = tokio::spawn(async move {
+            let mut count = 0;
+            loop {
+                // The last batch begins after the request to stop.
+                let is_last = stop_flag.load(Ordering::Relaxed);
+                let calls: Vec<_> = (0..8).map(|_| client.submit(vec![7; 1024])).collect();
+                for call in calls {
+                    count += 1;
+                    assert_eq!(get_count(&call.await.unwrap()), count);
+                }
+                if is_last {
+                    return (client, count);
+                }
+            }
+        });
+        Self { is_stopping, task }
+    }
+
+    /// Checks that each of `replicas` has every request.
+    async fn stop_and_verify(self, replicas: &[ReplicaId]) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let (client, count) = self.task.await.unwrap();
+        for &replica in replicas {
+            assert_eq!(get_count(&client.read_from(replica, "").await.unwrap()), count);
+        }
+    }
+}
+
+/// New replicas need a state transfer as soon as the load has written a few MiB.
+fn create_cluster(replica_count: u8) -> TestCluster<RequestCounter> {
+    let mut cluster = TestCluster::create(replica_count, RequestCounter::default).unwrap();
+    let storage = &mut cluster.get_config_mut().storage;
+    (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(1), 0);
+    cluster
+}
+
+async fn add_current_standby(
+    cluster: &mut TestCluster<RequestCounter>,
+    operator: &Client,
+    zone: u8,
+) -> ReplicaId {
+    let id = cluster.add_standby(zone).await.unwrap();
+    operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+    id
+}
+
+async fn expect_removal<S>(cluster: &mut TestCluster<S>, id: ReplicaId) {
+    let error = wait_for_error(cluster.get_replica(id)).await;
+    assert!(matches!(error, ReplicaError::Fatal(FatalError::Removed { .. })), "{error}");
+    cluster.stop_replica(id).unwrap_err();
+}
+
+/// Fifteen replacements of three replicas use up the new ids, so the last three reuse some.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_replica_is_replaced_at_a_new_address() {
+    let mut cluster = create_cluster(3);
+    cluster.start_stopped_replicas().unwrap();
+    let (load, operator) = (Load::start(&cluster).await, cluster.connect_operator().await.unwrap());
+    let mut voters = [0, 1, 2].map(ReplicaId);
+    for index in 0..15 {
+        let old = voters[index % 3];
+        let new = add_current_standby(&mut cluster, &operator, index as u8 % 3).await;
+        operator.change_voters(&[new], &[old], false).await.unwrap();
+        operator.remove_standby(old).await.unwrap();
+        // It stops by itself, unless it misses the news before its peers stop dialing it.
+        let _ = cluster.stop_replica(old);
+        std::fs::remove_dir_all(cluster.get_data_directory(old)).unwrap();
+        voters[index % 3] = new;
+    }
+    assert_eq!(voters, [0, 1, 2].map(ReplicaId));
+    assert_eq!(operator.get_membership().await.unwrap().get_epoch(), Epoch(45));
+
+    cluster.stop_all_replicas().unwrap();
+    voters.into_iter().for_each(|id| cluster.start_replica(id).unwrap());
+    load.stop_and_verify(&voters).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_replica_is_replaced_and_stops_when_it_returns() {
+    let mut cluster = create_cluster(3);
+    cluster.start_stopped_replicas().unwrap();
+    let (load, operator) = (Load::start(&cluster).await, cluster.connect_operator().await.unwrap());
+    let (dead, old_config) = (ReplicaId(0), cluster.get_config().clone());
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(dead).unwrap();
+    let new = add_current_standby(&mut cluster, &operator, 0).await;
+    operator.change_voters(&[new], &[dead], false).await.unwrap();
+    operator.remove_standby(dead).await.unwrap();
+
+    // The other first members keep the file that does not list the new one.
+    *cluster.get_config_mut() = old_config;
+    cluster.start_replica(dead).unwrap();
+    expect_removal(&mut cluster, dead).await;
+    cluster.stop_replica(ReplicaId(1)).unwrap();
+    cluster.start_replica(ReplicaId(1)).unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    load.stop_and_verify(&[ReplicaId(1), new]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_grows_from_one_voter_to_five_and_shrinks_to_another() {
+    let mut cluster = create_cluster(1);
+    cluster.start_stopped_replicas().unwrap();
+    let (load, operator) = (Load::start(&cluster).await, cluster.connect_operator().await.unwrap());
+    let mut ids = vec![ReplicaId(0)];
+    for zone in [1, 2, 0, 1] {
+        ids.push(add_current_standby(&mut cluster, &operator, zone).await);
+    }
+    assert_eq!(operator.change_voters(&ids, &[], false).await.unwrap().get_voter_count(), 5);
+
+    let get_refusal = |result: Result<_, _>| match result {
+        Err(ClientError::Operator(OperatorError::ChangeRefused(refusal))) => refusal,
+        other => panic!("expected a refusal, got {other:?}"),
+    };
+    let removal = get_refusal(operator.remove_standby(ids[0]).await);
+    assert_eq!(removal, InvalidMembership::RemovedVoter(ids[0]).into());
+    let demotion = get_refusal(operator.change_voters(&[], &ids[..4], false).await);
+    assert_eq!(demotion, ChangeRefusal::ZoneMajority);
+    let client = cluster.connect_client().await.unwrap();
+    let error = client.change_voters(&[], &ids[..1], false).await.unwrap_err();
+    assert!(matches!(error, ClientError::Operator(OperatorError::NotPermitted)), "{error}");
+
+    operator.change_voters(&[], &ids[..4], true).await.unwrap();
+    for &id in &ids[..4] {
+        operator.remove_standby(id).await.unwrap();
+    }
+    load.stop_and_verify(&ids[4..]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn primary_may_fail_after_a_lost_zone_is_demoted() {
+    let mut cluster = create_cluster(6);
+    let protocol = &mut cluster.get_config_mut().protocol;
+    (protocol.demotion_timeout_ms, protocol.promotion_delay_ms) = (500, 200);
+    cluster.start_stopped_replicas().unwrap();
+    let (load, operator) = (Load::start(&cluster).await, cluster.connect_operator().await.unwrap());
+    let wait_for_voters = async |cluster: &TestCluster<_>, expected: &[u8]| {
+        wait_until("an epoch with the expected voters has started", || {
+            cluster.iter_replicas().map(|(_, replica)| replica.get_status()).all(|status| {
+                status.membership.get_voters().iter().map(|id| id.0).eq(expected.iter().copied())
+                    && status.head.epoch == status.membership.get_epoch()
+                    && status.wait_reason.is_none()
+            })
+        })
+        .await
+    };
+    wait_for_voters(&cluster, &[0, 1, 2, 3, 4, 5]).await;
+
+    [2, 5].into_iter().for_each(|id| cluster.stop_replica(ReplicaId(id)).unwrap());
+    wait_for_voters(&cluster, &[0, 1, 3, 4]).await;
+    cluster.stop_primary().unwrap();
+    operator.read("").await.unwrap();
+
+    cluster.start_stopped_replicas().unwrap();
+    wait_for_voters(&cluster, &[0, 1, 2, 3, 4, 5]).await;
+    load.stop_and_verify(&[2, 5].map(ReplicaId)).await;
+}
+
+/// Answers with the active version.
+struct VersionEcho(u32);
+
+impl StateMachine for VersionEcho {
+    fn apply(&mut self, context: &ApplyContext, _: &[u8]) -> Vec<u8> {
+        assert!(context.version <= self.0);
+        vec![context.version as u8]
+    }
+
+    fn read(&self, _: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
+    }
+
+    fn get_version(&self) -> u32 {
+        self.0
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_version_is_activated_after_the_last_restart_and_refuses_the_old_binary() {
+    let mut cluster = TestCluster::start(3, || VersionEcho(1)).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    for id in [0, 1, 2].map(ReplicaId) {
+        cluster.wait_until_ready().unwrap();
+        assert_eq!(client.submit("").await.unwrap().body[..], [1]);
+        cluster.stop_replica(id).unwrap();
+        cluster.start_replica_with(id, ReplicaOptions::default(), VersionEcho(2)).unwrap();
+    }
+    let id = ReplicaId(0);
+    let is_activated = || {
+        let status = cluster.get_replica(id).get_status();
+        status.head.epoch == Epoch(1) && status.synced_op == status.head.op
+    };
+    wait_until("the version is activated", is_activated).await;
+    assert_eq!(client.submit("").await.unwrap().body[..], [2]);
+
+    cluster.stop_replica(id).unwrap();
+    let checksums = compute_checksums(cluster.get_data_directory(id));
+    let error = cluster.start_replica(id).unwrap_err().to_string();
+    assert!(error.contains("version 2, and this binary supports versions up to 1"), "{error}");
+    assert_eq!(compute_checksums(cluster.get_data_directory(id)), checksums);
+}
