@@ -29,6 +29,9 @@ pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'stat
     /// The result of a query.
     type Answer: Serialize + DeserializeOwned;
 
+    /// See [`StateMachine::get_version`].
+    const VERSION: u32 = crate::quorum::INITIAL_VERSION;
+
     /// Applies a committed request. The new state and the reply may depend only on the previous
     /// state and the arguments. A panic stops every replica.
     fn apply_request(&mut self, context: &ApplyContext, request: Self::Request) -> Self::Reply;
@@ -114,6 +117,10 @@ fn process_input<I: DeserializeOwned, O: Serialize>(
 }
 
 impl<S: TypedStateMachine> StateMachine for S {
+    fn get_version(&self) -> u32 {
+        S::VERSION
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         process_input(request, |request| self.apply_request(context, request))
     }

@@ -113,6 +113,11 @@ fn create_samples() -> Vec<Message> {
         Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
         Payload::RequestChunk(ChunkRequest { id }),
         Payload::Chunk(ChunkRequest { id }, body.clone()),
+        Payload::RequestPart(
+            RequestPart { id: 1, checksum: body.get_checksum(), size: 2, offset: 3 },
+            body.clone(),
+        ),
+        Payload::ForwardedPrepare(ForwardedPrepare { commit: OpNumber(1), id: 2 }, body.clone()),
         Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::RequestMembership(NoFields {}),
         Payload::Membership(NoFields {}, Body::new(vec![1])),

@@ -25,6 +25,8 @@ use crate::types::{
 
 /// The number of scans for idle sessions per session timeout.
 const EXPIRY_SCAN_COUNT: u32 = 8;
+/// What may accumulate between two admissions while the pipeline has room.
+const MAX_UNDELAYED_QUEUE_BYTES: usize = 1 << 20;
 
 /// A client message that may become an entry.
 #[derive(Clone, Debug)]
@@ -104,6 +106,11 @@ impl Admission {
 
     pub(super) fn queue_membership(&mut self, membership: Membership) {
         (self.next_membership, self.is_reconfiguring) = (Some(membership), true);
+    }
+
+    /// Returns whether a request that arrives now would wait behind others.
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.queued_bytes > MAX_UNDELAYED_QUEUE_BYTES
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
