@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::message::Standing;
-use vsrlog_core::types::{OpNumber, ReplicaId, View};
+use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, View};
 
 use super::Driver;
 use crate::checker::epochs::CastVote;
@@ -69,6 +69,13 @@ impl Driver {
         for (&replica, holder) in group.iter().zip(&mut holders) {
             self.exclude_transient_damage(replica, holder);
         }
+        // Until a replica has applied the last change, a member that it adds supplies nothing.
+        let epoch = self.cluster.get_membership().get_epoch();
+        if group.iter().all(|&id| self.cluster.get_status(id).membership.get_epoch() < epoch) {
+            let epochs = &self.cluster.get_protocol_checker().log.epochs;
+            let previous = epochs.get_membership(Epoch(epoch.0.saturating_sub(1)));
+            holders.retain(|holder| previous.contains(holder.replica));
+        }
         self.premise = Premise { holders, commit: self.cluster.get_commit() };
         self.derive_expectation(&self.premise)
     }
@@ -79,8 +86,8 @@ impl Driver {
     /// Entries that a reset of the log or a later checkpoint has removed still count as available.
     pub(super) fn has_trimmed_required_entries(&self, group: &[ReplicaId]) -> bool {
         let mut premise = self.premise.clone();
-        for (&replica, holder) in group.iter().zip(&mut premise.holders) {
-            let trimmed_op = self.cluster.get_status(replica).trimmed_op;
+        for holder in premise.holders.iter_mut().filter(|it| group.contains(&it.replica)) {
+            let trimmed_op = self.cluster.get_status(holder.replica).trimmed_op;
             if trimmed_op <= holder.checkpoint.head.op {
                 holder.trimmed_op = holder.trimmed_op.max(trimmed_op);
             }
