@@ -59,7 +59,9 @@ impl LayoutArguments {
             ..ReplicaLocation::new(&replica.address, replica.zone)
         };
         match (previous, self.replica_count.or(self.zone_count), self.base_port) {
-            (Some(config), None, None) => Ok(config.replicas.iter().map(to_location).collect()),
+            (Some(config), None, None) => {
+                Ok(config.iter_replicas().map(|(_, it)| to_location(it)).collect())
+            }
             _ => create_loopback_locations(self),
         }
     }

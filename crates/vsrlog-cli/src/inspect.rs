@@ -100,7 +100,11 @@ fn format_summary(log: &LogReader) -> String {
         Some(identity) => vec![
             ("cluster", identity.cluster.to_string()),
             ("replica", identity.replica.to_string()),
-            ("zones", format_list(identity.membership.get_zones())),
+            ("epoch", identity.membership.get_epoch().to_string()),
+            ("members", format_list(identity.membership.iter_replicas())),
+            ("zones", format_list(identity.membership.get_members().iter().map(|it| it.zone))),
+            ("voters", format_list(identity.membership.get_voters().iter())),
+            ("state machine version", identity.membership.get_version().to_string()),
         ],
         None => vec![("cluster", "unknown, because the superblock is lost".to_owned())],
     };

@@ -41,6 +41,7 @@ mod handover;
 mod init;
 mod inspect;
 mod lost_quorum;
+mod member;
 mod output;
 mod process;
 mod start;
@@ -90,6 +91,9 @@ pub enum OperatorCommand {
     Status(status::Arguments),
     /// Make another replica the primary.
     Handover(handover::Arguments),
+    /// Add, replace, remove, promote and demote replicas of the running cluster.
+    #[command(subcommand)]
+    Member(member::Command),
     /// List, issue and renew certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
@@ -119,6 +123,7 @@ impl OperatorCommand {
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
             Self::Handover(arguments) => handover::run_command(&arguments),
+            Self::Member(command) => member::run_command(&command),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments),

@@ -82,7 +82,7 @@ fn format_report(survivors: &Survivors) -> String {
     let (head, required_count) = (format_head(&head), survivors.get_required_count());
     let loss = if survivors.may_lose_requests() {
         format!(
-            "Fewer than {required_count} directories are complete, so acknowledged requests may be \
+            "Fewer than {required_count} directories of voters are complete, so acknowledged requests may be \
              lost: any after {head}, and any that a later view put in place of this log's last entries."
         )
     } else {

@@ -65,8 +65,7 @@ struct Peer {
 /// The addresses that one transport dials.
 #[derive(Clone)]
 pub(crate) struct PeerAddresses {
-    /// By replica id.
-    configured_names: Arc<[String]>,
+    configured_names: Arc<BTreeMap<ReplicaId, String>>,
     resolver: Resolver,
     peers: BTreeMap<ReplicaId, Peer>,
 }
@@ -75,10 +74,10 @@ impl PeerAddresses {
     /// Resolves the configured addresses, which may block on DNS. Fails only if none resolves: the
     /// name of a dead machine may not exist.
     pub(crate) fn resolve_configured(config: &Config) -> Result<Self, ConfigError> {
-        let configured_names: Arc<[String]> =
-            config.replicas.iter().map(|replica| replica.address.clone()).collect();
+        let names = config.iter_replicas().map(|(id, replica)| (id, replica.address.clone()));
+        let configured_names = Arc::new(BTreeMap::from_iter(names));
         let (resolver, mut peers, mut last_error) = (Resolver::default(), BTreeMap::new(), None);
-        for (id, name) in config.iter_replica_ids().zip(&*configured_names) {
+        for (&id, name) in &*configured_names {
             let address = resolver.look_up(name).map_err(|error| last_error = Some(error)).ok();
             peers.insert(id, Peer { name: name.clone(), address });
         }
@@ -91,6 +90,12 @@ impl PeerAddresses {
     /// Iterates over the replicas that are dialed, or would be if their names resolved.
     pub(crate) fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, Option<SocketAddr>)> {
         self.peers.iter().map(|(&id, peer)| (id, peer.address))
+    }
+
+    /// Returns the addresses with which a transport starts, by replica id.
+    pub(crate) fn list_addresses(&self) -> Vec<Option<SocketAddr>> {
+        let ids = (0..=self.peers.keys().last().map_or(0, |id| id.0)).map(ReplicaId);
+        ids.map(|id| self.peers.get(&id)?.address).collect()
     }
 
     /// Returns whether [`Self::update_peers`] may find a new address for `replica` by waiting.
@@ -108,7 +113,7 @@ impl PeerAddresses {
         is_connected: impl Fn(ReplicaId) -> bool,
     ) -> Vec<(ReplicaId, Option<SocketAddr>)> {
         let mut names: BTreeMap<ReplicaId, &String> =
-            (0..).map(ReplicaId).zip(&*self.configured_names).collect();
+            self.configured_names.iter().map(|(&id, name)| (id, name)).collect();
         names.retain(|&id, _| membership.contains(id) || !is_current);
         let members = membership.get_members().iter();
         names.extend(members.filter_map(|member| Some((member.id, member.address.as_ref()?))));

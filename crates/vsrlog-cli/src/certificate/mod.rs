@@ -174,7 +174,7 @@ fn load_authority(config: &Config) -> anyhow::Result<CertificateAuthority> {
 /// Returns each certificate on this machine and the path of its key: those of the configuration, and
 /// others from the same authorities in the authority's directory, where `issue` puts them.
 fn find_certificate_files(config: &Config) -> anyhow::Result<Vec<(PathBuf, PathBuf)>> {
-    let replicas = config.replicas.iter().map(|replica| (&replica.certificate, &replica.key));
+    let replicas = config.iter_replicas().map(|(_, replica)| (&replica.certificate, &replica.key));
     let others = [
         (&config.client_certificate, &config.client_key),
         (&config.operator_certificate, &config.operator_key),

@@ -3,6 +3,7 @@
 mod readiness;
 mod report;
 
+use std::collections::BTreeMap;
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 use vsrlog::{Client, Config};
 
 pub(crate) use self::readiness::ReadinessTracker;
-pub(crate) use self::report::ClusterStatus;
+pub(crate) use self::report::{ClusterStatus, list_storage_notes};
 use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, create_connector};
 use crate::process::{install_logger, run_async};
 
@@ -62,13 +63,13 @@ pub(crate) async fn wait_until_ready(
     timeout: Duration,
 ) -> (ClusterStatus, Option<String>) {
     let start_time = Instant::now();
-    let mut trackers = vec![ReadinessTracker::default(); config.replicas.len()];
+    let mut trackers = BTreeMap::<_, ReadinessTracker>::new();
     loop {
         let status = ClusterStatus::fetch_statuses(client, config).await;
         let mut reason = (!status.is_serving).then(|| status.explanation.clone());
-        for (replica, tracker) in status.replicas.iter().zip(&mut trackers) {
+        for replica in &status.replicas {
             let result = match &replica.status {
-                Some(status) => tracker.check_status(status),
+                Some(status) => trackers.entry(replica.id).or_default().check_status(status),
                 None => Err("it does not answer".to_owned()),
             };
             let describe = |cause| format!("replica {} is not ready: {cause}", replica.id);

@@ -1,11 +1,12 @@
 //! The statuses of all replicas, as a table or as JSON, with an explanation in words.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::Serialize;
 use vsrlog::{
-    Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Role, TransferProgress,
-    WaitReason,
+    Client, ClientError, Config, MemberRole, Membership, OpNumber, ReplicaId, ReplicaStatus, Role,
+    TransferProgress, WaitReason,
 };
 
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
@@ -28,6 +29,8 @@ pub(crate) struct ReplicaReport {
     pub(crate) id: ReplicaId,
     address: String,
     zone: u8,
+    /// Absent if no replica reports a membership.
+    member_role: Option<MemberRole>,
     pub(crate) status: Option<ReplicaStatus>,
     /// The number of committed ops that the replica has not applied.
     lag_op_count: Option<u64>,
@@ -36,31 +39,36 @@ pub(crate) struct ReplicaReport {
 
 impl ClusterStatus {
     pub(crate) async fn fetch_statuses(client: &Client, config: &Config) -> Self {
-        // Each call starts here, so their timeouts run concurrently.
-        let calls: Vec<_> = config.iter_replica_ids().map(|id| client.get_status(id)).collect();
-        let mut results = Vec::new();
-        for call in calls {
-            results.push(call.await.map_err(|error| match error {
-                ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
-                error => error.to_string(),
-            }));
+        let mut results = query_statuses(client, config.iter_replica_ids()).await;
+        let known =
+            results.values().flatten().filter(|it| it.wait_reason != Some(WaitReason::Membership));
+        let membership = known.map(|it| it.membership.clone()).max_by_key(Membership::get_epoch);
+        if let Some(membership) = &membership {
+            results.retain(|&id, _| membership.contains(id));
+            let added: Vec<_> =
+                membership.iter_replicas().filter(|id| !results.contains_key(id)).collect();
+            results.extend(query_statuses(client, added.into_iter()).await);
         }
-        let statuses: Vec<_> = results.iter().flatten().collect();
+        let statuses: Vec<_> = results.values().flatten().collect();
         let commit = statuses.iter().map(|status| status.commit).max().unwrap_or_default();
         let incompatibility =
-            results.iter().find_map(|result| result.as_ref().err().filter(|e| *e != NO_ANSWER));
+            results.values().find_map(|result| result.as_ref().err().filter(|e| *e != NO_ANSWER));
         let (is_serving, explanation) = match incompatibility {
             Some(message) if statuses.is_empty() => (false, message.clone()),
             _ => explain_statuses(&statuses, results.len()),
         };
-        let replicas = config.iter_replica_ids().zip(&config.replicas).zip(results);
-        let replicas = replicas.map(|((id, replica), result)| ReplicaReport {
-            id,
-            address: replica.address.clone(),
-            zone: replica.zone,
-            lag_op_count: result.as_ref().ok().map(|status| commit.count_since(status.applied_op)),
-            error: result.as_ref().err().cloned(),
-            status: result.ok(),
+        let replicas = results.into_iter().map(|(id, result)| {
+            let member = membership.as_ref().and_then(|it| it.find_member(id));
+            let configured = config.replicas.get(id.to_index()).cloned().unwrap_or_default();
+            ReplicaReport {
+                id,
+                address: member.and_then(|it| it.address.clone()).unwrap_or(configured.address),
+                zone: member.map_or(configured.zone, |it| it.zone),
+                member_role: member.map(|it| it.role),
+                lag_op_count: result.as_ref().ok().map(|it| commit.count_since(it.applied_op)),
+                error: result.as_ref().err().cloned(),
+                status: result.ok(),
+            }
         });
         let cluster_id = config.cluster_id.to_string();
         Self { cluster_id, is_serving, explanation, commit, replicas: replicas.collect() }
@@ -79,7 +87,10 @@ impl ClusterStatus {
             let mut row = vec![id.to_string(), address.clone(), zone.to_string()];
             match replica.status.as_ref().zip(replica.lag_op_count) {
                 Some((status, lag_op_count)) => row.extend([
-                    format!("{:?}", status.role).to_lowercase(),
+                    match replica.member_role.filter(|&role| role != MemberRole::Voter) {
+                        Some(role) => format!("{role:?}").to_lowercase(),
+                        None => format!("{:?}", status.role).to_lowercase(),
+                    },
                     format!("{:?}", status.standing).to_lowercase(),
                     status.view.to_string(),
                     status.head.op.to_string(),
@@ -101,7 +112,15 @@ impl ClusterStatus {
     /// Lists what the table and the explanation do not say about `replica`.
     fn list_notes(&self, replica: &ReplicaReport) -> Vec<String> {
         let mut notes = Vec::from_iter(replica.error.clone().filter(|error| error != NO_ANSWER));
+        if replica.member_role == Some(MemberRole::Demoted) {
+            notes
+                .push("demoted for being unreachable; it votes again once it is stable".to_owned());
+        }
         if let Some(status) = &replica.status {
+            let (active, supported) = (status.membership.get_version(), status.supported_version);
+            if supported > active {
+                notes.push(format!("has state machine version {supported}; {active} is active"));
+            }
             notes.extend(status.wait_reason.map(|reason| reason.to_string()));
             let mut unlinked: Vec<_> = self.iter_statuses().map(|peer| peer.id).collect();
             unlinked.retain(|peer| *peer != status.id && !status.linked_replicas.contains(peer));
@@ -121,8 +140,25 @@ impl ClusterStatus {
     }
 }
 
+async fn query_statuses(
+    client: &Client,
+    ids: impl Iterator<Item = ReplicaId>,
+) -> BTreeMap<ReplicaId, Result<ReplicaStatus, String>> {
+    // Each call starts here, so their timeouts run concurrently.
+    let calls: Vec<_> = ids.map(|id| (id, client.get_status(id))).collect();
+    let mut results = BTreeMap::new();
+    for (id, call) in calls {
+        let result = call.await.map_err(|error| match error {
+            ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
+            error => error.to_string(),
+        });
+        results.insert(id, result);
+    }
+    results
+}
+
 /// Describes a replica's state transfer, its damaged data, and any divergence.
-fn list_storage_notes(status: &ReplicaStatus) -> impl Iterator<Item = String> {
+pub(crate) fn list_storage_notes(status: &ReplicaStatus) -> impl Iterator<Item = String> {
     let ReplicaStatus { damaged_op_count, damaged_chunk_count, .. } = *status;
     let notes = [
         status.transfer.map(|transfer| {

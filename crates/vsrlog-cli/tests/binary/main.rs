@@ -4,6 +4,7 @@ mod backup;
 mod certificates;
 mod fixture;
 mod log_fixture;
+mod member;
 mod monitoring;
 mod records;
 mod verify;

@@ -38,6 +38,9 @@ struct ExecutorState {
     view_start_op: OpNumber,
     /// That of the last `Reconfigure` entry.
     membership: Option<Membership>,
+    /// The highest activated version, or zero. A cluster that was restored from a backup has a lower
+    /// one in its first memberships.
+    version: u32,
     sessions: SessionTable,
     /// Chains every reply so far.
     reply_checksum: u64,
@@ -248,7 +251,8 @@ impl<S: StateMachine> Executor<S> {
                     Membership::decode(entry.get_body()).expect("the primary wrote a membership");
                 let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
                 if epoch < Some(membership.get_epoch()) {
-                    self.report_membership(&membership, emit)?;
+                    self.report_membership(&membership, membership.get_version(), emit)?;
+                    self.state.version = self.state.version.max(membership.get_version());
                     self.state.membership = Some(membership);
                 }
             }
@@ -266,8 +270,7 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
-        let version =
-            self.state.membership.as_ref().map_or(INITIAL_VERSION, Membership::get_version);
+        let version = self.state.version.max(INITIAL_VERSION);
         let context = ApplyContext { op: header.op, timestamp: header.timestamp, version };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
@@ -281,14 +284,15 @@ impl<S: StateMachine> Executor<S> {
         Ok(())
     }
 
-    /// Fails, so that nothing more is applied, if the state machine is too old for `membership`.
+    /// Fails, so that nothing more is applied, if the state machine is older than `active`.
     fn report_membership(
         &self,
         membership: &Membership,
+        active: u32,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         emit(ExecutorOutput::Event(ExecutorEvent::MembershipApplied(membership.clone())));
-        let (active, supported) = (membership.get_version(), self.state_machine.get_version());
+        let supported = self.state_machine.get_version();
         if active > supported {
             return Err(CheckpointError::Fatal(
                 UnsupportedVersion { active, supported }.to_string(),
@@ -325,7 +329,7 @@ impl<S: StateMachine> Executor<S> {
         let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
         if let Some(membership) = &state.membership {
-            self.report_membership(membership, emit)?;
+            self.report_membership(membership, state.version, emit)?;
         }
         self.state_machine.restore(&self.checkpoint)?;
         self.routes.advance_view(state.applied.view);

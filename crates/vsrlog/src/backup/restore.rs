@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::types::{Epoch, OpNumber};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
 
 use super::{BackupError, Repository, create_storage_error};
@@ -90,6 +91,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             head = entries.get_head();
             targets.perform_write(&WriteOperation::Append { entries, commit: head.op })?;
         }
+        // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
+        // adopts only those above its own.
+        let (epoch, members) =
+            (Epoch(head.epoch.0 + 1), config.to_membership()?.get_members().to_vec());
+        let membership = Membership::from_members(epoch, members).expect("the members were valid");
+        let state = DurableState { view: head.view, is_empty: false };
+        targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
         // Until the log is sealed, damage to its last record would pass as a torn write.
         targets.run_on_each(|storage, path| {
             while storage.writer.run_idle_step().map_err(create_storage_error(path))? {}

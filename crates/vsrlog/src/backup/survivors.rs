@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
 
@@ -37,7 +38,8 @@ pub struct Survivors {
     survivors: Vec<Survivor>,
     readers: Vec<LogReader>,
     selected_index: usize,
-    required_count: usize,
+    /// The latest one that a directory has.
+    membership: Membership,
 }
 
 impl Survivors {
@@ -47,17 +49,14 @@ impl Survivors {
         data_directories: &[PathBuf],
     ) -> Result<Self, BackupError> {
         let (mut survivors, mut readers) = (Vec::<Survivor>::new(), Vec::new());
-        let mut required_count = 0;
+        let mut memberships = Vec::new();
         for path in data_directories {
             let to_error = create_storage_error(path);
             let mut reader = read_log(path).map_err(to_error)?;
             let identity =
                 reader.get_identity().ok_or_else(|| to_error(StorageError::NotFormatted))?;
             check_cluster(path, identity.cluster, config.cluster_id)?;
-            let (replica, membership) = (identity.replica, &identity.membership);
-            // This many replicas include one of every replication quorum.
-            required_count =
-                membership.get_replica_count() - membership.get_replication_quorum() + 1;
+            let (replica, membership) = (identity.replica, identity.membership.clone());
             if let Some(other) = survivors.iter().find(|other| other.replica == replica) {
                 return Err(BackupError::DuplicateReplica(
                     other.data_directory.clone(),
@@ -73,12 +72,17 @@ impl Survivors {
                 restorable_head,
                 is_complete,
             });
+            // An empty directory may have only a placeholder.
+            memberships.push((membership, verification.is_empty));
             readers.push(reader);
         }
         let heads = survivors.iter().map(|survivor| survivor.restorable_head).zip(0..);
         let best = heads.filter_map(|(head, index)| Some((head?.get_viewstamp(), index))).max();
         let (_, selected_index) = best.ok_or(BackupError::NoUsableSurvivor)?;
-        Ok(Self { config: config.clone(), survivors, readers, selected_index, required_count })
+        let latest =
+            memberships.into_iter().max_by_key(|(it, is_empty)| (it.get_epoch(), !is_empty));
+        let (membership, _) = latest.expect("a directory was selected");
+        Ok(Self { config: config.clone(), survivors, readers, selected_index, membership })
     }
 
     /// Returns what each directory holds.
@@ -92,15 +96,21 @@ impl Survivors {
         (survivor, survivor.restorable_head.unwrap_or_default())
     }
 
-    /// Returns the number of complete directories that are certain to hold every acknowledged request
+    /// Returns the number of complete directories of voters that are certain to hold every acknowledged request
     /// between them, unless one is an old copy.
     pub fn get_required_count(&self) -> usize {
-        self.required_count
+        // They include one replica of every commit, and one that entered any later epoch.
+        let quorum =
+            self.membership.get_replication_quorum().min(self.membership.get_view_change_quorum());
+        self.membership.get_voter_count() - quorum + 1
     }
 
-    /// Returns whether fewer directories than that are complete.
+    /// Returns whether fewer directories than that are complete, or none has an entry of the last
+    /// epoch, whose previous voters may then hold more.
     pub fn may_lose_requests(&self) -> bool {
-        self.survivors.iter().filter(|survivor| survivor.is_complete).count() < self.required_count
+        let complete = self.survivors.iter().filter(|it| it.is_complete).map(|it| it.replica);
+        self.membership.count_voters(complete) < self.get_required_count()
+            || self.get_selected().1.epoch < self.membership.get_epoch()
     }
 
     /// Creates a cluster with the selected log in `directory`, like

@@ -60,7 +60,7 @@ impl Connector {
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
             .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
         let peers = PeerAddresses::resolve_configured(config)?;
-        let addresses: Vec<_> = peers.iter_addresses().map(|(_, address)| address).collect();
+        let addresses = peers.list_addresses();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
         config.network.apply_to(&mut transport_config.network);

@@ -192,7 +192,7 @@ impl Driver {
     pub(super) async fn wait_for_incompatibility(&self, kind: CallKind) -> ClientError {
         loop {
             let link_change = self.link_signal.notified();
-            if let Some(error) = self.find_incompatibility(&self.lock_state().links, kind) {
+            if let Some(error) = self.lock_state().find_incompatibility(kind) {
                 return error;
             }
             link_change.await;

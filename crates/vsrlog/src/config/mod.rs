@@ -17,7 +17,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::quorum::{MAX_VOTER_COUNT, Member, MemberRole, Membership};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
@@ -100,6 +100,9 @@ pub struct ReplicaConfig {
     /// The private key of `certificate`.
     #[serde(default)]
     pub key: PathBuf,
+    /// Whether the replica has left the cluster. Its entry stays, so that later ones keep their ids.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_removed: bool,
 }
 
 /// A configuration cannot be read, written or used.
@@ -140,9 +143,14 @@ impl Config {
         self.check_values().map_err(ConfigError::InvalidValue)
     }
 
-    /// Iterates over the ids of all replicas.
+    /// Iterates over the replicas that are not removed.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaConfig)> {
+        (0..=u8::MAX).map(ReplicaId).zip(&self.replicas).filter(|(_, replica)| !replica.is_removed)
+    }
+
+    /// Iterates over the ids of the replicas that are not removed.
     pub fn iter_replica_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..=u8::MAX).take(self.replicas.len()).map(ReplicaId)
+        self.iter_replicas().map(|(id, _)| id).collect::<Vec<_>>().into_iter()
     }
 
     /// Returns a copy whose clients present the operator's certificate.
@@ -203,19 +211,23 @@ impl Config {
     }
 
     fn create_membership(&self) -> Result<Membership, String> {
-        let to_member = |(id, replica): (ReplicaId, &ReplicaConfig)| {
-            let is_voter = id.to_index() < MAX_VOTER_COUNT;
+        let to_member = |(index, (id, replica)): (usize, (ReplicaId, &ReplicaConfig))| {
+            let is_voter = index < MAX_VOTER_COUNT;
             let role = if is_voter { MemberRole::Voter } else { MemberRole::Standby };
             Member { id, zone: replica.zone, role, address: None }
         };
-        let members = self.iter_replica_ids().zip(&self.replicas).map(to_member).collect();
+        let members = self.iter_replicas().enumerate().map(to_member).collect();
         Membership::from_members(Epoch(0), members).map_err(|error| format!("replicas: {error}"))
     }
 
     fn check_values(&self) -> Result<(), String> {
+        if self.replicas.len() > MAX_REPLICA_COUNT {
+            let count = self.replicas.len();
+            return Err(format!("replicas has {count} entries, expected 1 to {MAX_REPLICA_COUNT}"));
+        }
         self.create_membership()?;
         let mut addresses = Vec::new();
-        for (index, replica) in self.replicas.iter().enumerate() {
+        for (index, replica) in self.iter_replicas() {
             let describe = |key: &str, value: &str, reason: &str| {
                 format!("replicas[{index}].{key} = {value:?} {reason}")
             };
@@ -224,10 +236,10 @@ impl Config {
             if address.is_unspecified() {
                 return Err(describe_address("is a wildcard, which only listen_address may be"));
             }
-            if let Some(other) = addresses.iter().position(|other| *other == address) {
+            if let Some((other, _)) = addresses.iter().find(|(_, other)| *other == address) {
                 return Err(describe_address(&format!("is also the address of replicas[{other}]")));
             }
-            addresses.push(address);
+            addresses.push((index, address));
             if let Some(value) = &replica.listen_address {
                 Address::parse(value)
                     .map_err(|reason| describe("listen_address", value, reason))?;

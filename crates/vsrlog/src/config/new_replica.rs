@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{CertificateAuthority, Identity};
 
@@ -24,9 +24,16 @@ impl Config {
     ) -> Result<ReplicaId, CreateError> {
         let ReplicaLocation { address, zone, listen_address } = location;
         let mut config = self.clone();
-        config.copy_members(membership)?;
+        // Other members may have been added through another copy of the file.
+        for Member { id, zone, address, .. } in membership.get_members() {
+            if let Some(address) = address {
+                let replica = config.get_or_insert_entry(id.to_index());
+                (replica.address, replica.zone) = (address.clone(), *zone);
+            }
+        }
         let is_free = |&index: &usize| !membership.contains(ReplicaId(index as u8));
-        let index = (config.replicas.iter().position(|replica| replica.address == address))
+        let index = (config.iter_replicas().find(|(_, replica)| replica.address == address))
+            .map(|(id, _)| id.to_index())
             .or_else(|| {
                 (config.replicas.len()..MAX_REPLICA_COUNT).chain(0..MAX_REPLICA_COUNT).find(is_free)
             })
@@ -36,8 +43,7 @@ impl Config {
                 ConfigError::InvalidValue(message)
             })?;
         if is_free(&index) {
-            config.replicas.resize(config.replicas.len().max(index + 1), ReplicaConfig::default());
-            let replica = &mut config.replicas[index];
+            let replica = config.get_or_insert_entry(index);
             (replica.address, replica.zone, replica.listen_address) =
                 (address, zone, listen_address);
         }
@@ -54,20 +60,10 @@ impl Config {
         Ok(id)
     }
 
-    /// Brings the entries up to date with members that were added through another copy of the file.
-    fn copy_members(&mut self, membership: &Membership) -> Result<(), ConfigError> {
-        for member in membership.get_members() {
-            if member.id.to_index() == self.replicas.len() && member.address.is_some() {
-                self.replicas.push(ReplicaConfig::default());
-            }
-            let Some(replica) = self.replicas.get_mut(member.id.to_index()) else {
-                let message = format!("the member {} has no entry; use the latest file", member.id);
-                return Err(ConfigError::InvalidValue(message));
-            };
-            if let Some(address) = &member.address {
-                (replica.address, replica.zone) = (address.clone(), member.zone);
-            }
-        }
-        Ok(())
+    fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {
+        let unused = ReplicaConfig { is_removed: true, ..ReplicaConfig::default() };
+        self.replicas.resize(self.replicas.len().max(index + 1), unused);
+        self.replicas[index].is_removed = false;
+        &mut self.replicas[index]
     }
 }

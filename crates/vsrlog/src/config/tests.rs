@@ -86,7 +86,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         (replace("0.0.0.0:7000", ":7000"), r#"replicas[0].listen_address = ":7000""#),
         (
             append(&"[[replicas]]\naddress = \"a:1\"\n".repeat(14)),
-            "replica id 15 is repeated or not below 15",
+            "replicas has 16 entries, expected 1 to 15",
         ),
         (append("[protocol]\nheartbeat = 1"), "unknown field `heartbeat`"),
         (

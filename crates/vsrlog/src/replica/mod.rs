@@ -45,7 +45,7 @@ pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use crate::clock::Clock;
-use crate::config::Config;
+use crate::config::{Config, ConfigError};
 use crate::peer_addresses::PeerAddresses;
 
 /// Protocol events that wait to be logged. Further ones are dropped.
@@ -89,6 +89,11 @@ impl Replica {
             let replica_count = config.replicas.len();
             return Err(ReplicaError::UnknownReplica { replica, replica_count });
         };
+        if replica_config.is_removed {
+            let message =
+                format!("replicas[{replica}].is_removed is true, so it cannot be started");
+            return Err(ConfigError::InvalidValue(message).into());
+        }
         let directory = &replica_config.data_directory;
         let lifecycle = Arc::new(Lifecycle::new(replica, directory.clone()));
         let to_error = |cause| lifecycle.convert_storage_error(cause);
@@ -281,7 +286,7 @@ fn start_transport(
     let credentials =
         Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
             .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
-    let addresses: Vec<_> = peers.iter_addresses().map(|(_, address)| address).collect();
+    let addresses = peers.list_addresses();
     let listen_address = config.resolve_listen_address(replica)?;
     let mut transport_config = ReplicaTransportConfig::new(
         config.cluster_id,

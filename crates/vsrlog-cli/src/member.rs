@@ -1,0 +1,239 @@
+//! `member` changes the replicas of a running cluster, and keeps the configuration file in step.
+//!
+//! Every step is idempotent, so a command that was interrupted continues when it is run again.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use vsrlog::{
+    ChangeRefusal, Client, ClientError, Config, MemberRole, OperatorError, ReplicaId,
+    ReplicaLocation, ReplicaStatus,
+};
+
+use crate::arguments::{ClientArguments, format_command};
+use crate::output::format_list;
+use crate::status::list_storage_notes;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a replica, wait until it has caught up, and make it a voter.
+    Add {
+        /// Leave it a standby, which serves reads and never votes.
+        #[arg(long)]
+        standby: bool,
+        #[command(flatten)]
+        location: LocationArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Add a replica, wait until it has caught up, give it the role of a dead or running one, and
+    /// remove that one.
+    Replace {
+        /// The replica to remove.
+        id: u8,
+        #[command(flatten)]
+        location: LocationArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Remove voters or standbys. Running ones stop.
+    Remove(IdArguments),
+    /// Make voters of standbys that have caught up.
+    Promote(IdArguments),
+    /// Make standbys of voters.
+    Demote(IdArguments),
+}
+
+#[derive(clap::Args)]
+pub struct LocationArguments {
+    /// Where others reach the new replica.
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    /// Its zone [default: that of the replaced replica, or the cluster's only one].
+    #[arg(long)]
+    zone: Option<u8>,
+    /// The address that it binds, if that is another one.
+    #[arg(long, value_name = "HOST:PORT")]
+    listen_address: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct IdArguments {
+    /// The replicas.
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<u8>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+pub struct CommonArguments {
+    /// Continue although one zone gets a majority of the voters, and its loss would stop the cluster.
+    #[arg(long)]
+    allow_zone_majority: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+/// One command's connection and configuration.
+struct Operator<'a> {
+    client: &'a Client,
+    config: Config,
+    arguments: &'a CommonArguments,
+}
+
+pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
+    let arguments = match command {
+        Command::Add { common, .. } | Command::Replace { common, .. } => common,
+        Command::Remove(it) | Command::Promote(it) | Command::Demote(it) => &it.common,
+    };
+    let config = arguments.client.config.load_config()?;
+    arguments.client.run_with_config(&config.to_operator_config(), async |client| {
+        let mut operator = Operator { client, config, arguments };
+        match command {
+            Command::Add { standby, location, .. } => {
+                let id = operator.add_standby(location, None).await?;
+                operator.change_voters(&Vec::from_iter((!standby).then_some(id)), &[]).await?;
+            }
+            Command::Replace { id, location, .. } => {
+                operator.replace_member(ReplicaId(*id), location).await?;
+            }
+            Command::Remove(it) => operator.remove_members(&it.list_ids()).await?,
+            Command::Promote(it) => operator.change_voters(&it.list_ids(), &[]).await?,
+            Command::Demote(it) => operator.change_voters(&[], &it.list_ids()).await?,
+        }
+        operator.print_membership().await
+    })
+}
+
+impl IdArguments {
+    fn list_ids(&self) -> Vec<ReplicaId> {
+        self.ids.iter().copied().map(ReplicaId).collect()
+    }
+}
+
+impl Operator<'_> {
+    /// Returns the id of the standby at `location`, once it has caught up.
+    async fn add_standby(
+        &mut self,
+        location: &LocationArguments,
+        replaced: Option<ReplicaId>,
+    ) -> anyhow::Result<ReplicaId> {
+        let (membership, address) = (self.client.get_membership().await?, &location.address);
+        let members = membership.get_members();
+        let existing = members.iter().find(|member| member.address.as_ref() == Some(address));
+        if let Some(id) = replaced.filter(|_| existing.is_none()) {
+            ensure!(membership.contains(id), "replica {id} is not a member");
+        }
+        let zone = (location.zone.or(existing.map(|member| member.zone)))
+            .or(replaced.and_then(|id| membership.find_zone(id)))
+            .or(members.iter().all(|it| it.zone == members[0].zone).then_some(members[0].zone))
+            .context("the cluster has several zones; pass --zone")?;
+        let listen_address = location.listen_address.clone();
+        let location = ReplicaLocation { listen_address, ..ReplicaLocation::new(address, zone) };
+        let path = self.arguments.client.config.get_file_path();
+        let id = self.config.add_replica(location, &membership, &path.with_file_name("."))?;
+        ensure!(
+            Some(id) != replaced && (existing.is_some() || !membership.contains(id)),
+            "{address} is the address of replica {id}; to replace its disk or its machine and keep \
+             the address, start it with an empty data directory"
+        );
+        self.config.save(&path)?;
+        self.client.add_standby(id, address, zone).await?;
+        let replica = &self.config.replicas[id.to_index()];
+        let files = [&path, &self.config.authority_certificate, &replica.certificate, &replica.key];
+        print_line(&format!(
+            "Replica {id} is a member at {address}. Copy these files to its machine: {}\nRun there: {}",
+            format_list(files.map(|path| path.display())),
+            format_command(&format!("start --replica {id}"), &self.arguments.client.config.path)
+        ))?;
+        let (mut last_progress, mut report_time) = (String::new(), Instant::now());
+        let report_progress = |status: Option<&ReplicaStatus>| {
+            let progress = describe_progress(status);
+            if progress != last_progress && Instant::now() >= report_time {
+                let _ = print_line(&format!("Replica {id}: {progress}"));
+                (last_progress, report_time) = (progress, Instant::now() + PROGRESS_INTERVAL);
+            }
+        };
+        self.client.wait_until_caught_up(id, report_progress).await?;
+        Ok(id)
+    }
+
+    async fn replace_member(
+        &mut self,
+        old: ReplicaId,
+        location: &LocationArguments,
+    ) -> anyhow::Result<()> {
+        let new = self.add_standby(location, Some(old)).await?;
+        let role = self.client.get_membership().await?.find_member(old).map(|member| member.role);
+        if role.is_some_and(|role| role != MemberRole::Standby) {
+            self.change_voters(&[new], &[old]).await?;
+        }
+        self.remove_members(&[old]).await
+    }
+
+    async fn remove_members(&mut self, ids: &[ReplicaId]) -> anyhow::Result<()> {
+        let membership = self.client.get_membership().await?;
+        // A configured replica that is no member may be left from an interrupted command.
+        let is_known =
+            |id: ReplicaId| membership.contains(id) || id.to_index() < self.config.replicas.len();
+        if let Some(id) = ids.iter().find(|&&id| !is_known(id)) {
+            anyhow::bail!("replica {id} is not a member");
+        }
+        let voters: Vec<_> = ids.iter().copied().filter(|&id| membership.is_voter(id)).collect();
+        self.change_voters(&[], &voters).await?;
+        for &id in ids {
+            self.client.remove_standby(id).await?;
+            if let Some(replica) = self.config.replicas.get_mut(id.to_index()) {
+                replica.is_removed = true;
+                self.config.save(self.arguments.client.config.get_file_path())?;
+            }
+            print_line(&format!(
+                "Replica {id} is removed. Stop it, and erase its data directory."
+            ))?;
+        }
+        Ok(())
+    }
+
+    async fn change_voters(
+        &self,
+        promoted: &[ReplicaId],
+        demoted: &[ReplicaId],
+    ) -> anyhow::Result<()> {
+        let allows_zone_majority = self.arguments.allow_zone_majority;
+        match self.client.change_voters(promoted, demoted, allows_zone_majority).await {
+            Err(
+                error @ ClientError::Operator(OperatorError::ChangeRefused(
+                    ChangeRefusal::ZoneMajority,
+                )),
+            ) => {
+                anyhow::bail!("{error}; pass --allow-zone-majority to accept that")
+            }
+            result => Ok(result.map(drop)?),
+        }
+    }
+
+    async fn print_membership(&self) -> anyhow::Result<()> {
+        let membership = self.client.get_membership().await?;
+        let (voters, standbys): (Vec<_>, Vec<_>) =
+            membership.iter_replicas().partition(|&id| membership.is_voter(id));
+        let standbys = if standbys.is_empty() { "none".to_owned() } else { format_list(standbys) };
+        let (epoch, voters) = (membership.get_epoch(), format_list(voters));
+        print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}"))
+    }
+}
+
+fn describe_progress(status: Option<&ReplicaStatus>) -> String {
+    let Some(status) = status else { return "waiting for it to start".to_owned() };
+    list_storage_notes(status).next().unwrap_or_else(|| match status.wait_reason {
+        Some(reason) => format!("at op {}; {reason}", status.synced_op),
+        None => format!("applied op {} of {}", status.applied_op, status.commit),
+    })
+}
+
+fn print_line(line: &str) -> anyhow::Result<()> {
+    Ok(writeln!(std::io::stdout(), "{line}")?)
+}
