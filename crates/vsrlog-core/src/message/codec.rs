@@ -124,6 +124,7 @@ impl Message {
                 | Payload::RequestPart(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
+                | Payload::Relay(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -240,6 +241,7 @@ define_commands! {
         Chunk = 17,
         Membership = 41,
         MembershipNotice = 140,
+        Relay = 19,
         RequestPart = 24,
         ForwardedPrepare = 25,
         Request = 65,

@@ -3,15 +3,18 @@
 //!
 //! A heartbeat leaves at each tick at which it has news, and otherwise only once per idle interval.
 //! That is too rare to tell loss from a crash, so a replica that misses one makes its own heartbeats
-//! *urgent* for a while: they leave at every tick, and each peer then answers at every tick.
+//! *urgent* for a while: they leave at every tick, and each peer then answers at every tick. A primary
+//! with recent requests uses every tick too, so that the whole timeout is available for its delays.
 
 use std::time::Duration;
 
 use super::Replica;
+use super::round_trips::RoundTrips;
 use crate::message::{Heartbeat, Payload, Role};
 use crate::types::{BootId, Instant, ReplicaId, Timestamp, View};
 
-/// Heartbeats stay urgent for this many suspicion timeouts after one was overdue.
+/// Heartbeats stay urgent for this many suspicion timeouts after one was overdue. A primary counts as
+/// active for as long after its last entry.
 const URGENCY_TIMEOUTS: u32 = 16;
 
 #[derive(Clone, Debug, Default)]
@@ -20,13 +23,14 @@ pub(super) struct HeartbeatSchedule {
     /// The last description that went to all peers, its view, and when it is due again.
     announced: Option<(Box<Heartbeat>, View, Instant)>,
     urgent_until: Instant,
+    active_until: Instant,
 }
 
 impl Replica {
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.log.get_head();
-        let distance = self.peers.find_distance(self.membership.get_replication_quorum() - 1);
+        let peer_count = self.membership.get_replication_quorum() - 1;
         let offer = self.find_offer();
         Heartbeat {
             boot_id: self.boot_id,
@@ -48,9 +52,9 @@ impl Replica {
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
-            distance_us: distance
-                .and_then(|time| time.as_micros().try_into().ok())
-                .unwrap_or(u32::MAX),
+            distance_us: self
+                .peers
+                .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),
             standing: self.standing,
             role: self.get_role(),
             is_complaining: self.election.is_complaining(),
@@ -73,12 +77,18 @@ impl Replica {
             return;
         }
         let now = self.get_now();
+        let period_end = now + self.peers.get_timeout() * URGENCY_TIMEOUTS;
         if self.peers.find_overdue(now).count_replicas() > 0 {
-            self.heartbeats.urgent_until = now + self.peers.get_timeout() * URGENCY_TIMEOUTS;
+            self.heartbeats.urgent_until = period_end;
         }
         let description = self.describe_self();
         self.compare_results(self.id, &description);
+        let announced_op = self.heartbeats.announced.as_ref().map(|(it, ..)| it.head_op);
+        if description.role == Role::Primary && announced_op != Some(description.head_op) {
+            self.heartbeats.active_until = period_end;
+        }
         let is_for_all = description.is_urgent
+            || now < self.heartbeats.active_until
             || self.heartbeats.announced.as_ref().is_none_or(|(announced, view, due_at)| {
                 **announced != description || *view != self.view || now >= *due_at
             });
