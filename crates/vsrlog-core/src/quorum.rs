@@ -81,6 +81,7 @@ struct Content {
     primary_order: Vec<ReplicaId>,
     largest_zone_size: usize,
     replication_quorum: usize,
+    previous_replication_quorum: usize,
 }
 
 /// The replicas of one epoch. Cloning copies a pointer.
@@ -134,17 +135,16 @@ impl TryFrom<MembershipRecord> for Membership {
         order.sort_by_key(|voter| (count_predecessors(voter), voter.zone));
         let primary_order: Vec<ReplicaId> = order.iter().map(|voter| voter.id).collect();
 
-        let largest_zone = voters.iter().map(|it| count_predecessors(it) + 1).max().unwrap_or(0);
-        let spans_two_zones = if largest_zone < voters.len() { largest_zone + 1 } else { 0 };
-        let has_two_copies = voters.len().min(2);
-        let replication_quorum = voters.len().div_ceil(2).max(spans_two_zones).max(has_two_copies);
+        let previous_voters: Vec<&Member> =
+            record.members.iter().filter(|it| record.previous_voters.contains(it.id)).collect();
         Ok(Self(Arc::new(Content {
+            largest_zone_size: count_largest_zone(&voters),
+            replication_quorum: compute_replication_quorum(&voters),
+            previous_replication_quorum: compute_replication_quorum(&previous_voters),
             record,
             replicas,
             voters: primary_order.iter().copied().collect(),
             primary_order,
-            largest_zone_size: largest_zone,
-            replication_quorum,
         })))
     }
 }
@@ -285,10 +285,11 @@ impl Membership {
     /// Returns the number of votes that complete a view change when `unverified_count` of the
     /// voters have restarted and not recovered.
     ///
-    /// Any of those voters may have a disk that was silently rolled back. Each additional vote
-    /// enlarges the intersection with every earlier quorum by one replica.
+    /// Any of those voters may have a disk that was silently rolled back, so the votes must share one
+    /// more replica than that with every replication quorum and every view-change quorum.
     pub fn get_vote_quorum(&self, unverified_count: usize, rollback_tolerance: usize) -> usize {
-        compute_vote_quorum(self.get_voter_count(), unverified_count, rollback_tolerance)
+        let rollback_count = unverified_count.min(rollback_tolerance);
+        compute_vote_quorum(self.get_voter_count(), self.get_replication_quorum(), rollback_count)
     }
 
     /// Returns how many of `votes` count, and how many complete a view change with such votes.
@@ -301,21 +302,20 @@ impl Membership {
         rollback_tolerance: usize,
     ) -> (usize, usize) {
         let votes = votes.filter(|vote| vote.standing != Standing::Empty);
-        let count_among = |voters: ReplicaSet| {
+        let count_among = |voters: ReplicaSet, replication_quorum| {
             let votes = votes.clone().filter(|vote| voters.contains(vote.replica));
             let unverified = votes.clone().filter(|vote| vote.standing == Standing::Unverified);
-            let voter_count = voters.count_replicas();
-            (
-                votes.count(),
-                compute_vote_quorum(voter_count, unverified.count(), rollback_tolerance),
-            )
+            let rollback_count = unverified.count().min(rollback_tolerance);
+            let quorum =
+                compute_vote_quorum(voters.count_replicas(), replication_quorum, rollback_count);
+            (votes.count(), quorum)
         };
         let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
-        match count_among(self.0.record.previous_voters) {
+        match count_among(self.0.record.previous_voters, self.0.previous_replication_quorum) {
             (vote_count, quorum) if vote_count < quorum && !has_epoch_started => {
                 (vote_count, quorum)
             }
-            _ => count_among(self.0.voters),
+            _ => count_among(self.0.voters, self.0.replication_quorum),
         }
     }
 
@@ -340,6 +340,24 @@ impl Membership {
     }
 }
 
-fn compute_vote_quorum(voter_count: usize, unverified_count: usize, tolerance: usize) -> usize {
-    (voter_count / 2 + 1 + unverified_count.min(tolerance)).min(voter_count)
+fn count_largest_zone(voters: &[&Member]) -> usize {
+    let count_zone = |voter: &&Member| voters.iter().filter(|it| it.zone == voter.zone).count();
+    voters.iter().map(count_zone).max().unwrap_or(0)
+}
+
+fn compute_replication_quorum(voters: &[&Member]) -> usize {
+    let largest_zone = count_largest_zone(voters);
+    let spans_two_zones = if largest_zone < voters.len() { largest_zone + 1 } else { 0 };
+    let has_two_copies = voters.len().min(2);
+    voters.len().div_ceil(2).max(spans_two_zones).max(has_two_copies)
+}
+
+fn compute_vote_quorum(
+    voter_count: usize,
+    replication_quorum: usize,
+    rollback_count: usize,
+) -> usize {
+    let majority = voter_count / 2 + 1;
+    let outside_count = voter_count - replication_quorum.min(majority);
+    (outside_count + 1 + rollback_count).max(majority).min(voter_count)
 }

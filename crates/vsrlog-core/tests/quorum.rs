@@ -34,6 +34,14 @@ fn six_replicas_in_three_zones_use_quorums_of_three_and_four() {
     assert_eq!(membership.find_replicated_value(membership.iter_replicas().zip([9, 8])), 0);
 }
 
+/// These are the voters that remain of six when a zone has been demoted.
+#[test]
+fn four_voters_in_two_zones_need_no_extra_vote_for_one_rollback() {
+    let count_votes = |zones, tolerance| create_membership(zones).get_vote_quorum(4, tolerance);
+    assert_eq!([0, 1, 2].map(|tolerance| count_votes(&[0, 0, 1, 1], tolerance)), [3, 3, 4]);
+    assert_eq!(count_votes(&[0, 1, 2, 3], 1), 4);
+}
+
 #[test]
 fn quorums_intersect_and_span_zones() {
     for membership in iter_memberships() {
@@ -47,10 +55,8 @@ fn quorums_intersect_and_span_zones() {
         assert!(membership.get_recovery_quorum() + (view_change - 1) > replica_count - 1);
         if replica_count > 1 {
             // One of the shared replicas may have been rolled back.
-            assert!(
-                replication + membership.get_vote_quorum(1, 1) >= replica_count + 2,
-                "{zones:?}"
-            );
+            let vote_count = membership.get_vote_quorum(1, 1);
+            assert!(replication.min(view_change) + vote_count >= replica_count + 2, "{zones:?}");
         }
         for zone in &zones {
             let zone_size = zones.iter().filter(|&other| other == zone).count();

@@ -16,8 +16,12 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
     let is_unreached = |&&event: &&TraceEvent| summary.coverage.count_event(event) == 0;
     let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
     assert!(unreached_events.is_empty(), "no seed reached {unreached_events:?}");
-    for mark in ["host: BackupReplied", "host: InterruptedCheckpoint", "boot: DuringStateTransfer"]
-    {
+    for mark in [
+        "host: BackupReplied",
+        "host: InterruptedCheckpoint",
+        "boot: DuringStateTransfer",
+        "liveness: RanUnderLoss",
+    ] {
         assert!(summary.coverage.count_mark(mark) > 0, "no seed reached {mark}");
     }
     assert!(summary.coverage.count_event(TraceEvent::TrimmedLog) > SEED_COUNT / 2);

@@ -36,8 +36,13 @@ impl Quorums {
         let votes = || votes.iter().filter(|vote| self.voters.contains(vote.replica));
         let count_votes = |standing| votes().filter(|vote| vote.standing == standing).count();
         let count = self.voters.count_replicas();
-        let quorum = count / 2 + 1 + count_votes(Standing::Unverified).min(rollback_tolerance);
-        votes().count() - count_votes(Standing::Empty) >= quorum.min(count)
+        let vote_count = votes().count() - count_votes(Standing::Empty);
+        let rollback_count = count_votes(Standing::Unverified).min(rollback_tolerance);
+        // The votes share an intact replica with every earlier quorum of either kind.
+        let is_intersecting = |size: &usize| vote_count + size > count + rollback_count;
+        vote_count == count
+            || 2 * vote_count > count
+                && [self.replication_quorum, count / 2 + 1].iter().all(is_intersecting)
     }
 }
 

@@ -14,6 +14,7 @@ use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 use super::bounds::{QueueSizes, check_bound, is_exempt_from_limits};
 use super::checkpoints::CheckpointChecker;
 use super::log::LogChecker;
+use super::reconfiguration::ReconfigurationChecker;
 use super::restart::RestartChecker;
 use super::timestamps::TimestampChecker;
 use crate::network::Node;
@@ -54,6 +55,7 @@ pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
     pub(crate) checkpoints: CheckpointChecker,
     restarts: RestartChecker,
+    pub(crate) reconfiguration: ReconfigurationChecker,
     pub(crate) timestamps: TimestampChecker,
     config: ProtocolConfig,
     replicas: Vec<ReplicaRecord>,
@@ -63,6 +65,7 @@ impl ProtocolChecker {
     pub(crate) fn new(membership: &Membership, config: ProtocolConfig) -> Self {
         Self {
             restarts: RestartChecker::new(config.rollback_tolerance),
+            reconfiguration: ReconfigurationChecker::new(&config),
             timestamps: TimestampChecker::new(membership.get_voter_count(), &config),
             replicas: vec![ReplicaRecord::default(); MAX_REPLICA_COUNT],
             log: LogChecker::new(membership),
@@ -210,6 +213,9 @@ impl ProtocolChecker {
         record.queues.set_writes(unwritten);
         let mut new_head = last_entry.map(|entry| entry.get_header().to_head());
         for command in completed {
+            if let WriteOperation::SaveMembership(membership, _) = &command.operation {
+                self.reconfiguration.record_membership_synced(status.id, membership.get_epoch());
+            }
             match command.operation {
                 WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
                     record.synced_state = state
@@ -245,6 +251,7 @@ impl ProtocolChecker {
             match action {
                 Action::SendToReplica(_, message) if message.sender == status.id => {
                     self.check_message(now, status, message);
+                    self.reconfiguration.check_message(message, &self.log.epochs);
                 }
                 Action::Write(command) => self.check_write(now, status, &command.operation),
                 Action::Execute(ExecutorCommand::Apply(entries)) => {
@@ -258,6 +265,7 @@ impl ProtocolChecker {
             }
         }
         self.check_status(status);
+        self.reconfiguration.check_status(status, &self.log.epochs);
     }
 
     fn check_status(&mut self, status: &ReplicaStatus) {
@@ -369,6 +377,7 @@ impl ProtocolChecker {
                 let is_committed =
                     membership == self.log.epochs.get_membership(membership.get_epoch());
                 assert!(is_committed, "{} saves {membership:?}", Node::from(status.id));
+                self.reconfiguration.record_membership_issued(status.id);
                 self.timestamps.record_voter_count(membership.get_voter_count());
             }
             WriteOperation::SaveCheckpoint(checkpoint) => {
@@ -415,6 +424,7 @@ impl ProtocolChecker {
             }
             let header = entry.get_header();
             self.timestamps.check_new_entry(now, header);
+            self.reconfiguration.check_entry(status.id, entry, &self.log.epochs);
             if !is_exempt_from_limits(header.kind) {
                 let op_count = header.op.count_since(status.synced_op.min(status.applied_op));
                 check_bound("the pipeline", op_count as usize, self.config.max_pipeline_ops);

@@ -136,7 +136,12 @@ impl Cluster {
         {
             return Err(BootFailure::ExcessRollback);
         }
-        host.has_undetectable_fault = false;
+        self.protocol.reconfiguration.check_boot(
+            id,
+            storage.membership.get_epoch(),
+            stored.durable_state.is_empty,
+            std::mem::take(&mut host.has_undetectable_fault),
+        );
         let boot_id = BootId(self.rng.u64(1..));
         self.protocol.record_boot(id, &stored, is_rolled_back);
         for (is_reached, mark) in [

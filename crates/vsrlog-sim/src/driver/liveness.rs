@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
+use vsrlog_core::WaitReason;
 use vsrlog_core::message::Standing;
+use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
 
 use super::expectation::Expectation;
@@ -24,6 +26,13 @@ use crate::state_machine::CallId;
 const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 /// How long a cluster that must wait is observed, in suspicion timeouts.
 const WAIT_TIMEOUT_COUNT: u32 = 8;
+/// A healed cluster with as many heartbeats per timeout as by default runs under this loss, for this
+/// many suspicion timeouts.
+const DEFAULT_HEARTBEAT_COUNT: u64 = 12;
+const LOSS_PROBABILITY: f64 = 0.3;
+const LOSS_TIMEOUT_COUNT: u32 = 20;
+/// The primary may still yield for the earlier faults, and then for its distance.
+const MAX_VIEW_COUNT_UNDER_LOSS: usize = 2;
 
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
 /// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
@@ -217,8 +226,62 @@ impl Driver {
         if is_everything_healed {
             self.require_scrubbed_disks(group, deadline)?;
             self.require_current_timestamp(group, deadline, client)?;
+            self.require_settled_membership(group, deadline)?;
+            self.require_stable_view(group, client)?;
         }
         Ok(())
+    }
+
+    /// Checks that demoted voters are promoted, unless the primary would refuse that, and that a
+    /// version which every member has is activated. Either change makes the expectation stale.
+    fn require_settled_membership(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), StaleExpectation> {
+        let membership = self.cluster.get_membership().clone();
+        let mut members = membership.get_members().to_vec();
+        let demoted = members.iter_mut().filter(|member| member.role == MemberRole::Demoted);
+        demoted.for_each(|member| member.role = MemberRole::Voter);
+        let is_promotion_due = Membership::from_members(membership.get_epoch(), members)
+            .is_ok_and(|it| it.get_voters() != membership.get_voters() && !it.has_zone_majority());
+        let is_activation_due = (group.iter())
+            .all(|&id| self.cluster.get_status(id).supported_version > membership.get_version());
+        self.require_condition(group, deadline, "a promotion or a new version", |cluster| {
+            let is_full = |&id| cluster.get_status(id).wait_reason == Some(WaitReason::LogSpace);
+            !is_promotion_due && !is_activation_due || group.iter().any(is_full)
+        })
+    }
+
+    /// Checks that requests commit, and that views last, while a share of all messages is lost.
+    fn require_stable_view(
+        &mut self,
+        group: &[ReplicaId],
+        client: ClientId,
+    ) -> Result<(), StaleExpectation> {
+        let config = &self.cluster.get_options().protocol;
+        if config.suspicion_timeout_ms < DEFAULT_HEARTBEAT_COUNT * config.heartbeat_interval_ms {
+            return Ok(());
+        }
+        self.record_mark("liveness: RanUnderLoss");
+        let (start, timeout) = (self.cluster.get_time(), self.cluster.get_suspicion_timeout());
+        let (deadline, view_count) =
+            (start + timeout * PROGRESS_TIMEOUT_COUNT, self.cluster.count_started_views());
+        let options = self.cluster.get_network_options_mut();
+        let old_probability = std::mem::replace(&mut options.loss_probability, LOSS_PROBABILITY);
+        let mut result = Ok(());
+        while result.is_ok() && self.cluster.get_time() - start < timeout * LOSS_TIMEOUT_COUNT {
+            result = (self.require_answer(group, deadline, |it| it.submit_request(client)))
+                .and_then(|_| self.run_one_timeout(group, deadline, "the end of the loss"));
+        }
+        self.cluster.get_network_options_mut().loss_probability = old_probability;
+        let new_view_count = self.cluster.count_started_views() - view_count;
+        assert!(
+            result.is_err() || new_view_count <= MAX_VIEW_COUNT_UNDER_LOSS,
+            "{new_view_count} views started during the loss of messages\n{}",
+            self.cluster
+        );
+        result
     }
 
     /// Repeats a call until it is answered. It may fail, for example if its session expires.

@@ -1,0 +1,150 @@
+//! Compares the availability of six replicas with and without automatic demotion, under the same
+//! schedules of outages. Outages are far more frequent than in practice, so that they overlap.
+//!
+//! `cargo run --release -p vsrlog-sim --example compare_demotion -- [SCHEDULE_COUNT]`
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use fastrand::Rng;
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_sim::{Cluster, ClusterOptions, HostDelays};
+
+const DURATION_S: u64 = 3_600;
+/// Ten times the default, which makes a run ten times cheaper. A failover still takes under a second.
+const HEARTBEAT_INTERVAL_MS: u64 = 50;
+const MACHINES: &[Range<u8>] = &[0..1, 1..2, 2..3, 3..4, 4..5, 5..6];
+const ZONES: &[Range<u8>] = &[0..2, 2..4, 4..6];
+const CLUSTER: &[Range<u8>] = &[Range { start: 0, end: 6 }];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Crash,
+    /// A crash that also loses the disk.
+    Erasure,
+    Isolation,
+}
+
+/// Outages of each of `groups`, with exponential intervals and log-uniform durations.
+#[derive(Clone)]
+struct Source {
+    groups: &'static [Range<u8>],
+    effect: Effect,
+    mean_interval_s: f64,
+    duration_s: RangeInclusive<f64>,
+}
+
+struct Outage {
+    replicas: Range<u8>,
+    effect: Effect,
+    seconds: Range<u64>,
+}
+
+fn draw_outages(sources: &[Source], seed: u64) -> Vec<Outage> {
+    let (mut rng, mut outages) = (Rng::with_seed(seed).fork(), Vec::new());
+    for Source { groups, effect, mean_interval_s, duration_s } in sources {
+        for replicas in *groups {
+            let mut time = 0.0;
+            while time < DURATION_S as f64 {
+                let start = time - mean_interval_s * (1.0 - rng.f64()).ln();
+                let ratio = duration_s.end() / duration_s.start();
+                time = start + duration_s.start() * ratio.powf(rng.f64());
+                let seconds = start as u64..time as u64;
+                outages.push(Outage { replicas: replicas.clone(), effect: *effect, seconds });
+            }
+        }
+    }
+    outages
+}
+
+fn start_cluster(demotion_timeout_ms: u64) -> Cluster {
+    let defaults = ProtocolConfig::default();
+    let scale = HEARTBEAT_INTERVAL_MS / defaults.heartbeat_interval_ms;
+    let protocol = ProtocolConfig {
+        heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
+        suspicion_timeout_ms: defaults.suspicion_timeout_ms * scale,
+        lag_timeout_ms: defaults.lag_timeout_ms * scale,
+        demotion_timeout_ms,
+        ..defaults
+    };
+    let delays = HostDelays { idle: Duration::from_secs(1), ..HostDelays::default() };
+    let mut options = ClusterOptions { protocol, delays, ..Default::default() };
+    options.network.encode_probability = 0.0;
+    Cluster::start(options)
+}
+
+/// Returns for each second whether a request was answered in it.
+fn run_schedule(outages: &[Outage], demotion_timeout_ms: u64) -> Vec<bool> {
+    let mut cluster = start_cluster(demotion_timeout_ms);
+    let client = cluster.add_client();
+    let mut call = cluster.submit_request(client);
+    let run_second = |second| {
+        let active = || outages.iter().filter(|outage| outage.seconds.contains(&second));
+        cluster.heal_links();
+        for outage in active().filter(|outage| outage.effect == Effect::Isolation) {
+            cluster.isolate_replicas(&outage.replicas.clone().map(ReplicaId).collect::<Vec<_>>());
+        }
+        for replica in cluster.iter_replicas() {
+            let has_effect =
+                |effect| active().any(|it| it.effect == effect && it.replicas.contains(&replica.0));
+            if has_effect(Effect::Erasure) {
+                cluster.erase_disk(replica);
+            } else if has_effect(Effect::Crash) {
+                cluster.crash_replica(replica);
+            } else if !cluster.is_running(replica) {
+                cluster.restart_replica(replica);
+            }
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let result = cluster.get_result(call);
+        if result.is_some() {
+            call = cluster.submit_request(client);
+        }
+        result.is_some_and(|result| result.is_ok())
+    };
+    (0..DURATION_S).map(run_second).collect()
+}
+
+fn compare_policies(name: &str, sources: &[Source], schedule_count: u64) {
+    let mut counts = [[0; 2]; 2];
+    for seed in 0..schedule_count {
+        let outages = draw_outages(sources, seed);
+        let (fixed, demoting) = std::thread::scope(|scope| {
+            let fixed = scope.spawn(|| run_schedule(&outages, 0));
+            let demoting = run_schedule(&outages, 10_000);
+            (fixed.join().expect("no checker fails"), demoting)
+        });
+        for (is_fixed_up, is_demoting_up) in fixed.into_iter().zip(demoting) {
+            counts[usize::from(is_fixed_up)][usize::from(is_demoting_up)] += 1;
+        }
+    }
+    let [[both, only_fixed], [only_demoting, _]] = counts;
+    let to_percent = |count: u64| 100.0 * count as f64 / (schedule_count * DURATION_S) as f64;
+    let (fixed, demoting) = (to_percent(both + only_fixed), to_percent(both + only_demoting));
+    println!("| {name} | {fixed:.2}% | {demoting:.2}% | {only_fixed} | {only_demoting} |");
+}
+
+fn main() -> Result<(), std::num::ParseIntError> {
+    let schedule_count = std::env::args().nth(1).map_or(Ok(20), |text| text.parse())?;
+    let create_source = |groups, effect, mean_interval_s, duration_s| Source {
+        groups,
+        effect,
+        mean_interval_s,
+        duration_s,
+    };
+    let machines = create_source(MACHINES, Effect::Crash, 1_800.0, 5.0..=600.0);
+    println!("| Outages | Down, fixed | Down, demotion | Seconds only fixed | Only demotion |");
+    println!("|---|--:|--:|--:|--:|");
+    compare_policies("Machines", std::slice::from_ref(&machines), schedule_count);
+    for (name, source) in [
+        ("+ lost disks", create_source(MACHINES, Effect::Erasure, 7_200.0, 60.0..=600.0)),
+        ("+ zone crashes", create_source(ZONES, Effect::Crash, 3_600.0, 30.0..=900.0)),
+        ("+ zone partitions", create_source(ZONES, Effect::Isolation, 3_600.0, 30.0..=900.0)),
+        ("+ short zone partitions", create_source(ZONES, Effect::Isolation, 120.0, 5.0..=30.0)),
+        ("+ total power losses", create_source(CLUSTER, Effect::Crash, 600.0, 5.0..=10.0)),
+    ] {
+        compare_policies(name, &[machines.clone(), source], schedule_count);
+    }
+    Ok(())
+}

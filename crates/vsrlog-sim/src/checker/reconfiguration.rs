@@ -1,0 +1,187 @@
+//! The rules of `docs/membership.md` that are not quorum sizes (for those see `epochs`): what a
+//! primary may propose, how a replica crosses an epoch boundary, and that an epoch stays ended.
+
+use std::collections::BTreeMap;
+
+use vsrlog_core::entry::{Entry, EntryKind};
+use vsrlog_core::message::{Message, Payload, Role, Standing};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
+use vsrlog_core::types::{Epoch, ReplicaId, View};
+use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
+
+use super::epochs::EpochChecker;
+use crate::network::Node;
+
+/// Automatic demotion leaves at least this many voters.
+const MIN_VOTERS_AFTER_DEMOTION: usize = 4;
+
+#[derive(Clone, Copy, Default)]
+struct ReplicaRecord {
+    /// The epoch that the disk must hold at the next boot.
+    synced_epoch: Epoch,
+    /// Over all boots.
+    has_been_verified: bool,
+    max_supported_version: u32,
+    /// The remaining fields describe the current boot.
+    has_placeholder: bool,
+    /// The highest view that had started before it.
+    prior_view: View,
+    /// The epoch and view at the last step at which it knew its membership.
+    position: Option<(Epoch, View)>,
+}
+
+pub(crate) struct ReconfigurationChecker {
+    is_demotion_enabled: bool,
+    replicas: [ReplicaRecord; MAX_REPLICA_COUNT],
+    /// The epoch of each started view, and whether the view has a `Reconfigure` entry.
+    views: BTreeMap<View, (Epoch, bool)>,
+}
+
+impl ReconfigurationChecker {
+    pub(super) fn new(config: &ProtocolConfig) -> Self {
+        let (replicas, views) = Default::default();
+        Self { is_demotion_enabled: config.demotion_timeout_ms > 0, replicas, views }
+    }
+
+    /// Checks a boot that found `epoch`. Only a disk that `may_have_lost_data` can have an older one
+    /// than it had synced.
+    pub(crate) fn check_boot(
+        &mut self,
+        replica: ReplicaId,
+        epoch: Epoch,
+        is_empty: bool,
+        may_have_lost_data: bool,
+    ) {
+        let record = &mut self.replicas[replica.to_index()];
+        assert!(
+            epoch >= record.synced_epoch || is_empty || may_have_lost_data,
+            "{} had synced epoch {}, and boots in epoch {epoch}",
+            Node::from(replica),
+            record.synced_epoch
+        );
+        *record = ReplicaRecord {
+            synced_epoch: epoch,
+            has_placeholder: is_empty && epoch == Epoch(0),
+            prior_view: self.views.keys().next_back().copied().unwrap_or_default(),
+            position: None,
+            ..*record
+        };
+    }
+
+    pub(super) fn record_membership_issued(&mut self, replica: ReplicaId) {
+        self.replicas[replica.to_index()].has_placeholder = false;
+    }
+
+    pub(super) fn record_membership_synced(&mut self, replica: ReplicaId, epoch: Epoch) {
+        self.replicas[replica.to_index()].synced_epoch = epoch;
+    }
+
+    pub(super) fn check_message(&self, message: &Message, epochs: &EpochChecker) {
+        let Message { sender, epoch, .. } = *message;
+        let (name, record) = (Node::from(sender), &self.replicas[sender.to_index()]);
+        assert!(
+            !record.has_placeholder || matches!(message.payload, Payload::RequestMembership(_)),
+            "{name} sends {:?} before it knows the membership",
+            message.payload
+        );
+        if matches!(message.payload, Payload::DoViewChange(..)) {
+            assert!(
+                record.synced_epoch >= epoch,
+                "{name} votes in epoch {epoch} before syncing it"
+            );
+            let may_vote = [epoch.0.saturating_sub(1), epoch.0]
+                .iter()
+                .any(|&epoch| epochs.get_quorums(Epoch(epoch)).voters.contains(sender));
+            assert!(
+                may_vote,
+                "{name} votes in epoch {epoch} without being a current or past voter"
+            );
+        }
+    }
+
+    pub(super) fn check_status(&mut self, status: &ReplicaStatus, epochs: &EpochChecker) {
+        let (name, record) = (Node::from(status.id), &mut self.replicas[status.id.to_index()]);
+        record.max_supported_version = record.max_supported_version.max(status.supported_version);
+        if status.wait_reason == Some(WaitReason::Membership) {
+            return;
+        }
+        let (epoch, view) = (status.membership.get_epoch(), status.view);
+        if let Some((old_epoch, old_view)) = record.position.replace((epoch, view)) {
+            assert!(
+                epoch == old_epoch || epoch > old_epoch && view > old_view,
+                "{name} moves from epoch {old_epoch} view {old_view} to epoch {epoch} view {view}"
+            );
+        }
+        assert!(
+            status.role != Role::Primary || epochs.get_quorums(epoch).voters.contains(status.id),
+            "{name} leads view {view} as a standby"
+        );
+        if status.standing == Standing::Verified {
+            record.has_been_verified = true;
+            // View numbers order the epochs, so this also excludes a return to an ended epoch.
+            assert!(
+                view >= record.prior_view,
+                "{name} is verified in view {view}, although view {} had started before its boot",
+                record.prior_view
+            );
+        }
+    }
+
+    /// Checks an entry that `primary` has just created.
+    pub(super) fn check_entry(&mut self, primary: ReplicaId, entry: &Entry, epochs: &EpochChecker) {
+        let header = entry.get_header();
+        let (epoch, view) = (header.epoch, header.view);
+        if header.kind == EntryKind::ViewStart {
+            self.views.insert(view, (epoch, false));
+            let is_ordered = self.views.values().map(|&(epoch, _)| epoch).is_sorted();
+            assert!(is_ordered, "view {view} of epoch {epoch} is out of order with other epochs");
+        }
+        let (_, is_ending) = self.views.get_mut(&view).expect("a view begins with ViewStart");
+        assert!(
+            !*is_ending || header.kind == EntryKind::Checkpoint,
+            "view {view} appends {:?} after its Reconfigure entry",
+            header.kind
+        );
+        if header.kind == EntryKind::Reconfigure {
+            *is_ending = true;
+            let next = Membership::decode(entry.get_body()).expect("the body is a membership");
+            self.check_proposal(primary, epochs.get_membership(epoch), &next);
+        }
+    }
+
+    fn check_proposal(&self, primary: ReplicaId, current: &Membership, next: &Membership) {
+        let epoch = next.get_epoch();
+        let electorate = next.get_voters().iter().chain(current.get_voters().iter()).collect();
+        assert!(next.get_electorate() == electorate, "epoch {epoch} has wrong previous voters");
+        for member in next.get_members() {
+            let (name, record) = (Node::from(member.id), &self.replicas[member.id.to_index()]);
+            let previous = current.find_member(member.id);
+            assert!(
+                previous.is_none_or(|it| (it.zone, &it.address) == (member.zone, &member.address)),
+                "epoch {epoch} moves {name}"
+            );
+            match (previous.map(|it| it.role), member.role) {
+                (Some(MemberRole::Voter), MemberRole::Demoted) => assert!(
+                    self.is_demotion_enabled
+                        && member.id != primary
+                        && next.get_voter_count() >= MIN_VOTERS_AFTER_DEMOTION
+                        && (!next.has_zone_majority() || current.has_zone_majority()),
+                    "epoch {epoch} may not demote {name}: {next:?}"
+                ),
+                (Some(MemberRole::Voter), _) => {}
+                (role, MemberRole::Voter) => assert!(
+                    role.is_some() && record.has_been_verified,
+                    "epoch {epoch} promotes {name}, which has not caught up as a standby"
+                ),
+                _ => {}
+            }
+            assert!(
+                next.get_version() == current.get_version()
+                    || member.role == MemberRole::Standby
+                    || record.max_supported_version >= next.get_version(),
+                "epoch {epoch} activates version {}, which {name} has never had",
+                next.get_version()
+            );
+        }
+    }
+}
