@@ -199,9 +199,9 @@ define_integer! {
 }
 
 impl ReplicaSet {
-    /// Returns whether `replica` is in the set.
+    /// Returns whether `replica`, which may be any value from a message, is in the set.
     pub fn contains(self, replica: ReplicaId) -> bool {
-        self.0 & (1 << replica.0) != 0
+        self.0.checked_shr(replica.0.into()).is_some_and(|bits| bits & 1 == 1)
     }
 
     /// Adds `replica` to the set.

@@ -66,3 +66,11 @@ fn replica_count_outside_the_range_is_refused() {
         assert_eq!(error.to_string(), format!("a cluster has 1 to 9 voters, not {replica_count}"));
     }
 }
+
+#[test]
+fn id_beyond_every_set_is_no_member() {
+    let membership = create_membership(&[0; 9]);
+    assert!(
+        (9..=u8::MAX).map(ReplicaId).all(|id| !membership.contains(id) && !membership.is_voter(id))
+    );
+}

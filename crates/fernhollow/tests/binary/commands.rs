@@ -56,7 +56,7 @@ fn accounts_transfers_and_balances_work_from_the_command_line() {
         ("transfer --from 2 --to 1 --amount 1 --id 5", "id_out_of_window"),
         ("create-account 1 --ledger 2", "exists_with_different_fields"),
         ("balance 1 3", "account 3 does not exist"),
-        ("balance 1 --replica 7", "replica 7 does not exist"),
+        ("balance 1 --replica 7", "replica 7 is not a member"),
     ] {
         expect_error(&mut cluster.build_client_command(arguments), expected);
     }

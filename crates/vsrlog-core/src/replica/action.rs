@@ -48,8 +48,8 @@ pub enum FatalError {
     Checkpoint(String),
     /// The replica is not a member any more.
     #[error(
-        "this replica was removed from the cluster: epoch {epoch} has no member with its id and \
-         address; erase its data directory"
+        "this replica was removed from the cluster, or its address was edited: epoch {epoch} has no \
+         member with its id and its configured address"
     )]
     Removed {
         /// An epoch without the replica.
