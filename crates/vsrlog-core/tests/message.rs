@@ -77,7 +77,7 @@ fn create_samples() -> Vec<Message> {
         can_lead: false,
         has_space: true,
         is_lagging: false,
-        is_behind: true,
+        load: Load::Busy,
         is_unstable: false,
         is_urgent: true,
         is_handover_requested: false,

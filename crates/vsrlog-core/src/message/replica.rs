@@ -28,6 +28,18 @@ pub enum Standing {
     Empty = 4,
 }
 
+/// How well a replica keeps up with the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum Load {
+    /// Its state machine is idle most of the time.
+    Light = 1,
+    /// It keeps up with its peers, but has no capacity for the additional work of a primary.
+    Busy = 2,
+    /// It is behind its peers by enough to prolong a view change.
+    Behind = 3,
+}
+
 /// What a replica does in its view.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TryFromBytes, IntoBytes, Immutable,
@@ -111,8 +123,8 @@ define_wire_struct! {
         has_space: bool,
         /// Whether the sender's disk or state machine stays behind those of its peers.
         is_lagging: bool,
-        /// Whether they are behind by enough to prolong a view change.
-        is_behind: bool,
+        /// How much more work they could take.
+        load: Load,
         /// Whether the sender was recently paused, down or cut off.
         is_unstable: bool,
         /// Whether the sender asks for a heartbeat at every tick.

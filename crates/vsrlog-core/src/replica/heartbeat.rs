@@ -61,7 +61,7 @@ impl Replica {
             can_lead: self.can_lead(),
             has_space: self.has_space,
             is_lagging: self.is_lagging(),
-            is_behind: self.is_behind(),
+            load: self.get_load(),
             is_unstable: self.is_unstable(),
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()

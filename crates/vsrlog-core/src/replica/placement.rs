@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::action::TraceEvent;
 use super::round_trips::RoundTrips;
 use super::{Phase, Replica};
-use crate::message::{Heartbeat, Role, Standing};
+use crate::message::{Heartbeat, Load, Role, Standing};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId};
 
@@ -20,6 +20,8 @@ const MAX_FULLY_RATED_ATTEMPTS: u32 = 2;
 const MAX_RATED_ATTEMPTS: u32 = 5;
 /// Distances that differ by less than this, or than an eighth, count as equal.
 const MIN_DISTANCE_MARGIN_US: u32 = 700;
+/// The utilization of the executor is averaged over this many `lag_timeout_ms`.
+const UTILIZATION_TIMEOUTS: u32 = 4;
 
 /// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
 /// interruption is one that ends before the suspicion timeout.
@@ -38,6 +40,8 @@ pub(super) struct Placement {
     /// How long this replica takes to process what its peers have processed.
     lag: Duration,
     view_unsynced_since: Option<Instant>,
+    /// The share of the time in which committed entries waited to be applied, and its last update.
+    utilization: (f64, Instant),
     quorum_silence: Duration,
     /// When the score of interruptions reaches zero.
     stable_at: Instant,
@@ -60,7 +64,7 @@ impl Penalty {
         Self {
             is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
             lacks_space: !heartbeat.has_space,
-            is_behind: heartbeat.is_behind,
+            is_behind: heartbeat.load == Load::Behind,
             is_unstable: heartbeat.is_unstable,
             distance_us: if is_distant { heartbeat.distance_us } else { 0 },
         }
@@ -83,6 +87,7 @@ fn find_min_distance<'a>(heartbeats: impl Iterator<Item = &'a Heartbeat>) -> u32
 impl Replica {
     pub(super) fn update_placement(&mut self) {
         self.update_lag();
+        self.update_utilization();
         let peer_count = self.membership.get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
         let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
@@ -114,17 +119,26 @@ impl Replica {
         self.exceeds_score(UNSTABLE_SCORE)
     }
 
-    /// Returns whether this replica would prolong a view change noticeably.
-    pub(super) fn is_behind(&self) -> bool {
-        let max_lag = self.peers.get_timeout() / 2;
-        let unsynced_since = self.placement.view_unsynced_since;
-        self.placement.lag > max_lag
-            || unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
+    pub(super) fn get_load(&self) -> Load {
+        let (placement, max_lag) = (&self.placement, self.peers.get_timeout() / 2);
+        if placement.lag > max_lag
+            || placement.view_unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
+        {
+            Load::Behind
+        } else if placement.utilization.0 > 0.5 {
+            Load::Busy
+        } else {
+            Load::Light
+        }
     }
 
     pub(super) fn is_lagging(&self) -> bool {
-        self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms)
-            || !self.log.is_complete()
+        self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
+    }
+
+    /// Returns whether applying waits for an entry or a chunk.
+    fn is_blocked(&self) -> bool {
+        !self.log.is_complete()
             || self.checkpoints.is_executor_blocked()
             || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
     }
@@ -140,6 +154,14 @@ impl Replica {
         }
         ops.sort_unstable_by(|first, second| second.cmp(first));
         ops[if matches!(self.phase, Phase::Primary(_)) { peer_count / 2 } else { 0 }]
+    }
+
+    fn update_utilization(&mut self) {
+        let (now, (utilization, updated_at)) = (self.get_now(), self.placement.utilization);
+        let window = Duration::from_millis(self.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
+        let weight = (now - updated_at).div_duration_f64(window + (now - updated_at));
+        let sample = f64::from(self.apply_feed.get_applied_op() < self.log.get_commit());
+        self.placement.utilization = (utilization + (sample - utilization) * weight, now);
     }
 
     fn update_lag(&mut self) {
@@ -216,9 +238,16 @@ impl Replica {
         let own_heartbeat = self.describe_self();
         let rate = |heartbeat: &Heartbeat| Penalty::new(heartbeat, u32::MAX);
         let own_impairments = rate(&own_heartbeat).get_impairments();
-        let is_flawless = |heartbeat: &Heartbeat| rate(heartbeat) == Penalty::default();
+        let is_flawless = |it: &Heartbeat| rate(it) == Penalty::default() && it.load == Load::Light;
         let (successor, reason) = if own_impairments != Penalty::default() {
-            let is_better = |it: &Heartbeat| rate(it).get_impairments() < own_impairments;
+            // In an overloaded cluster the primary always falls behind, and so would its successor.
+            let is_overloaded = self.has_space
+                && !self.is_blocked()
+                && self.placement.lag_mark.is_some_and(|(op, _)| op <= self.log.get_synced_op());
+            let is_better = |it: &Heartbeat| {
+                rate(it).get_impairments() < own_impairments
+                    && (!is_overloaded || it.load == Load::Light)
+            };
             (self.find_best_successor(is_better), TraceEvent::YieldedForImpairment)
         } else if self.exceeds_score(FLAPPING_SCORE) {
             (self.find_best_successor(is_flawless), TraceEvent::YieldedForFlapping)

@@ -147,6 +147,21 @@ fn placement_replaces_a_lagging_primary_when_only_four_run() {
     assert_eq!((cluster.find_primary(), cluster.count_started_views()), (Some(B), 2));
 }
 
+/// The backlog takes each backup 2.7 s. A primary that needs 3.5 s is merely busier.
+#[test]
+fn placement_replaces_a_slow_primary_and_not_an_overloaded_one() {
+    for (slowdown_factor, view_count) in [(2_600, 1), (20_000, 2)] {
+        let (mut cluster, client) = start_with_protocol(configure_single_entry_ranges());
+        ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Apply, 2_000));
+        cluster.slow_stage(A, Stage::Apply, slowdown_factor);
+
+        let calls = [(); 250].map(|()| cluster.submit_request(client));
+        cluster.wait_for_answer(calls[249]);
+
+        assert_eq!(cluster.count_started_views(), view_count);
+    }
+}
+
 /// E is in the most distant zone.
 #[test]
 fn handover_to_a_named_successor_takes_a_few_round_trips_and_lasts() {
