@@ -10,7 +10,6 @@ use vsrlog::{Client, ReplicaId, ReplicaStatus};
 use vsrlog_core::message::{Role, Standing};
 
 use crate::metrics::{CheckpointCounters, StatusSample};
-use crate::scenario::REPLICA_COUNT;
 
 /// The pause between two queries to one replica, and so the resolution of `catch_up_s`.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,17 +19,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A wait fails after this long even if the replicas keep working.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
 
-#[derive(Default)]
 struct State {
     /// `None` for a replica whose last query failed.
-    latest: [Option<ReplicaStatus>; REPLICA_COUNT],
+    latest: Vec<Option<ReplicaStatus>>,
+    /// When the last completed query to each replica began.
+    query_times: Vec<Option<Instant>>,
     highest_commit: u64,
     /// Samples are kept once this is set. Those from before it get the time zero.
     origin: Option<Instant>,
-    samples: [Vec<StatusSample>; REPLICA_COUNT],
+    samples: Vec<Vec<StatusSample>>,
 }
 
-#[derive(Default)]
 pub(crate) struct Monitor {
     state: Mutex<State>,
 }
@@ -46,10 +45,17 @@ fn has_started_view(status: &ReplicaStatus) -> bool {
 
 impl Monitor {
     /// Starts one task per replica. They run until the returned set is dropped.
-    pub(crate) fn start_polling(client: &Client) -> (Arc<Self>, JoinSet<()>) {
-        let monitor = Arc::new(Self::default());
+    pub(crate) fn start_polling(client: &Client, replica_count: usize) -> (Arc<Self>, JoinSet<()>) {
+        let state = State {
+            latest: vec![None; replica_count],
+            query_times: vec![None; replica_count],
+            highest_commit: 0,
+            origin: None,
+            samples: vec![Vec::new(); replica_count],
+        };
+        let monitor = Arc::new(Self { state: Mutex::new(state) });
         let mut tasks = JoinSet::new();
-        for replica in 0..REPLICA_COUNT {
+        for replica in 0..replica_count {
             let (monitor, client) = (Arc::clone(&monitor), client.with_timeout(QUERY_TIMEOUT));
             tasks.spawn(async move {
                 loop {
@@ -73,8 +79,8 @@ impl Monitor {
         }
     }
 
-    pub(crate) fn take_samples(&self) -> [Vec<StatusSample>; REPLICA_COUNT] {
-        std::mem::take(&mut self.lock_state().samples)
+    pub(crate) fn take_samples(&self) -> Vec<Vec<StatusSample>> {
+        self.lock_state().samples.iter_mut().map(std::mem::take).collect()
     }
 
     pub(crate) fn get_latest(&self, replica: usize) -> Option<ReplicaStatus> {
@@ -97,6 +103,20 @@ impl Monitor {
         let started = state.latest.iter().flatten().filter(|status| has_started_view(status));
         let status = started.max_by_key(|status| (status.view, status.role == Role::Primary))?;
         (status.role == Role::Primary).then(|| status.id.to_index())
+    }
+
+    /// Returns whether each of `replicas` has reported that it has trimmed an op after `op`.
+    pub(crate) fn have_trimmed_after(&self, replicas: &[usize], op: u64) -> bool {
+        let get_trimmed_op = |&replica| self.get_latest(replica).map(|status| status.trimmed_op.0);
+        replicas.iter().all(|replica| get_trimmed_op(replica) > Some(op))
+    }
+
+    /// Waits until every latest status, or its absence, results from a query made after this call.
+    pub(crate) async fn refresh_statuses(&self) {
+        let start = Some(Instant::now());
+        while self.lock_state().query_times.iter().any(|&time| time < start) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Polls `find` until it returns a value. On a timeout, the error has every replica's status.
@@ -122,7 +142,7 @@ impl Monitor {
         }
     }
 
-    fn format_statuses(&self) -> String {
+    pub(crate) fn format_statuses(&self) -> String {
         let format_status = |(replica, status): (usize, &Option<ReplicaStatus>)| {
             let Some(status) = status else { return format!("  replica {replica}: no answer") };
             let ReplicaStatus { view, role, standing, synced_op, commit, applied_op, .. } = status;
@@ -165,7 +185,7 @@ impl Monitor {
                 state.samples[replica].push(create_sample(status, queried, origin.elapsed()));
             }
         }
-        state.latest[replica] = status;
+        (state.latest[replica], state.query_times[replica]) = (status, Some(queried));
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

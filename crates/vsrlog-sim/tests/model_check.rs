@@ -176,9 +176,14 @@ fn invalid_options_are_refused() {
     );
 }
 
-fn run_epoch_check(voters: &str, max_view: u8, removed_rule: Option<EpochRule>) -> Report {
+fn run_epoch_check(
+    voters: &str,
+    (zone_count, max_view): (u8, u8),
+    removed_rule: Option<EpochRule>,
+) -> Report {
     let voter_sets = voters.split(',').map(|names| names.parse().unwrap()).collect();
-    let options = EpochOptions { voter_sets, max_view, max_request_count: 0, removed_rule };
+    let options =
+        EpochOptions { voter_sets, zone_count, max_view, max_request_count: 0, removed_rule };
     let report = check_epochs(&options, 1, None);
     println!("{voters} without {removed_rule:?}: {report}");
     report
@@ -186,8 +191,10 @@ fn run_epoch_check(voters: &str, max_view: u8, removed_rule: Option<EpochRule>) 
 
 #[test]
 fn membership_changes_are_safe_with_unlimited_faults() {
-    for (voters, max_view) in [("ABC,ABD", 2), ("ABC,CDE,CDE", 2), ("A,ABC,C", 3)] {
-        assert!(run_epoch_check(voters, max_view, None).is_complete, "{voters}");
+    for (voters, bounds) in
+        [("ABC,ABD", (1, 2)), ("ABC,CDE,CDE", (1, 2)), ("A,ABC,C", (1, 3)), ("ABCD,ABCDE", (2, 2))]
+    {
+        assert!(run_epoch_check(voters, bounds, None).is_complete, "{voters}");
     }
 }
 
@@ -204,7 +211,7 @@ fn every_rule_of_a_membership_change_is_necessary() {
         (EpochRule::VotersAnswerProbes, READS_ARE_CURRENT),
         (EpochRule::RollbackLimit, VIEWS_START_IN_ORDER),
     ] {
-        let counterexample = run_epoch_check("ABC,CDE,CDE", 2, Some(rule)).counterexample;
+        let counterexample = run_epoch_check("ABC,CDE,CDE", (1, 2), Some(rule)).counterexample;
         assert_eq!(counterexample.map(|it| it.property), Some(expected_property), "{rule:?}");
     }
 }

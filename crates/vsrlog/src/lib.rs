@@ -1,11 +1,19 @@
 //! A replicated, ordered, durable log on Viewstamped Replication.
 //!
-//! Implement [`StateMachine`], create a cluster with [`create_cluster`], run a [`Replica`] on each
-//! machine, and submit requests through a [`Client`]. Every replica applies the same requests in
-//! the same order. A reply means that the request is synced to disk on a quorum.
+//! Every replica applies the same requests in the same order, and a reply means that the request is
+//! synced to disk on a quorum. Create a cluster with [`create_cluster`], and run a [`Replica`] on
+//! each machine, with one of these:
+//!
+//! | For | State machine | Client |
+//! |---|---|---|
+//! | A log of opaque records | [`PlainLog`] | [`LogClient`] |
+//! | A `serde` state that fits in memory | Your [`TypedStateMachine`] | [`TypedClient`] |
+//! | Any state and any encoding | Your [`StateMachine`] | [`Client`] |
+//!
+//! Clients are async, and [`Wait`] makes them blocking. [`testing`] tests your state machine.
 //!
 //! ```
-#![doc = include_str!("../examples/counter.rs")]
+#![doc = include_str!("../examples/key_value.rs")]
 //! ```
 
 pub mod backup;
@@ -47,13 +55,13 @@ pub use vsrlog_transport::{
 
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
-    Position, Record, Subscription, TypedClient, TypedReply, Wait,
+    Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, Verification, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
-pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
 
 /// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
 pub mod certificates {
@@ -69,7 +77,18 @@ pub mod storage {
     };
 }
 
-/// Compiles the examples of the guide.
+/// Runs the other examples, and the code in the manual. `docs/` holds links to its pages.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/guide.md")]
-struct Guide;
+mod examples {
+    #[doc = concat!("```\n", include_str!("../examples/counter.rs"), "```")]
+    struct Counter;
+
+    #[doc = concat!("```\n", include_str!("../examples/log_consumer.rs"), "```")]
+    struct LogConsumer;
+
+    #[doc = include_str!("../docs/guide.md")]
+    struct Guide;
+
+    #[doc = include_str!("../docs/state-machines.md")]
+    struct StateMachines;
+}

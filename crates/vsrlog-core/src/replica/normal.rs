@@ -192,8 +192,8 @@ impl Replica {
             && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
         if op > previous_op || needs_resend {
             // A backup beside the primary could answer no earlier than the primary does.
-            let (linked, zones) = (self.peers.get_linked(), self.membership.get_zones());
-            let is_remote = |it: ReplicaId| zones[it.to_index()] != zones[primary.to_index()];
+            let (linked, membership) = (self.peers.get_linked(), &self.membership);
+            let is_remote = |it| membership.find_zone(it) != membership.find_zone(primary);
             let receivers: ReplicaSet = (self.iter_other_replicas())
                 .filter(|&it| it == primary || is_for_all && linked.contains(it) && is_remote(it))
                 .collect();

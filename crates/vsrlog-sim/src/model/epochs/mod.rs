@@ -41,7 +41,7 @@ pub fn check_epochs(
 #[derive(Debug)]
 struct EpochModel {
     options: EpochOptions,
-    /// The quorum sizes of each epoch. One zone gives the smallest ones.
+    /// The quorum sizes of each epoch.
     quorums: Vec<Membership>,
     replica_count: usize,
     /// Pairs of neighboring replicas that vote in the same epochs, by the higher index.
@@ -52,7 +52,8 @@ impl EpochModel {
     fn new(options: &EpochOptions) -> Self {
         let masks = || options.voter_sets.iter().map(|voters| voters.0);
         let create_membership = |mask: ReplicaMask| {
-            Membership::new(Epoch(0), vec![0; mask.count_ones() as usize]).expect("1 to 9 voters")
+            let zones = iter_mask(mask).map(|index| index as u8 % options.zone_count);
+            Membership::new(Epoch(0), zones.collect()).expect("1 to 9 voters")
         };
         let replica_count = masks().flat_map(iter_mask).max().map_or(0, |index| index + 1);
         let is_like_previous =
