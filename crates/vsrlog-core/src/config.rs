@@ -24,9 +24,8 @@ pub struct ProtocolConfig {
     pub handover_interval_ms: u64,
     /// The silence after which the primary demotes a voter to a standby, or 0 for never.
     ///
-    /// With 10,000, six voters survive the loss of a zone and then of one more replica. It is off by
-    /// default because the four that remain must all return after a power loss. Turn it on where
-    /// long outages of a zone are the greater risk (see `journal/automatic-demotion.md`).
+    /// Six voters then survive the loss of a zone and later of one more replica. A demotion and its
+    /// reversal each cost a view change (see `journal/automatic-demotion.md`).
     pub demotion_timeout_ms: u64,
     /// How long a demoted voter must stay reachable and current before the primary promotes it.
     pub promotion_delay_ms: u64,
@@ -86,7 +85,7 @@ impl Default for ProtocolConfig {
             suspicion_timeout_ms: 60,
             lag_timeout_ms: 400,
             handover_interval_ms: 1_000,
-            demotion_timeout_ms: 0,
+            demotion_timeout_ms: 300_000,
             promotion_delay_ms: 10_000,
             session_timeout_ms: 300_000,
             max_clock_offset_ms: 500,

@@ -1,4 +1,4 @@
-//! Compares the availability of six replicas with and without automatic demotion, under the same
+//! Compares the availability of six replicas with several values of `demotion_timeout_ms`, under the same
 //! schedules of outages. Outages are far more frequent than in practice, so that they overlap.
 //!
 //! `cargo run --release -p vsrlog-sim --example compare_demotion -- [SCHEDULE_COUNT]`
@@ -14,6 +14,8 @@ use vsrlog_sim::{Cluster, ClusterOptions, HostDelays};
 const DURATION_S: u64 = 3_600;
 /// Ten times the default, which makes a run ten times cheaper. A failover still takes under a second.
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
+/// The first is fixed membership.
+const DEMOTION_TIMEOUTS_MS: [u64; 3] = [0, 300_000, 10_000];
 const MACHINES: &[Range<u8>] = &[0..1, 1..2, 2..3, 3..4, 4..5, 5..6];
 const ZONES: &[Range<u8>] = &[0..2, 2..4, 4..6];
 const CLUSTER: &[Range<u8>] = &[Range { start: 0, end: 6 }];
@@ -106,27 +108,29 @@ fn run_schedule(outages: &[Outage], demotion_timeout_ms: u64) -> Vec<bool> {
     (0..DURATION_S).map(run_second).collect()
 }
 
+/// Runs each schedule on its own thread, once per timeout.
 fn compare_policies(name: &str, sources: &[Source], schedule_count: u64) {
-    let mut counts = [[0; 2]; 2];
-    for seed in 0..schedule_count {
+    let run_seed = |seed| {
         let outages = draw_outages(sources, seed);
-        let (fixed, demoting) = std::thread::scope(|scope| {
-            let fixed = scope.spawn(|| run_schedule(&outages, 0));
-            let demoting = run_schedule(&outages, 10_000);
-            (fixed.join().expect("no checker fails"), demoting)
-        });
-        for (is_fixed_up, is_demoting_up) in fixed.into_iter().zip(demoting) {
-            counts[usize::from(is_fixed_up)][usize::from(is_demoting_up)] += 1;
-        }
+        DEMOTION_TIMEOUTS_MS.map(|timeout_ms| run_schedule(&outages, timeout_ms))
+    };
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..schedule_count).map(|seed| scope.spawn(move || run_seed(seed))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("no checker fails")).collect()
+    });
+    print!("| {name} |");
+    for index in 0..DEMOTION_TIMEOUTS_MS.len() {
+        let seconds = results.iter().flat_map(|runs| runs[index].iter().zip(&runs[0]));
+        let down_seconds = seconds.filter(|&(&is_up, _)| !is_up);
+        let worse_count = down_seconds.clone().filter(|&(_, &is_fixed_up)| is_fixed_up).count();
+        print!(" {} ({worse_count}) |", down_seconds.count());
     }
-    let [[both, only_fixed], [only_demoting, _]] = counts;
-    let to_percent = |count: u64| 100.0 * count as f64 / (schedule_count * DURATION_S) as f64;
-    let (fixed, demoting) = (to_percent(both + only_fixed), to_percent(both + only_demoting));
-    println!("| {name} | {fixed:.2}% | {demoting:.2}% | {only_fixed} | {only_demoting} |");
+    println!();
 }
 
 fn main() -> Result<(), std::num::ParseIntError> {
-    let schedule_count = std::env::args().nth(1).map_or(Ok(20), |text| text.parse())?;
+    let schedule_count = std::env::args().nth(1).map_or(Ok(10), |text| text.parse())?;
     let create_source = |groups, effect, mean_interval_s, duration_s| Source {
         groups,
         effect,
@@ -134,8 +138,8 @@ fn main() -> Result<(), std::num::ParseIntError> {
         duration_s,
     };
     let machines = create_source(MACHINES, Effect::Crash, 1_800.0, 5.0..=600.0);
-    println!("| Outages | Down, fixed | Down, demotion | Seconds only fixed | Only demotion |");
-    println!("|---|--:|--:|--:|--:|");
+    println!("Seconds without a reply for demotion_timeout_ms = {DEMOTION_TIMEOUTS_MS:?}");
+    println!("In parentheses: those of them in which fixed membership did reply");
     compare_policies("Machines", std::slice::from_ref(&machines), schedule_count);
     for (name, source) in [
         ("+ lost disks", create_source(MACHINES, Effect::Erasure, 7_200.0, 60.0..=600.0)),

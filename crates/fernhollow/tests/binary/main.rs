@@ -1,6 +1,7 @@
 //! Tests of the `fernhollow` binary and the typed client, with real processes on loopback.
 
 mod backup;
+mod bench;
 mod commands;
 mod errors;
 mod failover;

@@ -164,7 +164,11 @@ impl Cluster {
         let executor = Executor::new(
             id,
             &config,
-            HashChain::new(Rc::clone(&host.deviation), host.binary_version),
+            HashChain::new(
+                Rc::clone(&host.deviation),
+                self.options.application.as_ref(),
+                host.binary_version,
+            ),
             Arc::clone(&store),
         );
         let options = ReplicaOptions {

@@ -12,6 +12,7 @@
 //! | `links` | Cuts, and rules that drop, hold and copy packets |
 //! | `membership` | Membership changes and binary versions |
 //! | `client` | Calls and connections |
+//! | `local_reads` | Stale reads and subscribers |
 
 mod checkpoints;
 mod client;
@@ -19,6 +20,7 @@ mod control;
 mod host;
 mod injection;
 mod links;
+mod local_reads;
 mod membership;
 mod options;
 
@@ -37,6 +39,7 @@ pub use self::client::{Answer, CallOptions};
 pub use self::control::{BootFailure, Stage};
 pub(crate) use self::host::Milestone;
 use self::host::{Host, Task};
+pub(crate) use self::local_reads::POLL_CALL;
 pub use self::options::{ClusterOptions, HostDelays};
 use crate::checker::history::HistoryChecker;
 use crate::checker::protocol::ProtocolChecker;
@@ -93,7 +96,7 @@ impl Cluster {
             hosts: (0..host_count as u8).map(ReplicaId).map(create_host).collect(),
             network: Network::new(options.network.clone(), cluster_id),
             protocol: ProtocolChecker::new(&membership, options.protocol.clone()),
-            history: HistoryChecker::default(),
+            history: HistoryChecker::new(options.application.clone()),
             now: Instant(0),
             events: EventQueue::new(),
             clients: Vec::new(),

@@ -283,3 +283,19 @@ fn version_is_activated_after_the_last_voter_has_it_and_then_stops_old_binaries(
     assert_eq!(cluster.boot_replica(B, false), Err(BootFailure::BinaryTooOld));
     cluster.commit_request(client);
 }
+
+#[test]
+fn any_five_replicas_resume_after_a_power_loss_during_a_demotion() {
+    for missing in ALL {
+        let (mut cluster, client) = start_with_demotion();
+        [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.wait_until(|cluster| list_voters(cluster).len() == 4);
+        let answer = cluster.commit_request(client);
+        cluster.wait_for_convergence();
+
+        ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        ALL.into_iter().filter(|&id| id != missing).for_each(|id| cluster.restart_replica(id));
+
+        assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1);
+    }
+}

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
     CallError, CallId, Client as CoreClient, ClientAction, Execution, ReadTarget, Reply,
@@ -22,6 +23,7 @@ use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::Clock;
 use crate::peer_addresses::PeerAddresses;
+use crate::replica::LocalLink;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +33,8 @@ const ADDRESS_INTERVAL: Duration = Duration::from_millis(250);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Follows `CloseSession`, which has no answer, on the same stream. No call has this id.
 const CLOSE_QUERY: StatusQuery = StatusQuery { query_id: u64::MAX };
+/// Bounds the time for which the messages of a local replica hold the mutex.
+const MAX_LOCAL_BATCH_COUNT: usize = 256;
 
 type CallResult = Result<Reply, CallError>;
 
@@ -61,6 +65,8 @@ struct State {
     peers: PeerAddresses,
     /// Whether a request has been answered, which shows that the client has found the live cluster.
     has_reply: bool,
+    /// The link to a replica in this process, and the state of the network link that it hides.
+    local: Option<(LocalLink, Link)>,
     /// When the timer task wakes by itself.
     timer_time: Option<Instant>,
     has_call_since_timer: bool,
@@ -100,6 +106,7 @@ impl Driver {
                 links: vec![Link::Down; MAX_REPLICA_COUNT],
                 peers: peers.clone(),
                 has_reply: false,
+                local: None,
                 timer_time: None,
                 has_call_since_timer: false,
                 is_closed: false,
@@ -276,38 +283,35 @@ impl Driver {
     }
 
     fn handle_event(&self, event: ClientEvent) {
-        let is_link_change = !matches!(event, ClientEvent::Messages(..));
-        let (mut is_close_delivered, mut may_change_peers) = (false, is_link_change);
-        self.update_state(|state, now| match event {
-            ClientEvent::Messages(_, messages) => {
-                for message in messages {
-                    is_close_delivered |=
-                        matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
-                    may_change_peers |= match message.payload {
-                        Payload::MembershipNotice(..) => true,
-                        Payload::Reply(..) => !std::mem::replace(&mut state.has_reply, true),
-                        _ => false,
-                    };
-                    state.core.handle_message(now, message);
-                }
+        let (replica, link) = match event {
+            ClientEvent::Messages(_, messages) => return self.handle_messages(messages),
+            ClientEvent::Connected(replica) => (replica, Link::Up),
+            ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
+                (replica, Link::Incompatible(cause))
             }
-            ClientEvent::Connected(replica) => {
-                state.links[replica.to_index()] = Link::Up;
-                state.core.handle_connected(now, replica);
-            }
-            ClientEvent::Disconnected(replica, cause) => {
-                let link =
-                    if cause.is_permanent() { Link::Incompatible(cause) } else { Link::Down };
-                if let Link::Up = std::mem::replace(&mut state.links[replica.to_index()], link) {
-                    state.core.handle_disconnected(now, replica);
-                }
+            ClientEvent::Disconnected(replica, _) => (replica, Link::Down),
+        };
+        self.update_state(|state, now| state.set_network_link(now, replica, link));
+        self.timer_signal.notify_one();
+        self.link_signal.notify_waiters();
+    }
+
+    fn handle_messages(&self, messages: impl IntoIterator<Item = Message>) {
+        let (mut is_close_delivered, mut may_change_peers) = (false, false);
+        self.update_state(|state, now| {
+            for message in messages {
+                is_close_delivered |=
+                    matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
+                may_change_peers |= match message.payload {
+                    Payload::MembershipNotice(..) => true,
+                    Payload::Reply(..) => !std::mem::replace(&mut state.has_reply, true),
+                    _ => false,
+                };
+                state.core.handle_message(now, message);
             }
         });
         if may_change_peers {
             self.timer_signal.notify_one();
-        }
-        if is_link_change {
-            self.link_signal.notify_waiters();
         }
         if is_close_delivered {
             self.close_delivered_signal.notify_one();
@@ -329,6 +333,7 @@ impl State {
         let Some(transport) = &self.transport else { return false };
         let membership = self.core.get_membership();
         let is_connected = |replica: ReplicaId| matches!(self.links[replica.to_index()], Link::Up);
+        let mut removed = Vec::new();
         for (replica, address) in self.peers.update_peers(membership, self.has_reply, is_connected)
         {
             // An address that cannot be dialed leaves the replica disconnected.
@@ -336,15 +341,46 @@ impl State {
                 .is_none_or(|address| transport.set_replica_address(replica, address).is_err())
             {
                 transport.remove_replica(replica);
-                self.links[replica.to_index()] = Link::Down;
-                self.core.handle_disconnected(now, replica);
+                removed.push(replica);
             }
         }
+        removed.into_iter().for_each(|replica| self.set_network_link(now, replica, Link::Down));
         self.iter_peers().any(|id| self.peers.has_host_name(id) && !self.is_connected(id))
     }
 
     fn are_all_incompatible(&self) -> bool {
         self.iter_peers().all(|id| matches!(self.links[id.to_index()], Link::Incompatible(_)))
+    }
+
+    /// Uses `link` instead of the network for its replica, until that stops.
+    pub(super) fn attach_local_link(
+        self: &Arc<Self>,
+        link: LocalLink,
+        mut receiver: UnboundedReceiver<Message>,
+    ) {
+        let (driver, replica) = (Arc::clone(self), link.replica);
+        self.update_state(|state, now| {
+            state.local = Some((link, state.links[replica.to_index()].clone()));
+            state.set_link(now, replica, Link::Up);
+        });
+        self.runtime.handle.spawn(async move {
+            let mut messages = Vec::new();
+            while tokio::select! {
+                count = receiver.recv_many(&mut messages, MAX_LOCAL_BATCH_COUNT) => count > 0,
+                () = driver.wait_until_stopped() => false,
+            } {
+                driver.handle_messages(messages.drain(..));
+            }
+            driver.update_state(|state, now| {
+                let (_, hidden_link) =
+                    state.local.take().expect("only this task detaches the link");
+                state.set_link(now, replica, hidden_link);
+            });
+        });
+    }
+
+    pub(super) fn find_local_replica(&self) -> Option<ReplicaId> {
+        self.lock_state().local.as_ref().map(|(link, _)| link.replica)
     }
 
     /// Returns an error if every replica that could answer the call is incompatible.
@@ -365,8 +401,26 @@ impl State {
         Some(ClientError::Incompatible { replica, address, cause: cause.clone() })
     }
 
+    fn set_network_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
+        match &mut self.local {
+            Some((local, hidden_link)) if local.replica == replica => *hidden_link = link,
+            _ => self.set_link(now, replica, link),
+        }
+    }
+
+    /// `Link::Up` stands for a new connection.
+    fn set_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
+        match (std::mem::replace(&mut self.links[replica.to_index()], link.clone()), link) {
+            (_, Link::Up) => self.core.handle_connected(now, replica),
+            (Link::Up, _) => self.core.handle_disconnected(now, replica),
+            _ => {}
+        }
+    }
+
     fn send_message(&self, replica: ReplicaId, message: Message) {
-        if let Some(transport) = &self.transport {
+        if let Some((link, _)) = self.local.as_ref().filter(|(link, _)| link.replica == replica) {
+            link.send_message(message);
+        } else if let Some(transport) = &self.transport {
             transport.send_to_replica(replica, message);
         }
     }

@@ -50,6 +50,9 @@ pub struct EpochOptions {
     /// The voters of each epoch, such as `ABC,ABD`. The other replicas are standbys.
     #[arg(long = "voters", required = true, value_delimiter = ',')]
     pub voter_sets: Vec<VoterSet>,
+    /// The number of zones, over which the replicas are spread in turn.
+    #[arg(long = "zones", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub zone_count: u8,
     /// The number of views that may start, in all epochs together. One more is checked.
     #[arg(long = "views", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_VIEW)))]
