@@ -317,6 +317,37 @@ impl Driver {
             self.close_delivered_signal.notify_one();
         }
     }
+
+    /// Uses `link` instead of the network for its replica, until that stops.
+    pub(super) fn attach_local_link(
+        self: &Arc<Self>,
+        link: LocalLink,
+        mut receiver: UnboundedReceiver<Message>,
+    ) {
+        let (driver, replica) = (Arc::clone(self), link.replica);
+        self.update_state(|state, now| {
+            state.local = Some((link, state.links[replica.to_index()].clone()));
+            state.set_link(now, replica, Link::Up);
+        });
+        self.runtime.handle.spawn(async move {
+            let mut messages = Vec::new();
+            while tokio::select! {
+                count = receiver.recv_many(&mut messages, MAX_LOCAL_BATCH_COUNT) => count > 0,
+                () = driver.wait_until_stopped() => false,
+            } {
+                driver.handle_messages(messages.drain(..));
+            }
+            driver.update_state(|state, now| {
+                let (_, hidden_link) =
+                    state.local.take().expect("only this task detaches the link");
+                state.set_link(now, replica, hidden_link);
+            });
+        });
+    }
+
+    pub(super) fn find_local_replica(&self) -> Option<ReplicaId> {
+        self.lock_state().local.as_ref().map(|(link, _)| link.replica)
+    }
 }
 
 impl State {
@@ -350,37 +381,6 @@ impl State {
 
     fn are_all_incompatible(&self) -> bool {
         self.iter_peers().all(|id| matches!(self.links[id.to_index()], Link::Incompatible(_)))
-    }
-
-    /// Uses `link` instead of the network for its replica, until that stops.
-    pub(super) fn attach_local_link(
-        self: &Arc<Self>,
-        link: LocalLink,
-        mut receiver: UnboundedReceiver<Message>,
-    ) {
-        let (driver, replica) = (Arc::clone(self), link.replica);
-        self.update_state(|state, now| {
-            state.local = Some((link, state.links[replica.to_index()].clone()));
-            state.set_link(now, replica, Link::Up);
-        });
-        self.runtime.handle.spawn(async move {
-            let mut messages = Vec::new();
-            while tokio::select! {
-                count = receiver.recv_many(&mut messages, MAX_LOCAL_BATCH_COUNT) => count > 0,
-                () = driver.wait_until_stopped() => false,
-            } {
-                driver.handle_messages(messages.drain(..));
-            }
-            driver.update_state(|state, now| {
-                let (_, hidden_link) =
-                    state.local.take().expect("only this task detaches the link");
-                state.set_link(now, replica, hidden_link);
-            });
-        });
-    }
-
-    pub(super) fn find_local_replica(&self) -> Option<ReplicaId> {
-        self.lock_state().local.as_ref().map(|(link, _)| link.replica)
     }
 
     /// Returns an error if every replica that could answer the call is incompatible.

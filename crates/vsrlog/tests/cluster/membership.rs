@@ -69,12 +69,6 @@ async fn add_current_standby(
     id
 }
 
-async fn expect_removal<S>(cluster: &mut TestCluster<S>, id: ReplicaId) {
-    let error = wait_for_error(cluster.get_replica(id)).await;
-    assert!(matches!(error, ReplicaError::Fatal(FatalError::Removed { .. })), "{error}");
-    cluster.stop_replica(id).unwrap_err();
-}
-
 /// Fifteen replacements of three replicas use up the new ids, so the last three reuse some.
 #[tokio::test(flavor = "multi_thread")]
 async fn every_replica_is_replaced_at_a_new_address() {
@@ -115,7 +109,8 @@ async fn dead_replica_is_replaced_and_stops_when_it_returns() {
     // The other first members keep the file that does not list the new one.
     *cluster.get_config_mut() = old_config;
     cluster.start_replica(dead).unwrap();
-    expect_removal(&mut cluster, dead).await;
+    let error = wait_for_error(&mut cluster, dead).await;
+    assert!(matches!(error, ReplicaError::Fatal(FatalError::Removed { .. })), "{error}");
     cluster.stop_replica(ReplicaId(1)).unwrap();
     cluster.start_replica(ReplicaId(1)).unwrap();
     cluster.wait_until_ready().unwrap();
