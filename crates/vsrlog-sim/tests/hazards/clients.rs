@@ -269,7 +269,7 @@ fn client_cannot_use_the_session_of_another_identity() {
     assert_eq!(calls.map(|call| cluster.find_executed_op(call)), [None; 2]);
     let answers = cluster.get_matched_packets(received).iter().filter_map(|packet| {
         match packet.message.payload {
-            Payload::ViewNotice(_) => None,
+            Payload::ViewNotice(_) | Payload::MembershipNotice(..) => None,
             Payload::Rejection(rejection) => Some((packet.source, rejection.reason)),
             ref payload => panic!("the other client received {payload:?}"),
         }
