@@ -122,7 +122,7 @@ fn placement_avoids_lagging_replicas_when_only_four_run() {
     let (mut cluster, client) = start_cluster();
     cluster.crash_replica(B);
     for replica in [C, E] {
-        cluster.slow_stage(replica, Stage::Write, 1_000);
+        cluster.slow_stage(replica, Stage::Write, 2_000);
         cluster.stall_stage(replica, Stage::Apply);
     }
     run_load(&mut cluster, client, Duration::from_secs(1));
@@ -131,7 +131,7 @@ fn placement_avoids_lagging_replicas_when_only_four_run() {
     cluster.crash_replica(A);
     cluster.commit_request(client);
 
-    assert!(cluster.count_event(TraceEvent::ProposedView) > proposal_count + 2);
+    assert!(cluster.count_event(TraceEvent::ProposedView) > proposal_count + 3);
     assert!([D, F].contains(&cluster.find_primary().unwrap()), "{cluster}");
     assert_eq!(cluster.count_started_views(), 2);
 }
