@@ -43,3 +43,15 @@ number while the primary is disconnected.
 The first version handled a message, and then resent everything if the message showed a newer view. A
 `Registered` does both: it opened the window, and the whole window went out twice. Two unit tests caught
 it. The client now rewinds first.
+
+## Through a backup
+
+The backup could answer from its own executor, but rejections and registrations arise at the primary, and
+each would need a message of its own. Instead one `Relay` message wraps any encoded client message, in either
+direction. That copies the body on the protocol thread, which only this degraded path pays. The relayed
+connection's id holds the backup and its connection id, masked by its boot id, so neither side keeps a table
+and a restarted backup passes no late reply to another client.
+
+The client tries a relay only after a whole timeout without an answer, and only with its 128-byte registration.
+Trying at the first timeout would let a merely slow primary answer on both paths, and each change of path resends
+the window.

@@ -106,7 +106,8 @@ The repeat used the same schedules and network fault seeds. The random process a
 by the time, so they differed. The clients kept the library of 21a06af; only the replicas ran fb9df60.
 
 - Finding 1 was not exercised again, so it remains open: the primary was outside the killed zone. That
-  gap was 1.3 s.
+  gap was 1.3 s. Its causes were fixed later, and a script reproduces it; see
+  `failure-detection-and-placement.md`.
 - Finding 3 recurred: the primary changed without a replica fault at the start of run B's load, and twice when
   the clients returned from the first partition.
 - The texts of findings 2 and 4 have been corrected.

@@ -77,7 +77,8 @@ depending on the machine's load, and caught up within 0.04 s where that was reco
 run of 11, on a starved machine, never reached its backlog; the cause is unknown.
 
 Nothing is answered while the backlog is applied, because routes exist only after `SessionsLoaded`.
-Routing replies before that would remove up to 65 ms, and was not built.
+Routing replies before that would remove up to 65 ms. That was built later (`RouteEarlyReplies`). It does not
+help with entries that were queued for the executor before the clients resent their requests.
 
 ## Failures and wrong guesses
 - **Thread affinity would halve the client's cost.** Change 6 took it only from about 26 to 17 to

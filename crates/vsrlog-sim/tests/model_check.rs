@@ -82,6 +82,12 @@ fn coarse_model_of_four_to_six_replicas_is_safe_with_unlimited_faults() {
     }
 }
 
+/// R = V = 3, so three votes suffice although one voter is rolled back.
+#[test]
+fn coarse_model_of_four_replicas_in_two_zones_is_safe_without_a_larger_quorum() {
+    assert_safe(&ModelOptions { zone_count: 2, ..create_options(Detail::Coarse, [4, 2, 1], None) });
+}
+
 #[test]
 fn two_rollbacks_are_safe_with_a_tolerance_of_two() {
     let options = create_options(Detail::Merged, [6, 1, 1], Some(3));
