@@ -20,8 +20,8 @@ help them but not the primary, and needs an expiry per link.
 
 ## The timeout
 
-A silence that comes close to the timeout now raises it before anybody complains. A factor of three on the excess let
-a flapping link reach the cap within three outages; two is used. A primary that commits no longer resigns because
+A silence that comes close to the timeout now raises it before anybody complains. With a factor of three on the excess, the
+timeout of a flapping backup outgrew outages that doubled each time; two is used. A primary that commits no longer resigns because
 heartbeats are late. No history predicts a first stall: a crash must be detected within 100 ms, so a longer stall
 looks the same.
 
