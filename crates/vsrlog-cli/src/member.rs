@@ -142,7 +142,7 @@ impl Operator<'_> {
              the address, start it with an empty data directory"
         );
         self.config.save(&path)?;
-        self.client.add_standby(id, address, zone).await?;
+        self.client.add_standby(id, Some(address), zone).await?;
         let replica = &self.config.replicas[id.to_index()];
         let files = [&path, &self.config.authority_certificate, &replica.certificate, &replica.key];
         print_line(&format!(

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use tokio::task::JoinSet;
-use vsrlog::{Client, ReplicaId, ReplicaStatus};
+use vsrlog::{Client, ReplicaId, ReplicaStatus, WaitReason};
 use vsrlog_core::message::{Role, Standing};
 
 use crate::metrics::{CheckpointCounters, StatusSample};
@@ -87,9 +87,12 @@ impl Monitor {
         self.lock_state().latest[replica].clone()
     }
 
-    /// Returns the latest status of every replica, if every one has answered its last query.
+    /// Returns the latest status of every member, if every one has answered its last query.
     pub(crate) fn get_all_latest(&self) -> Option<Vec<ReplicaStatus>> {
-        self.lock_state().latest.iter().cloned().collect()
+        let latest = &self.lock_state().latest;
+        let joined = latest.iter().flatten().filter(|it| it.wait_reason != Some(WaitReason::Membership));
+        let membership = joined.map(|status| &status.membership).max_by_key(|it| it.get_epoch())?;
+        membership.iter_replicas().map(|id| latest.get(id.to_index())?.clone()).collect()
     }
 
     /// Returns the highest commit number that any replica has ever reported.

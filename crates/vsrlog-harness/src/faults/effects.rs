@@ -53,8 +53,8 @@ pub(crate) struct EffectTable {
 }
 
 /// Returns the rules of `network` without any fault.
-pub(crate) fn build_initial_rules(network: &Network) -> Rules {
-    build_rules(network, [].iter())
+pub(crate) fn build_initial_rules(network: &Network, replica_count: usize) -> Rules {
+    build_rules(network, replica_count, [].iter())
 }
 
 impl EffectTable {
@@ -64,7 +64,7 @@ impl EffectTable {
         emulator: Emulator,
         processes: Arc<ReplicaProcesses>,
     ) -> Self {
-        let rules = build_initial_rules(&network);
+        let rules = build_initial_rules(&network, processes.get_replica_count());
         let state = State {
             effects: BTreeMap::new(),
             emulator: Some(emulator),
@@ -101,7 +101,7 @@ impl EffectTable {
             self.processes.kill_replica(replica);
             state.conditions[replica] = conditions[replica];
         }
-        let rules = build_rules(&self.network, impairments.into_iter());
+        let rules = build_rules(&self.network, self.processes.get_replica_count(), impairments.into_iter());
         if rules != state.rules {
             state.get_emulator()?.set_rules(&rules)?;
             state.rules = rules;

@@ -7,6 +7,7 @@
 mod data_directory;
 mod disk;
 mod effects;
+mod membership;
 mod network;
 mod target;
 mod trimming;
@@ -29,6 +30,7 @@ use vsrlog_core::types::Epoch;
 pub use self::disk::DelayedDisk;
 use self::effects::Effect;
 pub(crate) use self::effects::{EffectTable, build_initial_rules};
+pub use self::membership::NEXT_VERSION_ARGUMENT;
 use self::network::{Impairment, Loss};
 pub(crate) use self::target::list_replica_zones;
 use self::target::{Roles, list_all_nodes, list_replicas};
@@ -93,6 +95,8 @@ pub(crate) struct Injector {
     pub(crate) processes: Arc<ReplicaProcesses>,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) data_directories: Vec<PathBuf>,
+    /// Has the replicas' own addresses, and the operator's certificate.
+    pub(crate) operator_config: vsrlog::Config,
     /// The start of the warm-up.
     pub(crate) origin: Instant,
     /// Becomes `true` when all faults must be undone.
@@ -187,6 +191,8 @@ impl Injector {
                 let impairment = Impairment::Corrupt { targets, probability };
                 occurrence.hold_effects(vec![Effect::Network(impairment)]).await?
             }
+            FaultKind::Upgrade => occurrence.upgrade_replicas().await.map(|()| false)?,
+            FaultKind::Replace => occurrence.replace_replicas().await.map(|()| false)?,
             // The load's schedule already contains it.
             FaultKind::Load => occurrence.wait_for_end().await,
         };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::target::{get_zone, list_all_nodes};
+use super::target::{get_zone, list_nodes};
 use crate::emulator::{BandwidthLimit, BurstLoss, LinkRule, Node, Rules};
 use crate::scenario::Network;
 
@@ -49,11 +49,12 @@ fn combine_probabilities(first: f64, second: f64) -> f64 {
 
 pub(super) fn build_rules<'a>(
     network: &Network,
+    replica_count: usize,
     impairments: impl Iterator<Item = &'a Impairment> + Clone,
 ) -> Rules {
     let mut rules = Rules::default();
     rules.mtu = network.mtu.into();
-    for (sender, receiver) in list_all_nodes().flat_map(|a| list_all_nodes().map(move |b| (a, b))) {
+    for (sender, receiver) in list_nodes(replica_count).flat_map(|a| list_nodes(replica_count).map(move |b| (a, b))) {
         let link = rules.get_link_mut(sender, receiver);
         let zones = (get_zone(sender), get_zone(receiver));
         if zones.0 != zones.1 {
@@ -99,7 +100,7 @@ mod tests {
     #[test]
     fn delay_is_half_the_round_trip_between_zones_and_zero_inside() {
         let network = Network { zone_rtt_ms: [2.0, 4.0, 6.0], ..Network::default() };
-        let mut rules = build_rules(&network, [].iter());
+        let mut rules = build_rules(&network, 6, [].iter());
         let links = [(0, 0), (0, 2), (2, 0), (1, 4), (2, 2)];
         let delays = links.map(|(zone, replica)| {
             rules.get_link_mut(Clients(zone), Replica(replica)).delay.as_micros()
@@ -127,7 +128,7 @@ mod tests {
         };
         let faults =
             [create_drop(all.clone(), 0.25, false), create_drop(vec![Replica(3)], 1.0, true)];
-        let mut rules = build_rules(&Network::default(), faults.iter());
+        let mut rules = build_rules(&Network::default(), 6, faults.iter());
         assert!(rules.get_link_mut(Clients(0), Replica(3)).is_cut);
         let outbound = rules.get_link_mut(Replica(3), Clients(0));
         assert_eq!((outbound.is_cut, outbound.loss_probability), (false, 0.25));

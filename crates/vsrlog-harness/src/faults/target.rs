@@ -5,7 +5,7 @@ use crate::scenario::{REPLICA_COUNT, Target, ZONE_COUNT};
 
 pub(super) fn get_zone(node: Node) -> usize {
     match node {
-        Node::Replica(index) => index * ZONE_COUNT / REPLICA_COUNT,
+        Node::Replica(index) => index % REPLICA_COUNT * ZONE_COUNT / REPLICA_COUNT,
         Node::Clients(zone) => zone,
     }
 }
@@ -15,7 +15,11 @@ pub(crate) fn list_replica_zones() -> Vec<u8> {
 }
 
 pub(super) fn list_all_nodes() -> impl Iterator<Item = Node> {
-    (0..REPLICA_COUNT).map(Node::Replica).chain((0..ZONE_COUNT).map(Node::Clients))
+    list_nodes(REPLICA_COUNT)
+}
+
+pub(super) fn list_nodes(replica_count: usize) -> impl Iterator<Item = Node> {
+    (0..replica_count).map(Node::Replica).chain((0..ZONE_COUNT).map(Node::Clients))
 }
 
 pub(super) fn list_replicas(nodes: &[Node]) -> Vec<usize> {

@@ -96,6 +96,26 @@ impl ReplicaProcesses {
 
     /// Sends SIGKILL to `replica`, if it is running, and returns at once.
     pub fn kill_replica(&self, replica: usize) {
+        self.stop_replica(replica, Signal::KILL);
+    }
+
+    /// Sends SIGTERM to `replica`, if it is running, and blocks until it has exited.
+    pub fn terminate_replica(&self, replica: usize) {
+        self.stop_replica(replica, Signal::TERM);
+        self.reap_replica(replica);
+    }
+
+    /// Appends `argument` to the command of later starts of `replica`.
+    pub fn add_argument(&self, replica: usize, argument: &str) {
+        self.lock_state().slots[replica].command.arg(argument);
+    }
+
+    /// Returns the number of commands.
+    pub fn get_replica_count(&self) -> usize {
+        self.lock_state().slots.len()
+    }
+
+    fn stop_replica(&self, replica: usize, signal: Signal) {
         // An earlier exit must not be mistaken for the effect of this signal.
         let _ = self.check_for_exit();
         let mut state = self.lock_state();
@@ -104,7 +124,8 @@ impl ReplicaProcesses {
         slot.earlier_processor_time = slot.get_processor_time();
         if let Some(child) = &mut slot.child {
             slot.is_killed = true;
-            let _ = child.kill();
+            // The process has not been reaped, so its id is still its own.
+            let _ = kill_process(Pid::from_child(child), signal);
         }
     }
 

@@ -10,14 +10,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
-use vsrlog::{Config, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster};
+use vsrlog::{Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster};
 
 use crate::emulator::{Emulator, EmulatorConfig, Node};
 use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};
 use crate::launcher::{
     ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
 };
-use crate::scenario::{DiskChange, REPLICA_COUNT, Scenario, ZONE_COUNT};
+use crate::scenario::{DiskChange, FaultKind, REPLICA_COUNT, Scenario, ZONE_COUNT};
 
 /// The command lines of an application's processes.
 pub trait Commands {
@@ -25,7 +25,8 @@ pub trait Commands {
     fn create_emulator_command(&self) -> Command;
 
     /// Returns a command that runs `replica` of the configuration at `config_path` on a
-    /// [`DelayedDisk`](crate::DelayedDisk).
+    /// [`DelayedDisk`](crate::DelayedDisk). It must accept one more argument,
+    /// [`NEXT_VERSION_ARGUMENT`](crate::NEXT_VERSION_ARGUMENT).
     fn create_replica_command(&self, config_path: &Path, replica: usize) -> Command;
 }
 
@@ -55,11 +56,18 @@ impl Cluster {
         let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
         check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
 
-        let addresses = (0..REPLICA_COUNT).map(|_| vsrlog::testing::find_free_address());
+        let has_spares = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Replace);
+        let replica_count = REPLICA_COUNT * if has_spares { 2 } else { 1 };
+        let addresses = (0..replica_count).map(|_| vsrlog::testing::find_free_address());
         let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
-        let locations = addresses.iter().zip(list_replica_zones());
-        let locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
-        let mut config = create_cluster(directory.get_path(), &locations.collect::<Vec<_>>())?;
+        let locations = addresses.iter().zip(list_replica_zones().into_iter().cycle());
+        let mut locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
+        let first_locations: Vec<_> = locations.by_ref().take(REPLICA_COUNT).collect();
+        let mut config = create_cluster(directory.get_path(), &first_locations)?;
+        let membership = Membership::new(Epoch(0), list_replica_zones())?;
+        for location in locations {
+            config.add_replica(location, &membership, directory.get_path())?;
+        }
         (config.protocol, config.storage) = (protocol, storage);
         config.validate().context("`cluster` has an invalid value")?;
 
@@ -69,7 +77,7 @@ impl Cluster {
         let emulator = Emulator::start_process(
             emulator_command,
             EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed),
-            &build_initial_rules(&scenario.network),
+            &build_initial_rules(&scenario.network, replica_count),
         )?;
         let create_config = |node: Node| {
             let mut config = config.clone();
@@ -80,7 +88,7 @@ impl Cluster {
             config
         };
         let mut replica_commands = Vec::new();
-        for replica in 0..REPLICA_COUNT {
+        for replica in 0..replica_count {
             let path = directory.get_path().join(format!("replica-{replica}.toml"));
             create_config(Node::Replica(replica)).save(&path)?;
             replica_commands.push(commands.create_replica_command(&path, replica));

@@ -52,6 +52,7 @@ impl<D: Driver> Run<D> {
             processes: Arc::clone(&cluster.processes),
             monitor: Arc::clone(monitor),
             data_directories: cluster.list_data_directories(),
+            operator_config: self.config.to_operator_config(),
             origin: load.origin,
             is_over,
             unfinished_count: Arc::clone(&unfinished_count),

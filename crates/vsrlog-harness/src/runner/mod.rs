@@ -172,7 +172,7 @@ impl<D: Driver> Run<D> {
     /// Fills in as much of `report` as it can before an error.
     async fn run_steps(&self, report: &mut Report) -> anyhow::Result<()> {
         let replica_count = self.config.replicas.len();
-        self.progress.print_line(&format!("waiting until {replica_count} replicas serve"));
+        self.progress.print_line("waiting until all replicas serve");
         let direct_client = create_connector(&self.config)?.connect().await?;
         let (monitor, _polling_tasks) = Monitor::start_polling(&direct_client, replica_count);
         let is_ready = || monitor.get_all_latest().filter(|all| all.iter().all(is_serving));
@@ -211,6 +211,8 @@ impl<D: Driver> Run<D> {
         // A catch-up needs a sample after the first one of a boot.
         monitor.refresh_statuses().await;
         let samples = monitor.take_samples();
+        let count_voters = |all: Vec<vsrlog::ReplicaStatus>| all[0].membership.get_voter_count() as u64;
+        report.figures.final_voters = monitor.get_all_latest().map(count_voters);
         if let Some(cluster) = &self.local {
             report.figures.rss_gib = Some(cluster.processes.get_peak_rss_bytes() as f64 / GIB);
             report.figures.disk_gib = Some(cluster.update_peak_disk_bytes() as f64 / GIB);

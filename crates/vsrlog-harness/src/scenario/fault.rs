@@ -26,6 +26,10 @@ pub enum FaultKind {
     SlowDisk,
     /// Multiplies the offered load.
     Load,
+    /// Restarts each replica in turn with the next state machine version.
+    Upgrade,
+    /// Replaces each replica in turn by a new one.
+    Replace,
 }
 
 /// A set of nodes, resolved when the fault starts.
@@ -103,6 +107,11 @@ pub struct Fault {
 }
 
 impl FaultKind {
+    /// Returns whether the fault takes all replicas in turn. It then ends by itself.
+    pub(super) fn is_rolling(self) -> bool {
+        matches!(self, Self::Upgrade | Self::Replace)
+    }
+
     /// Returns the required and the optional keys, apart from those that every kind has.
     fn get_keys(self) -> (&'static [&'static str], &'static [&'static str]) {
         match self {
@@ -114,6 +123,7 @@ impl FaultKind {
             Self::Corrupt => (&["target", "probability"], &[]),
             Self::SlowDisk => (&["target", "delay_ms"], &[]),
             Self::Load => (&["factor"], &[]),
+            Self::Upgrade | Self::Replace => (&[], &[]),
         }
     }
 
@@ -122,6 +132,7 @@ impl FaultKind {
             Self::KillWithBacklog => target == Target::Primary,
             Self::Kill | Self::Pause | Self::SlowDisk => target != Target::Clients,
             Self::Drop | Self::Flap | Self::Corrupt | Self::Load => true,
+            Self::Upgrade | Self::Replace => false,
         }
     }
 }
@@ -147,7 +158,7 @@ impl Fault {
 
     /// Returns whether the fault's own keys, and not only the end of the load, can end it.
     pub fn has_end(&self) -> bool {
-        self.for_s.is_some() || self.until_lag_ops.is_some()
+        self.for_s.is_some() || self.until_lag_ops.is_some() || self.kind.is_rolling()
     }
 
     pub(super) fn validate(&self, table: &str, duration_s: f64) -> Result<(), ScenarioError> {
@@ -204,6 +215,9 @@ impl Fault {
             if is_present && !required.contains(&name) && !optional.contains(&name) {
                 return reject_key(&key(name), format!("does not apply to {}", self.kind));
             }
+        }
+        if self.kind.is_rolling() && (self.for_s.is_some() || self.count.is_some()) {
+            return reject_key(&key("for_s"), format!("and `count` do not apply to {}", self.kind));
         }
         if self.every_s.is_some() != self.count.is_some() {
             return reject_key(&key("every_s"), "and `count` must be given together");

@@ -25,14 +25,15 @@ impl Client {
     }
 
     /// Adds a standby, which copies the state once it is started with an empty data directory.
+    /// Without an `address`, every replica and client must have one in its configuration.
     pub async fn add_standby(
         &self,
         id: ReplicaId,
-        address: &str,
+        address: Option<&str>,
         zone: u8,
     ) -> Result<Membership, ClientError> {
-        crate::config::check_address(address)?;
-        let member = Member { id, zone, role: MemberRole::Standby, address: Some(address.into()) };
+        address.map_or(Ok(()), crate::config::check_address)?;
+        let member = Member { id, zone, role: MemberRole::Standby, address: address.map(str::to_owned) };
         self.change_members(false, |members| {
             match members.iter_mut().find(|other| other.id == id) {
                 // The primary refuses this unless it is a repetition.

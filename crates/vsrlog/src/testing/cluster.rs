@@ -102,7 +102,7 @@ impl<S: StateMachine + Send + 'static> TestCluster<S> {
         let (location, membership) =
             (ReplicaLocation::new(address, zone), operator.get_membership().await?);
         let id = self.config.add_replica(location, &membership, self.directory.path())?;
-        operator.add_standby(id, &address.to_string(), zone).await?;
+        operator.add_standby(id, Some(&address.to_string()), zone).await?;
         self.start_replica(id).map(|()| id)
     }
 
