@@ -17,6 +17,7 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
     let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
     assert!(unreached_events.is_empty(), "no seed reached {unreached_events:?}");
     for mark in [
+        "liveness: RanUnderLoss",
         "poll: StaleRead",
         "poll: Entries",
         "poll: Trimmed",
