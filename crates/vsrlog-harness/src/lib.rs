@@ -19,4 +19,4 @@ pub mod runner;
 pub mod scenario;
 pub mod verifier;
 
-pub use faults::DelayedDisk;
+pub use faults::{DelayedDisk, NEXT_VERSION_ARGUMENT};

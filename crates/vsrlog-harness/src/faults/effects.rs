@@ -101,7 +101,8 @@ impl EffectTable {
             self.processes.kill_replica(replica);
             state.conditions[replica] = conditions[replica];
         }
-        let rules = build_rules(&self.network, self.processes.get_replica_count(), impairments.into_iter());
+        let rules =
+            build_rules(&self.network, self.processes.get_replica_count(), impairments.into_iter());
         if rules != state.rules {
             state.get_emulator()?.set_rules(&rules)?;
             state.rules = rules;

@@ -29,7 +29,8 @@ impl Occurrence<'_> {
             operator.wait_until_caught_up(ReplicaId(replica as u8), |_| {}).await?;
             self.announce_step(&format!("has restarted replica {replica}"));
         }
-        let is_upgraded = |status: &ReplicaStatus| status.membership.get_version() > INITIAL_VERSION;
+        let is_upgraded =
+            |status: &ReplicaStatus| status.membership.get_version() > INITIAL_VERSION;
         let find_upgraded =
             || self.injector.monitor.get_all_latest().filter(|all| all.iter().all(is_upgraded));
         self.injector.monitor.wait_until("the activation of the version", find_upgraded).await?;

@@ -54,7 +54,9 @@ pub(super) fn build_rules<'a>(
 ) -> Rules {
     let mut rules = Rules::default();
     rules.mtu = network.mtu.into();
-    for (sender, receiver) in list_nodes(replica_count).flat_map(|a| list_nodes(replica_count).map(move |b| (a, b))) {
+    for (sender, receiver) in
+        list_nodes(replica_count).flat_map(|a| list_nodes(replica_count).map(move |b| (a, b)))
+    {
         let link = rules.get_link_mut(sender, receiver);
         let zones = (get_zone(sender), get_zone(receiver));
         if zones.0 != zones.1 {

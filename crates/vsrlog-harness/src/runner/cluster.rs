@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
-use vsrlog::{Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster};
+use vsrlog::{
+    Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster,
+};
 
 use crate::emulator::{Emulator, EmulatorConfig, Node};
 use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};

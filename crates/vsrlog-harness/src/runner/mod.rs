@@ -211,7 +211,8 @@ impl<D: Driver> Run<D> {
         // A catch-up needs a sample after the first one of a boot.
         monitor.refresh_statuses().await;
         let samples = monitor.take_samples();
-        let count_voters = |all: Vec<vsrlog::ReplicaStatus>| all[0].membership.get_voter_count() as u64;
+        let count_voters =
+            |all: Vec<vsrlog::ReplicaStatus>| all[0].membership.get_voter_count() as u64;
         report.figures.final_voters = monitor.get_all_latest().map(count_voters);
         if let Some(cluster) = &self.local {
             report.figures.rss_gib = Some(cluster.processes.get_peak_rss_bytes() as f64 / GIB);

@@ -33,7 +33,8 @@ impl Client {
         zone: u8,
     ) -> Result<Membership, ClientError> {
         address.map_or(Ok(()), crate::config::check_address)?;
-        let member = Member { id, zone, role: MemberRole::Standby, address: address.map(str::to_owned) };
+        let member =
+            Member { id, zone, role: MemberRole::Standby, address: address.map(str::to_owned) };
         self.change_members(false, |members| {
             match members.iter_mut().find(|other| other.id == id) {
                 // The primary refuses this unless it is a repetition.
