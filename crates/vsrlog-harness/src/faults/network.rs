@@ -98,6 +98,7 @@ pub(super) fn build_rules<'a>(
 mod tests {
     use super::*;
     use crate::emulator::Node::{Clients, Replica};
+    use crate::faults::list_all_nodes;
 
     #[test]
     fn delay_is_half_the_round_trip_between_zones_and_zero_inside() {
