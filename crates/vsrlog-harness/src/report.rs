@@ -27,6 +27,8 @@ pub struct Figures {
     pub median_commit_gap_ms: Option<f64>,
     /// Views started during the measured time.
     pub view_changes: u64,
+    /// The number of voters after the load.
+    pub final_voters: Option<u64>,
     /// The longest time from undoing a fault until its replicas had caught up.
     pub catch_up_s: Option<f64>,
     /// The smallest backlog of a connected backup at a `kill_with_backlog`.
@@ -306,7 +308,7 @@ mod tests {
         let keys = "verified transfers_per_s throughput_ratio p50_ms p99_ms p999_ms max_ms \
             commit_gap_ms median_commit_gap_ms view_changes catch_up_s uncommitted_ops_at_kill \
             lag_ops_at_restart dropped_ops checkpoints checkpoints_during_transfer \
-            checkpoint_transfers rss_gib disk_gib";
+            checkpoint_transfers final_voters rss_gib disk_gib";
         for key in keys.split_whitespace() {
             assert!(json.get(key).is_some(), "{key}");
         }

@@ -2,7 +2,11 @@
 
 mod backup;
 mod certificates;
+mod damage;
+mod damage_relay;
+mod documentation;
 mod fixture;
+mod flooding;
 mod log_fixture;
 mod member;
 mod monitoring;
