@@ -286,3 +286,15 @@ late confirmations of its previous boot. Their high round numbers then counted f
 Fix: the confirmations are dropped with the reads when a view ends.
 
 Test: `read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index`.
+
+## 21. The log of a standby counted as a vote for the start of its epoch
+
+Seed 11,750; no progress, and a rising view number.
+
+Only a standby held an entry of the new epoch. A candidate counts the votes within reach from heartbeats, and took
+that head as proof that the previous voters were no longer needed. The standby casts no vote, so each view that the
+candidate proposed timed out. The cluster had to wait in any case, and the progress checker made the same mistake.
+
+Fix: both count only the voters and the previous voters.
+
+Test: `log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start`.

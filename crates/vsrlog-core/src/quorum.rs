@@ -301,7 +301,9 @@ impl Membership {
         votes: impl Iterator<Item = VoteSummary> + Clone,
         rollback_tolerance: usize,
     ) -> (usize, usize) {
-        let votes = votes.filter(|vote| vote.standing != Standing::Empty);
+        let electorate = self.get_electorate();
+        let votes = votes
+            .filter(move |it| it.standing != Standing::Empty && electorate.contains(it.replica));
         let count_among = |voters: ReplicaSet, replication_quorum| {
             let votes = votes.clone().filter(|vote| voters.contains(vote.replica));
             let unverified = votes.clone().filter(|vote| vote.standing == Standing::Unverified);

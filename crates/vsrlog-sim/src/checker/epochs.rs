@@ -100,14 +100,22 @@ impl EpochChecker {
         self.epochs.iter().map(|&(_, quorums)| quorums)
     }
 
+    /// Returns whether `replica` is a voter of `epoch` or of the one before.
+    pub(super) fn is_in_electorate(&self, epoch: Epoch, replica: ReplicaId) -> bool {
+        (epoch.0.saturating_sub(1)..=epoch.0)
+            .any(|epoch| self.get_quorums(Epoch(epoch)).voters.contains(replica))
+    }
+
     /// Returns the epochs whose voters must be among `votes` to start a view in `epoch`.
     pub(crate) fn iter_required_quorums(
         &self,
         epoch: Epoch,
         votes: &[CastVote],
     ) -> impl Iterator<Item = Quorums> {
-        let has_started =
-            votes.iter().any(|vote| vote.standing != Standing::Empty && vote.head_epoch == epoch);
+        let can_vote = |vote: &&CastVote| {
+            vote.standing != Standing::Empty && self.is_in_electorate(epoch, vote.replica)
+        };
+        let has_started = votes.iter().filter(can_vote).any(|vote| vote.head_epoch == epoch);
         let first_epoch = epoch.0.saturating_sub((!has_started).into());
         (first_epoch..=epoch.0).map(|epoch| self.get_quorums(Epoch(epoch)))
     }

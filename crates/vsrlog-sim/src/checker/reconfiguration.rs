@@ -89,9 +89,7 @@ impl ReconfigurationChecker {
                 record.synced_epoch >= epoch,
                 "{name} votes in epoch {epoch} before syncing it"
             );
-            let may_vote = [epoch.0.saturating_sub(1), epoch.0]
-                .iter()
-                .any(|&epoch| epochs.get_quorums(Epoch(epoch)).voters.contains(sender));
+            let may_vote = epochs.is_in_electorate(epoch, sender);
             assert!(
                 may_vote,
                 "{name} votes in epoch {epoch} without being a current or past voter"

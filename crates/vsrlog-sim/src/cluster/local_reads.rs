@@ -60,8 +60,9 @@ impl Cluster {
             }
             Payload::LogTrimmed(trimmed) => {
                 let trimmed_op = self.get_status(replica).trimmed_op;
+                // A reset of the log may follow in the same step.
                 assert!(
-                    trimmed.read_id <= trimmed_op.0 && trimmed.first_op == trimmed_op + 1,
+                    trimmed.read_id < trimmed.first_op.0 && trimmed.first_op <= trimmed_op + 1,
                     "{name} has trimmed up to op {trimmed_op}, but reports {trimmed:?}"
                 );
                 self.coverage.record_mark("poll: Trimmed");

@@ -299,3 +299,24 @@ fn any_five_replicas_resume_after_a_power_loss_during_a_demotion() {
         assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1);
     }
 }
+
+/// Only the primary A and the standby E hold the first entry of the epoch, and E does not vote.
+#[test]
+fn log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start() {
+    let (mut cluster, client) = start_with_standbys();
+    let entries = cluster.drop_packets(match_packets!(Payload::Prepare(..), |p| {
+        p.message.epoch == Epoch(2) && p.destination != E
+    }));
+    cluster.commit_membership(&[A, B, F], &[C, D, E]);
+    cluster.wait_until(|cluster| cluster.get_status(E).head.epoch == Epoch(2));
+    cluster.partition_replicas(&[&[B, D, E, F]]);
+    cluster.run_for_timeouts(4);
+    let view = cluster.get_status(B).view;
+
+    cluster.run_for_timeouts(100);
+
+    assert_eq!(cluster.get_status(B).view, view);
+    cluster.remove_rule(entries);
+    cluster.heal_links();
+    cluster.commit_request(client);
+}
