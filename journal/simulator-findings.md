@@ -298,3 +298,20 @@ candidate proposed timed out. The cluster had to wait in any case, and the progr
 Fix: both count only the voters and the previous voters.
 
 Test: `log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start`.
+
+## 22. Standbys that were down hid a divergence
+
+Seed 52,906. Two voters gave different replies and served clients. Their two standbys were down, and results were
+compared only once a majority of all members had reported them.
+
+Fix: reports from a view-change quorum of the voters suffice to report a divergence. Stopping a replica still takes a
+majority of the members.
+
+Test: `voters_report_a_divergence_although_most_members_are_down`.
+
+## 23. The bound on views under loss ignored handovers
+
+Seeds 35,105 and 60,728. This was an error in a new check, which allowed two views in 20 timeouts of 30% loss. With
+`handover_interval_ms` as short as one timeout, primaries still yielded for their distance and for earlier faults, and
+one of those view changes timed out. Each offered handover now allows two more views. The planted bug
+`heartbeats-stay-rare-under-loss` shows that the check can still fail.

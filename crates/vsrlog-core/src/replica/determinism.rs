@@ -92,10 +92,13 @@ impl<T: Copy + Eq> Comparison<T> {
                 && iter_reports().filter(|other| other == report).count() >= majority
         };
         let report_count = iter_reports().count();
+        // The voters may answer clients although most members, being standbys, are down.
+        let reporters = membership.iter_replicas().filter(|id| reports[id.to_index()].is_some());
+        let has_quorum = membership.count_voters(reporters) >= membership.get_view_change_quorum();
         match iter_reports().find(has_majority) {
             Some(report) if report.value == own_value => Some(Verdict::Agreed),
             Some(_) => Some(Verdict::Outvoted),
-            None if report_count < majority => None,
+            None if report_count < majority && !has_quorum => None,
             None if iter_reports().any(|report| report.value != own_value) => Some(Verdict::Split),
             None => (report_count == member_count).then_some(Verdict::Agreed),
         }

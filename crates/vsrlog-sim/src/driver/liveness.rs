@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::WaitReason;
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_core::{TraceEvent, WaitReason};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
@@ -31,8 +31,9 @@ const WAIT_TIMEOUT_COUNT: u32 = 8;
 const DEFAULT_HEARTBEAT_COUNT: u64 = 12;
 const LOSS_PROBABILITY: f64 = 0.3;
 const LOSS_TIMEOUT_COUNT: u32 = 20;
-/// The primary may still yield for the earlier faults, and then for its distance.
-const MAX_VIEW_COUNT_UNDER_LOSS: usize = 2;
+/// This many views may start meanwhile, and as many again for each handover, whose view change may
+/// time out. The primary may still yield because of the earlier faults, or for its distance.
+const MAX_VIEW_COUNT_UNDER_LOSS: u64 = 2;
 
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
 /// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
@@ -265,8 +266,9 @@ impl Driver {
         }
         self.record_mark("liveness: RanUnderLoss");
         let (start, timeout) = (self.cluster.get_time(), self.cluster.get_suspicion_timeout());
-        let (deadline, view_count) =
-            (start + timeout * PROGRESS_TIMEOUT_COUNT, self.cluster.count_started_views());
+        let deadline = start + timeout * PROGRESS_TIMEOUT_COUNT;
+        let (view_count, yield_count) =
+            (self.cluster.count_started_views(), count_yields(&self.cluster));
         let options = self.cluster.get_network_options_mut();
         let old_probability = std::mem::replace(&mut options.loss_probability, LOSS_PROBABILITY);
         let mut result = Ok(());
@@ -275,9 +277,10 @@ impl Driver {
                 .and_then(|_| self.run_one_timeout(group, deadline, "the end of the loss"));
         }
         self.cluster.get_network_options_mut().loss_probability = old_probability;
-        let new_view_count = self.cluster.count_started_views() - view_count;
+        let new_view_count = (self.cluster.count_started_views() - view_count) as u64;
+        let max_count = MAX_VIEW_COUNT_UNDER_LOSS * (1 + count_yields(&self.cluster) - yield_count);
         assert!(
-            result.is_err() || new_view_count <= MAX_VIEW_COUNT_UNDER_LOSS,
+            result.is_err() || new_view_count <= max_count,
             "{new_view_count} views started during the loss of messages\n{}",
             self.cluster
         );
@@ -398,6 +401,12 @@ impl Driver {
         );
         if is_stale(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
     }
+}
+
+fn count_yields(cluster: &Cluster) -> u64 {
+    use TraceEvent::{YieldedForDistance, YieldedForFlapping, YieldedForImpairment};
+    let events = [YieldedForDistance, YieldedForFlapping, YieldedForImpairment];
+    events.into_iter().map(|event| cluster.get_coverage().count_event(event)).sum()
 }
 
 #[cfg(test)]

@@ -7,7 +7,9 @@ use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, deco
 use vsrlog_core::quorum::{InvalidMembership, MemberRole};
 use vsrlog_core::types::{Epoch, ReplicaId};
 use vsrlog_core::{FatalError, ProtocolConfig, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F};
+use vsrlog_sim::{
+    A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F, Nondeterminism,
+};
 
 use crate::script::*;
 
@@ -319,4 +321,16 @@ fn log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start() {
     cluster.remove_rule(entries);
     cluster.heal_links();
     cluster.commit_request(client);
+}
+
+#[test]
+fn voters_report_a_divergence_although_most_members_are_down() {
+    let (mut cluster, client) = start_with_standbys();
+    [C, D, E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+
+    cluster.commit_request(client);
+
+    cluster
+        .wait_until(|cluster| [A, B].iter().all(|&id| cluster.get_status(id).divergence.is_some()));
 }
