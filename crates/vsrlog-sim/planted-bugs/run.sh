@@ -15,10 +15,7 @@ max_seeds=${MAX_SEEDS:-50000}
 
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R "$checkout/Cargo.toml" "$checkout/Cargo.lock" "$checkout/crates" "$copy"
-# Cargo reads every member of the workspace.
-mkdir "$copy/python"
-cp -R "$checkout/python/Cargo.toml" "$checkout/python/src" "$copy/python"
+cp -R "$checkout"/{Cargo.toml,Cargo.lock,crates,fuzz,python} "$copy"
 cd "$copy"
 # Inside another repository, git would skip the paths of a patch without an error.
 export GIT_CEILING_DIRECTORIES=${copy%/*}
