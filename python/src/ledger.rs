@@ -1,16 +1,15 @@
 //! The calls of the ledger. A batch is either `bytes` in the records' layout or a list of objects.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use fernhollow::{
     Account, AccountResult, BatchReply, LedgerClient, Summary, SummaryReply, Transfer,
     TransferResult,
 };
-use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
-use vsrlog::ReplicaId;
+use vsrlog::{OpNumber, ReplicaId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::operation::{Operation, start_operation};
@@ -20,7 +19,7 @@ use crate::session::Session;
 type ReplyRow = (u64, u64, u32, Py<PyBytes>);
 
 fn convert_reply<T>(reply: &BatchReply<T>, py: Python<'_>, data: &[u8]) -> ReplyRow {
-    (reply.op.0, reply.time.timestamp_ns, 0, PyBytes::new(py, data).unbind())
+    (reply.op.0, reply.time.timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
 }
 
 fn extract_batch<T: FromBytes>(
@@ -46,7 +45,7 @@ fn extract_batch<T: FromBytes>(
     batch.cast::<PyList>()?.iter().enumerate().map(extract_indexed).collect()
 }
 
-fn get_reader(session: &Session, replica: Option<u8>) -> PyResult<LedgerClient> {
+pub(crate) fn get_reader(session: &Session, replica: Option<u8>) -> PyResult<LedgerClient> {
     Ok(session.get_clients()?.ledger.with_read_replica(replica.map(ReplicaId)))
 }
 
@@ -86,9 +85,17 @@ pub(crate) fn lookup_accounts(
     session: &Session,
     ids: &Bound<'_, PyAny>,
     replica: Option<u8>,
+    at_op: Option<u64>,
 ) -> PyResult<Operation> {
     let ids: Vec<u128> = extract_batch(ids, |id| id.extract())?;
-    Ok(Operation::new(get_reader(session, replica)?.lookup_accounts(&ids), |reply, py| {
+    let reader = get_reader(session, replica)?;
+    let future = async move {
+        match at_op {
+            Some(op) => reader.lookup_accounts_at(OpNumber(op), &ids).await,
+            None => reader.lookup_accounts(&ids).await,
+        }
+    };
+    Ok(Operation::new(future, |reply, py| {
         let states: Vec<_> = reply.results.iter().map(|state| state.unwrap_or_default()).collect();
         convert_reply(&reply, py, states.as_bytes())
     }))
@@ -116,21 +123,6 @@ pub(crate) fn get_summary(session: &Session, replica: Option<u8>) -> PyResult<Op
         let counts = (account_count, transfer_count, ok_transfer_count);
         (op.0, total_debits, total_credits, counts.0, counts.1, counts.2, balance_digest)
     }))
-}
-
-/// Returns `count` UUIDv7 as little-endian integers. It keeps no state that a fork could copy.
-#[pyfunction]
-pub(crate) fn generate_transfer_ids(py: Python<'_>, count: u32) -> PyResult<Bound<'_, PyBytes>> {
-    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    PyBytes::new_with(py, count as usize * size_of::<u128>(), |bytes| {
-        getrandom::fill(bytes).map_err(|error| PyOSError::new_err(error.to_string()))?;
-        for id in bytes.as_chunks_mut::<16>().0 {
-            let random_bytes = id.first_chunk().expect("an id has more than 10 bytes");
-            let builder = uuid::Builder::from_unix_timestamp_millis(time_ms as u64, random_bytes);
-            *id = builder.into_uuid().as_u128().to_le_bytes();
-        }
-        Ok(())
-    })
 }
 
 /// Returns the names of the account results and of the transfer results, by code.
