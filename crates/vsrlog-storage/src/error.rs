@@ -29,6 +29,8 @@ pub enum StorageError {
     WrongCluster { stored: ClusterId, expected: ClusterId },
     #[error("the data directory belongs to replica {stored}, not to replica {expected}")]
     WrongReplica { stored: ReplicaId, expected: ReplicaId },
+    #[error("the replica is a member in zone {stored}, but zone {expected} is configured")]
+    WrongZone { stored: u8, expected: u8 },
     #[error(transparent)]
     StateMachineTooOld(UnsupportedVersion),
     #[error("the data directory has format version {stored}; this binary supports {supported}")]

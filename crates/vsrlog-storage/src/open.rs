@@ -90,6 +90,12 @@ impl Storage {
         let stored = superblock.as_ref().map_or(identity, |it| &it.identity).clone();
         identity.check_owner(stored.cluster, stored.replica)?;
         let membership = stored.membership.clone();
+        if superblock.as_ref().is_some_and(|it| !it.state.is_empty)
+            && let Some((stored, expected)) = membership.find_zone(stored.replica).zip(options.zone)
+            && stored != expected
+        {
+            return Err(StorageError::WrongZone { stored, expected });
+        }
         let (active, supported) = (membership.get_version(), options.max_state_machine_version);
         if active > supported {
             return Err(StorageError::StateMachineTooOld(UnsupportedVersion { active, supported }));

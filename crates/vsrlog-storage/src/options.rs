@@ -57,6 +57,8 @@ pub struct StorageOptions {
     pub max_history_run_count: usize,
     /// A directory whose membership has a higher state machine version is refused. Default: none is.
     pub max_state_machine_version: u32,
+    /// A directory of a member in another zone is refused. Default: none is.
+    pub zone: Option<u8>,
     /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
     /// The default, `None`, draws a random one; a simulation sets it to be deterministic.
     pub salt: Option<u64>,
@@ -71,6 +73,7 @@ impl Default for StorageOptions {
             log_retention: 512 << 20,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,
+            zone: None,
             salt: None,
         }
     }

@@ -134,6 +134,7 @@ impl Replica {
         let state_machine_version = state_machine.get_version();
         let storage_options = StorageOptions {
             max_state_machine_version: state_machine_version,
+            zone: Some(replica_config.zone),
             ..config.storage.to_options()
         };
         let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =

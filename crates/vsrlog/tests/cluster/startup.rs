@@ -74,7 +74,7 @@ async fn mismatched_configuration_changes_nothing_on_disk() {
     };
     let other = cluster.get_config().replicas[1].clone();
     check_error(&|config| config.cluster_id = 1.into(), "belongs to cluster");
-    check_error(&|config| config.replicas[0].zone = 1, "zones [1, 1, 2]");
+    check_error(&|config| config.replicas[0].zone = 1, "zone 0, but zone 1");
     check_error(&|config| config.replicas[0].address = "x".into(), "replicas[0].address");
     check_error(&|config| config.replicas[0].key.push("missing"), "missing");
     check_error(
