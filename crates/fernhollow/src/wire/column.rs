@@ -64,6 +64,23 @@ impl<'a> PackedColumn<'a> {
         })
     }
 
+    /// Passes each of `items` and the value with its index to `set_value`. This is faster than
+    /// [`PackedColumn::get_value`], because all but the last few values need no bounds check.
+    #[inline(always)]
+    pub(super) fn unpack_values<T>(self, items: &mut [T], set_value: impl Fn(&mut T, u64)) {
+        if self.width == 0 {
+            return items.iter_mut().for_each(|item| set_value(item, self.shared_bits));
+        }
+        let (mut bytes, mut index) = (self.low_bytes, 0);
+        while let (Some(item), Some(&word)) = (items.get_mut(index), bytes.first_chunk()) {
+            set_value(item, self.shared_bits | u64::from_le_bytes(word) & self.low_mask);
+            (bytes, index) = (&bytes[self.width.min(8)..], index + 1);
+        }
+        for (index, item) in items.iter_mut().enumerate().skip(index) {
+            set_value(item, self.get_value(index));
+        }
+    }
+
     /// Returns the value at `index`, which is below the column's `value_count`.
     #[inline(always)]
     pub(super) fn get_value(&self, index: usize) -> u64 {
@@ -97,20 +114,12 @@ impl<'a> Bitmap<'a> {
         (unused_bits == 0).then_some(Self(bytes))
     }
 
-    pub(super) fn count_set_bits(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones()).sum::<u32>() as usize
-    }
-
-    /// Yields the indexes of the set bits, in ascending order.
-    pub(super) fn iter_set_bits(&self) -> impl Iterator<Item = usize> + use<'a> {
-        self.0.chunks(8).enumerate().flat_map(|(word_index, bytes)| {
-            let mut word = read_integer(bytes);
-            (0..word.count_ones()).map(move |_| {
-                let index = 64 * word_index + word.trailing_zeros() as usize;
-                word &= word - 1;
-                index
-            })
-        })
+    /// Returns how many of the first `bit_count` bits are set.
+    pub(super) fn count_set_bits(&self, bit_count: usize) -> usize {
+        let (whole_bytes, later_bytes) = self.0.split_at(bit_count / 8);
+        let last_bits = later_bytes.first().map_or(0, |byte| byte & !(u8::MAX << (bit_count % 8)));
+        (whole_bytes.iter().map(|byte| byte.count_ones()).sum::<u32>() + last_bits.count_ones())
+            as usize
     }
 
     #[inline(always)]

@@ -150,6 +150,17 @@ impl Coalescer {
         self.submit_parts(header, item_count, &[items])
     }
 
+    /// Submits `request` unchanged as a request of its own, after all earlier calls.
+    pub fn submit_alone(&self, request: impl Into<Bytes>) -> Call {
+        let shared = &*self.owner.0;
+        let mut state = lock_mutex(&shared.state);
+        let waker = if state.open_batch.is_some() { state.task_waker.take() } else { None };
+        shared.send_open_batch(&mut state);
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+        shared.client.with_timeout(self.timeout).submit(request)
+    }
+
     /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
     pub fn submit_parts(&self, header: &[u8], item_count: usize, parts: &[&[u8]]) -> CoalescedCall {
         let shared = &*self.owner.0;

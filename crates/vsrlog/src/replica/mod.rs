@@ -134,6 +134,7 @@ impl Replica {
         let state_machine_version = state_machine.get_version();
         let storage_options = StorageOptions {
             max_state_machine_version: state_machine_version,
+            zone: Some(replica_config.zone),
             ..config.storage.to_options()
         };
         let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
@@ -318,6 +319,11 @@ impl Replica {
     pub async fn shutdown_async(&self) -> Result<(), ReplicaError> {
         self.lifecycle.request_shutdown();
         self.wait_async().await
+    }
+
+    /// Returns the error with which the replica is stopping or has stopped, if there is one.
+    pub(crate) fn check_health(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.get_result()
     }
 
     /// Stops without a handover, so that the peers have to detect the failure.
