@@ -24,8 +24,9 @@ use crate::config::ProtocolConfig;
 use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use crate::load::LoadMeter;
 use crate::message::{Payload, ReadReply, RejectionReason, ReplyMark};
+use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::session::{Registration, SessionTable, ViewParameters};
-use crate::state_machine::{ApplyContext, StateMachine};
+use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
 use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
@@ -36,6 +37,11 @@ const MARK_INTERVAL_NS: u64 = 100_000_000;
 struct ExecutorState {
     applied: LogHead,
     view_start_op: OpNumber,
+    /// That of the last `Reconfigure` entry.
+    membership: Option<Membership>,
+    /// The highest activated version, or zero. A cluster that was restored from a backup has a lower
+    /// one in its first memberships.
+    version: u32,
     sessions: SessionTable,
     /// Chains every reply so far.
     reply_checksum: u64,
@@ -209,7 +215,7 @@ impl<S: StateMachine> Executor<S> {
                 emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
             }
             ExecutorCommand::Restore(ref descriptor) => {
-                self.restore_state(descriptor)?;
+                self.restore_state(descriptor, emit)?;
                 emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
                 emit(self.state.report_applied());
             }
@@ -250,6 +256,16 @@ impl<S: StateMachine> Executor<S> {
                 self.routes.remove_route(header.session);
             }
             EntryKind::Checkpoint => {}
+            EntryKind::Reconfigure => {
+                let membership =
+                    Membership::decode(entry.get_body()).expect("the primary wrote a membership");
+                let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
+                if epoch < Some(membership.get_epoch()) {
+                    self.report_membership(&membership, membership.get_version(), emit)?;
+                    self.state.version = self.state.version.max(membership.get_version());
+                    self.state.membership = Some(membership);
+                }
+            }
         }
         self.state.applied = header.to_head();
         self.load.record_head(&self.state.applied);
@@ -265,7 +281,8 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
-        let context = ApplyContext::new(header.op, header.timestamp);
+        let version = self.state.version.max(INITIAL_VERSION);
+        let context = ApplyContext { op: header.op, timestamp: header.timestamp, version };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
@@ -275,6 +292,23 @@ impl<S: StateMachine> Executor<S> {
         self.send_first_reply(header, reply.as_ref(), emit);
         self.state_machine.finish_request();
         self.state.sessions.record_reply(header, reply);
+        Ok(())
+    }
+
+    /// Fails, so that nothing more is applied, if the state machine is older than `active`.
+    fn report_membership(
+        &self,
+        membership: &Membership,
+        active: u32,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
+        emit(ExecutorOutput::Event(ExecutorEvent::MembershipApplied(membership.clone())));
+        let supported = self.state_machine.get_version();
+        if active > supported {
+            return Err(CheckpointError::Fatal(
+                UnsupportedVersion { active, supported }.to_string(),
+            ));
+        }
         Ok(())
     }
 
@@ -296,11 +330,18 @@ impl<S: StateMachine> Executor<S> {
         }
     }
 
-    fn restore_state(&mut self, descriptor: &CheckpointDescriptor) -> Result<(), CheckpointError> {
+    fn restore_state(
+        &mut self,
+        descriptor: &CheckpointDescriptor,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), CheckpointError> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
+        if let Some(membership) = &state.membership {
+            self.report_membership(membership, state.version, emit)?;
+        }
         self.state_machine.restore(&self.checkpoint)?;
         self.routes.advance_view(state.applied.view);
         self.routes.retain_awaited(&state.sessions);

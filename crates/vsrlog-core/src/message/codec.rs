@@ -226,6 +226,7 @@ define_commands! {
         ReadIndex = 15,
         RequestChunk = 16,
         ChunkUnavailable = 18,
+        RequestMembership = 40,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
@@ -238,6 +239,8 @@ define_commands! {
     }
     with_body {
         Chunk = 17,
+        Membership = 41,
+        MembershipNotice = 140,
         Relay = 19,
         RequestPart = 24,
         ForwardedPrepare = 25,

@@ -61,6 +61,8 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    RequestMembership(NoFields),
+    Membership(NoFields, Body),
     Relay(Relay, Body),
     // From a client.
     Register(Register),
@@ -80,6 +82,7 @@ pub enum Payload {
     LogTrimmed(LogTrimmed),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
+    MembershipNotice(NoFields, Body),
     StatusReply(StatusQuery, Body),
     OperatorResponse(StatusQuery, Body),
 }
@@ -127,6 +130,8 @@ impl Payload {
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
             | Self::ChunkUnavailable(_)
+            | Self::RequestMembership(_)
+            | Self::Membership(..)
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)
@@ -148,6 +153,7 @@ impl Payload {
             | Self::Rejection(_)
             | Self::OperatorResponse(..)
             | Self::ViewNotice(_)
+            | Self::MembershipNotice(..)
             | Self::StatusReply(..) => Lane::ToClient,
         }
     }

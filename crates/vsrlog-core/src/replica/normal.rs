@@ -151,10 +151,10 @@ impl Replica {
 
     /// Returns the op up to which this replica counts as a copy of its view's log.
     ///
-    /// Only a verified replica counts, only for what it has synced, and only in its current view:
+    /// Only a verified voter counts, only for what it has synced, and only in its current view:
     /// entering a view is a promise to acknowledge nothing more in earlier ones.
     pub(super) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.standing != Standing::Verified {
+        if self.standing != Standing::Verified || !self.is_voter() {
             return OpNumber(0);
         }
         self.log.get_durable_op().min(self.get_matched_op())
@@ -169,7 +169,8 @@ impl Replica {
     pub(super) fn advance_normal_operation(&mut self) {
         let Some((&StartView { view_start_op, .. }, _)) = self.find_view_start() else { return };
         self.send_acknowledgement();
-        let replicated_op = self.membership.find_replicated_value(self.acknowledgements.ops);
+        let ops = (0..).map(ReplicaId).zip(self.acknowledgements.ops);
+        let replicated_op = self.membership.find_replicated_value(ops);
         // R copies of an entry from an earlier view do not commit it: a log that ends in a view
         // between the two would still outrank them. It commits with `ViewStart`.
         if replicated_op >= view_start_op {
@@ -191,8 +192,8 @@ impl Replica {
             && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
         if op > previous_op || needs_resend {
             // A backup beside the primary could answer no earlier than the primary does.
-            let (linked, zones) = (self.peers.get_linked(), self.membership.get_zones());
-            let is_remote = |it: ReplicaId| zones[it.to_index()] != zones[primary.to_index()];
+            let (linked, membership) = (self.peers.get_linked(), &self.membership);
+            let is_remote = |it| membership.find_zone(it) != membership.find_zone(primary);
             let receivers: ReplicaSet = (self.iter_other_replicas())
                 .filter(|&it| it == primary || is_for_all && linked.contains(it) && is_remote(it))
                 .collect();

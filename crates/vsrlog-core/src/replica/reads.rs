@@ -118,7 +118,7 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
-        if self.standing == Standing::Verified {
+        if self.standing == Standing::Verified && self.is_voter() {
             let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
@@ -191,12 +191,13 @@ impl Replica {
     }
 
     /// Returns the highest op that may have been committed when `round` began with `head_op`. R
-    /// replicas had acknowledged it, and each of them that has confirmed since holds it.
+    /// voters had acknowledged it, and each of them that has confirmed since holds it.
     fn lower_read_index(&self, round: u64, head_op: OpNumber) -> OpNumber {
         let Phase::Primary(primary) = &self.phase else { return head_op };
         let held_ops = self.membership.iter_replicas().map(|replica| {
             let confirmation = self.reads.confirmations[replica.to_index()];
-            if confirmation.round >= round { confirmation.held_op.min(head_op) } else { head_op }
+            let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
+            (replica, held_op.min(head_op))
         });
         self.membership.find_replicated_value(held_ops).max(primary.start.view_start_op)
     }
@@ -234,8 +235,7 @@ impl Replica {
         }
         let (confirmed, round) = (*confirmed, self.reads.round_number);
         if self.get_primary() == self.id {
-            for replica in
-                self.iter_other_replicas().filter(|&replica| !confirmed.contains(replica))
+            for replica in self.membership.get_voters().iter().filter(|&it| !confirmed.contains(it))
             {
                 let question = ViewConfirmation { round, held_op: OpNumber(0) };
                 self.send_to_replica(replica, Payload::ConfirmView(question));

@@ -2,9 +2,11 @@
 
 pub(crate) mod bounds;
 mod checkpoints;
+pub(crate) mod epochs;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;
+mod reconfiguration;
 mod restart;
 #[cfg(test)]
 mod tests;

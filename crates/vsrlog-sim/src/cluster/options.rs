@@ -20,6 +20,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     /// The zone of each replica.
     pub zones: Vec<u8>,
+    /// The zones of further machines. Their replicas run with empty disks, and may be added.
+    pub spare_zones: Vec<u8>,
     /// The configuration of every replica.
     pub protocol: ProtocolConfig,
     /// The storage options of every replica. The salt is drawn from `seed`.
@@ -47,6 +49,7 @@ impl Default for ClusterOptions {
         Self {
             seed: 1,
             zones: vec![0, 0, 1, 1, 2, 2],
+            spare_zones: Vec::new(),
             // A script that withholds a reply or an acknowledgement expects one copy of it.
             protocol: ProtocolConfig { light_load_ops_per_s: 0, ..ProtocolConfig::default() },
             storage: StorageOptions { segment_size: 256 << 10, ..StorageOptions::default() },

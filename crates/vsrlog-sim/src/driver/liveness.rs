@@ -6,10 +6,13 @@
 use std::time::Duration;
 
 use vsrlog_core::message::Standing;
+use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_core::{TraceEvent, WaitReason};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
+use super::membership_faults::LAST_VERSION;
 use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
 use super::{Driver, Step};
 use crate::clock::get_true_wall_time;
@@ -23,9 +26,18 @@ use crate::state_machine::CallId;
 const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 /// How long a cluster that must wait is observed, in suspicion timeouts.
 const WAIT_TIMEOUT_COUNT: u32 = 8;
+/// A healed cluster with as many heartbeats per timeout as by default runs under this loss, for this
+/// many suspicion timeouts.
+const DEFAULT_HEARTBEAT_COUNT: u64 = 12;
+const LOSS_PROBABILITY: f64 = 0.3;
+const LOSS_TIMEOUT_COUNT: u32 = 20;
+/// This many views may start meanwhile, and as many again for each handover, whose view change may
+/// time out. The primary may still yield because of the earlier faults, or for its distance.
+const MAX_VIEW_COUNT_UNDER_LOSS: u64 = 2;
 
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
-/// divergence, or trimmed entries that were the only substitute for a damaged checkpoint.
+/// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
+/// membership changed.
 struct StaleExpectation;
 
 impl Driver {
@@ -78,6 +90,7 @@ impl Driver {
             self.cluster.remove_rule(rule);
         }
         for replica in self.cluster.iter_replicas() {
+            self.cluster.set_binary_version(replica, LAST_VERSION);
             // This also cancels a scheduled power loss.
             self.cluster.get_disk(replica).get_memory().restore_power();
         }
@@ -95,14 +108,17 @@ impl Driver {
         };
     }
 
-    /// Draws a group that is about as large as a quorum. The other replicas stay down, stay paused
-    /// or keep arbitrary one-way cuts.
+    /// Draws a group that is about a quorum of voters, and some standbys. The other replicas stay down,
+    /// stay paused or keep arbitrary one-way cuts.
     fn heal_quorum(&mut self) -> Vec<ReplicaId> {
         let membership = self.cluster.get_membership();
         let quorum = membership.get_view_change_quorum().max(membership.get_replication_quorum());
-        let count = self.get_replica_count().min(quorum + self.rng.draw_element(&[0, 0, 1]));
-        let first = ReplicaId(self.rng.u8(..self.get_replica_count() as u8));
-        let group = self.draw_group(first, count);
+        let (mut group, mut others): (Vec<_>, Vec<_>) =
+            self.cluster.iter_replicas().partition(|&replica| membership.is_voter(replica));
+        self.rng.shuffle(&mut group);
+        group.truncate(quorum + self.rng.draw_element(&[0, 0, 1]));
+        others.retain(|_| self.rng.bool());
+        group.extend(others);
         self.cluster.trace("driver", format_args!("heals {group:?}"));
         for replica in self.list_other_replicas(&group) {
             match self.rng.u8(..4) {
@@ -139,10 +155,21 @@ impl Driver {
         }
     }
 
-    /// Boots `group`, and checks that it serves `clients` and converges if it has to.
+    /// Boots the members in `group`, and checks that they serve `clients` and converge if they must.
     fn await_progress(&mut self, group: &[ReplicaId], clients: &[ClientId]) -> Expectation {
         loop {
+            let membership = self.cluster.get_membership().clone();
+            self.expected_epoch = membership.get_epoch();
+            let group: &Vec<_> =
+                &group.iter().copied().filter(|&id| membership.contains(id)).collect();
             group.iter().for_each(|&replica| self.ensure_running(replica));
+            // A client needs the address of one member.
+            for &client in clients {
+                let mut known = self.cluster.get_client(client).get_membership().iter_replicas();
+                if !known.any(|replica| group.contains(&replica)) {
+                    self.cluster.restart_client(client);
+                }
+            }
             let expectation = self.compute_expectation(group);
             self.cluster.trace("driver", format_args!("expects {expectation:?}"));
             if expectation != Expectation::Progress {
@@ -175,7 +202,7 @@ impl Driver {
     ) -> Result<(), StaleExpectation> {
         let deadline =
             self.cluster.get_time() + self.cluster.get_suspicion_timeout() * PROGRESS_TIMEOUT_COUNT;
-        let is_everything_healed = group.len() == self.get_replica_count();
+        let is_everything_healed = group.len() == self.cluster.get_membership().get_members().len();
         for &client in clients {
             self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
             // A closed session leaves its slot to the next client. The last one stays.
@@ -187,6 +214,9 @@ impl Driver {
             }
         }
         let client = clients[clients.len() - 1];
+        while self.cluster.get_client(client).get_membership().get_epoch() < self.expected_epoch {
+            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
+        }
         for &replica in group {
             self.require_answer(group, deadline, |cluster| cluster.start_read(client, replica))?;
         }
@@ -197,8 +227,64 @@ impl Driver {
         if is_everything_healed {
             self.require_scrubbed_disks(group, deadline)?;
             self.require_current_timestamp(group, deadline, client)?;
+            self.require_settled_membership(group, deadline)?;
+            self.require_stable_view(group, client)?;
         }
         Ok(())
+    }
+
+    /// Checks that demoted voters are promoted, unless the primary would refuse that, and that a
+    /// version which every member has is activated. Either change makes the expectation stale.
+    fn require_settled_membership(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), StaleExpectation> {
+        let membership = self.cluster.get_membership().clone();
+        let mut members = membership.get_members().to_vec();
+        let demoted = members.iter_mut().filter(|member| member.role == MemberRole::Demoted);
+        demoted.for_each(|member| member.role = MemberRole::Voter);
+        let is_promotion_due = Membership::from_members(membership.get_epoch(), members)
+            .is_ok_and(|it| it.get_voters() != membership.get_voters() && !it.has_zone_majority());
+        let is_activation_due = (group.iter())
+            .all(|&id| self.cluster.get_status(id).supported_version > membership.get_version());
+        self.require_condition(group, deadline, "a promotion or a new version", |cluster| {
+            let is_full = |&id| cluster.get_status(id).wait_reason == Some(WaitReason::LogSpace);
+            !is_promotion_due && !is_activation_due || group.iter().any(is_full)
+        })
+    }
+
+    /// Checks that requests commit, and that views last, while a share of all messages is lost.
+    fn require_stable_view(
+        &mut self,
+        group: &[ReplicaId],
+        client: ClientId,
+    ) -> Result<(), StaleExpectation> {
+        let config = &self.cluster.get_options().protocol;
+        if config.suspicion_timeout_ms < DEFAULT_HEARTBEAT_COUNT * config.heartbeat_interval_ms {
+            return Ok(());
+        }
+        self.record_mark("liveness: RanUnderLoss");
+        let (start, timeout) = (self.cluster.get_time(), self.cluster.get_suspicion_timeout());
+        let deadline = start + timeout * PROGRESS_TIMEOUT_COUNT;
+        let (view_count, yield_count) =
+            (self.cluster.count_started_views(), count_yields(&self.cluster));
+        let options = self.cluster.get_network_options_mut();
+        let old_probability = std::mem::replace(&mut options.loss_probability, LOSS_PROBABILITY);
+        let mut result = Ok(());
+        while result.is_ok() && self.cluster.get_time() - start < timeout * LOSS_TIMEOUT_COUNT {
+            result = (self.require_answer(group, deadline, |it| it.submit_request(client)))
+                .and_then(|_| self.run_one_timeout(group, deadline, "the end of the loss"));
+        }
+        self.cluster.get_network_options_mut().loss_probability = old_probability;
+        let new_view_count = (self.cluster.count_started_views() - view_count) as u64;
+        let max_count = MAX_VIEW_COUNT_UNDER_LOSS * (1 + count_yields(&self.cluster) - yield_count);
+        assert!(
+            result.is_err() || new_view_count <= max_count,
+            "{new_view_count} views started during the loss of messages\n{}",
+            self.cluster
+        );
+        result
     }
 
     /// Repeats a call until it is answered. It may fail, for example if its session expires.
@@ -251,7 +337,7 @@ impl Driver {
         let (deviant, correct): (Vec<_>, Vec<_>) =
             group.iter().partition(|&&id| self.cluster.has_deviant_state(id));
         let computed_count = correct.iter().filter(|&&id| !self.cluster.has_restored(id)).count();
-        let must_stop = 2 * computed_count > self.get_replica_count();
+        let must_stop = 2 * computed_count > self.cluster.get_membership().get_members().len();
         self.require_condition(group, deadline, "the detection of a wrong state", |cluster| {
             let is_reported = |&id: &ReplicaId| cluster.get_status(id).divergence.is_some();
             correct.is_empty() || deviant.iter().all(|id| !must_stop && is_reported(id))
@@ -296,10 +382,14 @@ impl Driver {
         goal: &str,
         condition: impl Fn(&Cluster) -> bool,
     ) -> Result<(), StaleExpectation> {
-        let has_stopped = |cluster: &Cluster| !group.iter().all(|&id| cluster.is_running(id));
+        let epoch = self.expected_epoch;
+        let is_stale = |cluster: &Cluster| {
+            cluster.get_membership().get_epoch() > epoch
+                || !group.iter().all(|&id| cluster.is_running(id))
+        };
         let timeout = deadline - self.cluster.get_time();
         let is_done =
-            self.cluster.run_until(timeout, |cluster| has_stopped(cluster) || condition(cluster));
+            self.cluster.run_until(timeout, |cluster| is_stale(cluster) || condition(cluster));
         if !is_done && self.has_trimmed_required_entries(group) {
             self.cluster.trace("driver", format_args!("finds required entries trimmed"));
             return Err(StaleExpectation);
@@ -309,8 +399,14 @@ impl Driver {
             "no progress: the healed replicas {group:?} never reached {goal}\n{}",
             self.cluster
         );
-        if has_stopped(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
+        if is_stale(&self.cluster) { Err(StaleExpectation) } else { Ok(()) }
     }
+}
+
+fn count_yields(cluster: &Cluster) -> u64 {
+    use TraceEvent::{YieldedForDistance, YieldedForFlapping, YieldedForImpairment};
+    let events = [YieldedForDistance, YieldedForFlapping, YieldedForImpairment];
+    events.into_iter().map(|event| cluster.get_coverage().count_event(event)).sum()
 }
 
 #[cfg(test)]

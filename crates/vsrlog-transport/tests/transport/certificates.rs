@@ -87,7 +87,7 @@ fn invalid_identities_are_refused() {
     let authority = CertificateAuthority::generate().unwrap();
     let names = ["", "Upper", "0.replica", "-a", "*", &"a".repeat(64)];
     let identities = names.map(|name| Identity::Client(name.into()));
-    for identity in identities.into_iter().chain([Identity::Replica(ReplicaId(9))]) {
+    for identity in identities.into_iter().chain([Identity::Replica(ReplicaId(15))]) {
         let result = authority.issue_certificate(&identity);
         assert!(matches!(result, Err(CertificateError::InvalidIdentity(_))), "{identity}");
     }

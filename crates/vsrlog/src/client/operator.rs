@@ -44,7 +44,7 @@ impl Client {
         }
     }
 
-    async fn send_operator_command(
+    pub(super) async fn send_operator_command(
         &self,
         replica: ReplicaId,
         command: &OperatorCommand,
@@ -54,7 +54,10 @@ impl Client {
     }
 
     /// Returns the status of a replica that has seen a view after `view` start.
-    async fn wait_for_view_after(&self, view: View) -> Result<ReplicaStatus, ClientError> {
+    pub(super) async fn wait_for_view_after(
+        &self,
+        view: View,
+    ) -> Result<ReplicaStatus, ClientError> {
         let deadline = Instant::now() + VIEW_TIMEOUT;
         while Instant::now() < deadline {
             let reply = self.start_call(CallKind::PrimaryStatus, Bytes::new()).await?;

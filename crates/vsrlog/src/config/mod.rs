@@ -4,6 +4,7 @@
 //! all present and absolute.
 
 mod address;
+mod new_replica;
 mod syntax;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,11 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
+pub(crate) use self::address::{check_address, resolve_address};
 pub use self::tuning::{NetworkConfig, StorageConfig};
 use crate::CONFIG_FILE_NAME;
 use crate::files::replace_file;
@@ -53,7 +55,7 @@ pub struct Config {
     /// The private key of `operator_certificate`.
     #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub operator_key: PathBuf,
-    /// The replicas. The id of a replica is its index.
+    /// The replicas that the cluster has or has had. The id of a replica is its index.
     pub replicas: Vec<ReplicaConfig>,
     /// The protocol's limits and timers.
     #[serde(
@@ -99,6 +101,9 @@ pub struct ReplicaConfig {
     /// The private key of `certificate`.
     #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub key: PathBuf,
+    /// Whether the replica has left the cluster. Its entry stays, so that later ones keep their ids.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_removed: bool,
 }
 
 /// A configuration cannot be read, written or used.
@@ -140,9 +145,14 @@ impl Config {
         self.check_values().map_err(ConfigError::InvalidValue)
     }
 
-    /// Iterates over the ids of all replicas.
+    /// Iterates over the replicas that are not removed.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaConfig)> {
+        (0..=u8::MAX).map(ReplicaId).zip(&self.replicas).filter(|(_, replica)| !replica.is_removed)
+    }
+
+    /// Iterates over the ids of the replicas that are not removed.
     pub fn iter_replica_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..=u8::MAX).take(self.replicas.len()).map(ReplicaId)
+        self.iter_replicas().map(|(id, _)| id).collect::<Vec<_>>().into_iter()
     }
 
     /// Returns a copy whose clients present the operator's certificate.
@@ -175,27 +185,23 @@ impl Config {
         config
     }
 
-    /// Validates the configuration and returns its membership.
+    /// Validates the configuration and returns the membership of a new cluster with its replicas. For
+    /// an existing cluster that is only a placeholder.
     pub(crate) fn to_membership(&self) -> Result<Membership, ConfigError> {
         self.validate()?;
         self.create_membership().map_err(ConfigError::InvalidValue)
     }
 
-    /// Resolves the address of every replica. It may block on DNS.
-    pub(crate) fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, ConfigError> {
-        let resolve = |(index, replica): (usize, &ReplicaConfig)| {
-            address::resolve_address(&format!("replicas[{index}].address"), &replica.address)
-        };
-        self.replicas.iter().enumerate().map(resolve).collect()
-    }
-
+    /// Resolves the address that `replica` binds. It may block on DNS.
     pub(crate) fn resolve_listen_address(
         &self,
         replica: ReplicaId,
-    ) -> Result<Option<SocketAddr>, ConfigError> {
-        let key = format!("replicas[{replica}].listen_address");
-        let address = self.replicas[replica.to_index()].listen_address.as_deref();
-        address.map(|address| address::resolve_address(&key, address)).transpose()
+    ) -> Result<SocketAddr, ConfigError> {
+        let (key, address) = match &self.replicas[replica.to_index()] {
+            ReplicaConfig { listen_address: Some(address), .. } => ("listen_address", address),
+            ReplicaConfig { address, .. } => ("address", address),
+        };
+        resolve_address(&format!("replicas[{replica}].{key}"), address)
     }
 
     fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
@@ -206,14 +212,23 @@ impl Config {
     }
 
     fn create_membership(&self) -> Result<Membership, String> {
-        let zones = self.replicas.iter().map(|replica| replica.zone).collect();
-        Membership::new(Epoch(0), zones).map_err(|error| format!("replicas: {error}"))
+        let to_member = |(index, (id, replica)): (usize, (ReplicaId, &ReplicaConfig))| {
+            let is_voter = index < MAX_VOTER_COUNT;
+            let role = if is_voter { MemberRole::Voter } else { MemberRole::Standby };
+            Member { id, zone: replica.zone, role, address: None }
+        };
+        let members = self.iter_replicas().enumerate().map(to_member).collect();
+        Membership::from_members(Epoch(0), members).map_err(|error| format!("replicas: {error}"))
     }
 
     fn check_values(&self) -> Result<(), String> {
+        if self.replicas.len() > MAX_REPLICA_COUNT {
+            let count = self.replicas.len();
+            return Err(format!("replicas has {count} entries, expected 1 to {MAX_REPLICA_COUNT}"));
+        }
         self.create_membership()?;
         let mut addresses = Vec::new();
-        for (index, replica) in self.replicas.iter().enumerate() {
+        for (index, replica) in self.iter_replicas() {
             let describe = |key: &str, value: &str, reason: &str| {
                 format!("replicas[{index}].{key} = {value:?} {reason}")
             };
@@ -222,10 +237,10 @@ impl Config {
             if address.is_unspecified() {
                 return Err(describe_address("is a wildcard, which only listen_address may be"));
             }
-            if let Some(other) = addresses.iter().position(|other| *other == address) {
+            if let Some((other, _)) = addresses.iter().find(|(_, other)| *other == address) {
                 return Err(describe_address(&format!("is also the address of replicas[{other}]")));
             }
-            addresses.push(address);
+            addresses.push((index, address));
             if let Some(value) = &replica.listen_address {
                 Address::parse(value)
                     .map_err(|reason| describe("listen_address", value, reason))?;

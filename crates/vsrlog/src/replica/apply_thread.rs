@@ -74,6 +74,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::restore", op, || self.inner.restore(checkpoint))
     }
 
+    fn get_version(&self) -> u32 {
+        self.inner.get_version()
+    }
+
     fn finish_checkpoint(&mut self) {
         let call = || self.inner.finish_checkpoint();
         self.tracker.track_call("StateMachine::finish_checkpoint", None, call);

@@ -18,6 +18,7 @@ mod lifecycle;
 mod local_clients;
 mod monitor;
 mod paced_disk;
+mod peer_thread;
 mod protocol_host;
 mod protocol_runner;
 mod role_watcher;
@@ -32,7 +33,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
-use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage};
+use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
     Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
     TransportStatistics,
@@ -52,7 +53,8 @@ use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
 use crate::clock::Clock;
-use crate::config::Config;
+use crate::config::{Config, ConfigError};
+use crate::peer_addresses::PeerAddresses;
 
 /// Protocol events that wait to be logged. Further ones are dropped.
 const MAX_TRACE_EVENT_COUNT: usize = 256;
@@ -99,6 +101,11 @@ impl Replica {
             let replica_count = config.replicas.len();
             return Err(ReplicaError::UnknownReplica { replica, replica_count });
         };
+        if replica_config.is_removed {
+            let message =
+                format!("replicas[{replica}].is_removed is true, so it cannot be started");
+            return Err(ConfigError::InvalidValue(message).into());
+        }
         let directory = &replica_config.data_directory;
         let lifecycle = Arc::new(Lifecycle::new(replica, directory.clone()));
         let to_error = |cause| lifecycle.convert_storage_error(cause);
@@ -111,18 +118,27 @@ impl Replica {
             disk = Some(open_disk().map_err(to_error)?);
         }
         let protocol = ProtocolRunner::new(&lifecycle);
-        let transport =
-            Arc::new(start_transport(config, Arc::clone(&lifecycle), Arc::clone(&protocol))?);
+        let peers = PeerAddresses::resolve_configured(config)?;
+        let transport = Arc::new(start_transport(
+            config,
+            &peers,
+            Arc::clone(&lifecycle),
+            Arc::clone(&protocol),
+        )?);
         let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
         let disk = Arc::new(PacedDisk::new(disk, &lifecycle, create_restore_pacer()));
-        let identity =
-            ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
-        let Storage { stored_state, writer, reader, preparer, scrubber, chunks } =
-            Storage::open(disk.clone(), &identity, &config.storage.to_options())
-                .map_err(to_error)?;
+        let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
+        let state_machine_version = state_machine.get_version();
+        let storage_options = StorageOptions {
+            max_state_machine_version: state_machine_version,
+            zone: Some(replica_config.zone),
+            ..config.storage.to_options()
+        };
+        let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
+            Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
@@ -131,6 +147,8 @@ impl Replica {
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,
             membership,
+            address: Some(replica_config.address.clone()),
+            state_machine_version,
             config: protocol_config.clone(),
             boot_id: BootId(rand::random_range(1..=u64::MAX)),
             trust_disk: options.trust_disk,
@@ -210,6 +228,11 @@ impl Replica {
             );
             Ok(())
         })?;
+        let (dialing_transport, peer_status) = (Arc::clone(&transport), Arc::clone(&status));
+        workers.spawn_thread("peers", move |lifecycle| {
+            peer_thread::follow_membership(lifecycle, peers, &peer_status, &dialing_transport);
+            Ok(())
+        })?;
         let weak_local_clients = Arc::downgrade(&local_clients);
         workers.spawn_thread("apply", move |_| {
             apply_thread::run_executor(
@@ -273,7 +296,8 @@ impl Replica {
     /// Blocks until the replica has stopped and has released its port and its directory.
     ///
     /// A replica stops by itself, with an error, after a failed write or sync, after a panic in
-    /// the state machine or in one of its threads, or when a majority has other results than it.
+    /// the state machine or in one of its threads, when a majority has other results than it, when
+    /// it is removed from the cluster, or when the cluster activates a version that it lacks.
     pub fn wait(&self) -> Result<(), ReplicaError> {
         self.lifecycle.wait_until_stopped()
     }
@@ -317,6 +341,7 @@ impl fmt::Debug for Replica {
 
 fn start_transport(
     config: &Config,
+    peers: &PeerAddresses,
     lifecycle: Arc<Lifecycle>,
     protocol: Arc<ProtocolRunner>,
 ) -> Result<ReplicaTransport, ReplicaError> {
@@ -325,9 +350,8 @@ fn start_transport(
     let credentials =
         Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
             .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
-    let addresses = config.resolve_addresses()?;
-    let listen_address =
-        config.resolve_listen_address(replica)?.unwrap_or(addresses[replica.to_index()]);
+    let addresses = peers.list_addresses();
+    let listen_address = config.resolve_listen_address(replica)?;
     let mut transport_config = ReplicaTransportConfig::new(
         config.cluster_id,
         replica,

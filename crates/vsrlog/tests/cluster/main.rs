@@ -11,6 +11,7 @@ mod fatal_errors;
 mod fixture;
 mod handover;
 mod local_reads;
+mod membership;
 mod plain_log;
 mod replication;
 mod snapshot_failures;

@@ -5,8 +5,12 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::Context;
+use fernhollow::Ledger;
 use vsrlog::storage::FileDisk;
-use vsrlog::{Config, ReplicaId, ReplicaOptions};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, Config, ReplicaId, ReplicaOptions, Snapshot,
+    StateMachine,
+};
 use vsrlog_harness::DelayedDisk;
 use vsrlog_harness::runner::Commands;
 
@@ -17,11 +21,17 @@ pub(crate) enum Child {
     /// Run the network emulator, which standard input controls.
     Emulator,
     /// Run a replica as `start` does, on a disk that standard input can delay.
-    Replica { config: PathBuf, replica: u8 },
+    Replica {
+        config: PathBuf,
+        replica: u8,
+        /// Report the state machine version after the ledger's.
+        #[arg(long)]
+        next_version: bool,
+    },
 }
 
 pub(crate) fn run_child(child: Child) -> anyhow::Result<()> {
-    let Child::Replica { config, replica } = child else {
+    let Child::Replica { config, replica, next_version } = child else {
         return Ok(vsrlog_harness::emulator::run_emulator()?);
     };
     let config = Config::load(config)?;
@@ -29,7 +39,65 @@ pub(crate) fn run_child(child: Child) -> anyhow::Result<()> {
         .with_context(|| format!("the configuration has no replica {replica}"))?;
     let disk = DelayedDisk::follow_standard_input(FileDisk::open(&replica_config.data_directory)?);
     let options = ReplicaOptions { disk: Some(Arc::new(disk)), ..ReplicaOptions::default() };
-    vsrlog_cli::run_replica(config, ReplicaId(replica), options, fernhollow::Ledger::new()?)
+    let (id, ledger) = (ReplicaId(replica), Ledger::new()?);
+    if next_version {
+        return vsrlog_cli::run_replica(config, id, options, NextVersion(ledger));
+    }
+    vsrlog_cli::run_replica(config, id, options, ledger)
+}
+
+/// A later release of the ledger, whose new version behaves like the current one.
+struct NextVersion(Ledger);
+
+impl StateMachine for NextVersion {
+    fn get_version(&self) -> u32 {
+        self.0.get_version() + 1
+    }
+
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.0.apply(context, request)
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        self.0.read(query)
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.0.capture()
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        self.0.restore(checkpoint)
+    }
+
+    fn finish_checkpoint(&mut self) {
+        self.0.finish_checkpoint();
+    }
+
+    fn finish_request(&mut self) {
+        self.0.finish_request();
+    }
+
+    fn preview_request(&mut self, request: &[u8]) {
+        self.0.preview_request(request);
+    }
+
+    fn prefetch_request(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.0.prefetch_request(context, request, checkpoint)
+    }
+
+    fn prefetch_query(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.0.prefetch_query(query, checkpoint)
+    }
 }
 
 pub(super) struct ChildCommands {
