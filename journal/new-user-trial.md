@@ -21,7 +21,7 @@ worked as documented. The README's demo was not run.
 
 | Mistake or step | What happened | Change |
 |---|---|---|
-| A field added to a variant of `Request` | The new binary skipped all 1,500 committed enqueues during replay, logged nothing, and reported a healthy cluster. | Replicas warn. The guide and the table of symptoms state the consequence. |
+| A field added to a variant of `Request` | The new binary skipped all 1,500 committed enqueues during replay, logged nothing, and reported a healthy cluster. | The replica stops before the first such op; see below. |
 | `Config::load` or Python's `connect` with the directory that `--config` takes | `Is a directory` | Both accept it. |
 | A `HashMap` in the state, or a clock in `apply_request` | Both test tools failed, but printed no likely cause: `?` prints `Debug`, and the conformance check's hint was in `Display`. | Both name the likely causes. |
 | The same in real processes | The logs named the ops and the likely causes. `status` did so for the `HashMap`. | None |
@@ -29,14 +29,29 @@ worked as documented. The README's demo was not run.
 | Random bytes written into a log file | At the first offset, `verify` found nothing. It does not check padding. | The operations page says so. |
 | Writing `Cargo.toml` and a lease | The guide's dependencies lacked `vsrlog-cli`, and it did not give the unit of `context.timestamp`. | Added |
 
-## Why an undecodable request does not stop the replica
+## A changed request type
 
-A replica cannot tell a request that an earlier binary executed from one that a newer client sent and that never
-had an effect. Stopping would let one such client stop the cluster, at every start. The warning is logged when the
-count is a power of two, so it cannot fill the log. Refusing a changed type would need a record of earlier results
-or of the schema.
+At `apply`, a request that an earlier binary executed looks like one that a faulty client sent. The first must stop
+the replica, and the second must not. The first fix was a warning, and the next checkpoint still made the loss
+permanent.
 
-## Not changed
+| Option | Assessment |
+|---|---|
+| Persist a mark (op, reply checksum), and compare it on replay | It also covers changed logic. But it needs a format change and extra writes, misses the ops after the last mark and replicas with an empty disk, and names only a range of ops. A request that was refused and decodes after an upgrade would change a reply, so a client could stop a replica. Not built. |
+| Reject an invalid request before it enters the log | A session's request numbers have no gaps, so this needs a new rejection in the protocol and in every client. Not built. |
+| Replace an invalid request with the empty one when it arrives | Chosen. The protocol and the disk format are unchanged, and every nonempty request in the log was valid for some binary. |
 
-- A `run_server` binary has no `--version`, because the library does not know the application's version.
-- The error for a data directory that is in use repeats the path.
+Validation alone misses bytes that decode as another type, such as swapped fields or `u64` read as `i64`. So a typed
+input ends with a checksum of its shape. A checksum of the whole schema would refuse an appended variant, and one of
+the value's JSON would depend on the order of a `HashMap`.
+
+An upgraded primary could accept a new variant that stops the replicas with the old binary. The validator therefore
+receives the active version.
+
+The cost is one more decode on each replica and another where the request arrives, plus the checksums; it was not
+measured. Without a validator it is one branch for each event and each request. The simulator does not run validators.
+
+## Smaller changes
+
+- `--version` of a `run_server` binary prints the library's version, because it does not know the application's.
+- The error for a data directory that is in use names the path once.

@@ -62,12 +62,14 @@ pub use self::start::run_replica;
 
 /// Runs the operator command on this process's command line, and returns its exit code.
 /// `create_state_machine` returns the initial state, and is called only to start a replica.
+/// `--version` prints the version of this library.
 pub fn run_server<S: StateMachine + Send + 'static>(
     create_state_machine: impl FnOnce() -> S,
 ) -> ExitCode {
     /// A replicated service on vsrlog.
     #[derive(Parser)]
     #[command(name = process::get_program_name())]
+    #[command(version = concat!("(vsrlog ", env!("CARGO_PKG_VERSION"), ")"))]
     struct CommandLine {
         #[command(subcommand)]
         command: OperatorCommand,

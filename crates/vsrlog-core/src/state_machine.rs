@@ -36,6 +36,10 @@ impl ApplyContext {
     }
 }
 
+/// Takes a request and the active version, and returns the reason why the request is invalid. See
+/// [`StateMachine::get_request_validator`].
+pub type RequestValidator = fn(request: &[u8], version: u32) -> Result<(), String>;
+
 /// A deterministic application that every replica runs on the same sequence of requests.
 ///
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
@@ -73,6 +77,17 @@ pub trait StateMachine {
     /// behavior and snapshot format for requests with a lower [`ApplyContext::version`].
     fn get_version(&self) -> u32 {
         INITIAL_VERSION
+    }
+
+    /// Returns a function that tells a client's malformed request from a committed one that this
+    /// binary cannot decode. It must be deterministic, and accept in every later version what it
+    /// accepts in one.
+    ///
+    /// A replica calls it on a network thread for each arriving request, and replaces a refused one
+    /// with the empty request, which [`StateMachine::apply`] must answer with an error. It calls it
+    /// again before each `apply` of a nonempty request, and stops if that is refused.
+    fn get_request_validator(&self) -> Option<RequestValidator> {
+        None
     }
 
     /// Reports that the last captured snapshot is written: from now on, the checkpoint that the

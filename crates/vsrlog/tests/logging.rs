@@ -7,26 +7,8 @@ mod fixture;
 use std::fs::{self, File};
 
 use fixture::{RequestCounter, create_directory, wait_until};
-use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
-use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine, TypedStateMachine,
-};
-
-/// Accepts only the empty request.
-#[derive(Clone, Serialize, Deserialize)]
-struct UnitRequests;
-
-impl TypedStateMachine for UnitRequests {
-    type Request = ();
-    type Reply = ();
-    type Query = ();
-    type Answer = ();
-
-    fn apply_request(&mut self, _context: &ApplyContext, (): ()) {}
-
-    fn answer_query(&self, (): ()) {}
-}
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
 
 /// Replies with a value that differs between replicas.
 struct LocalValue(u8);
@@ -84,15 +66,4 @@ async fn events_are_logged_and_repeated_ones_are_limited() {
     for message in ["began a state transfer", "saved a checkpoint"] {
         wait_until(message, || count_lines(&[message, "replica=2"]) > 0).await;
     }
-
-    // A new binary replays five requests of another type, and logs the first, second and fourth.
-    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
-    let client = cluster.connect_client().await.unwrap();
-    for request in ["", "a", "b", "c", "d", "e"] {
-        client.submit(request).await.unwrap();
-    }
-    cluster.stop_all_replicas().unwrap();
-    cluster.start_stopped_replicas_with(|_| UnitRequests).unwrap();
-    client.submit("").await.unwrap();
-    assert_eq!(count_lines(&["WARN", "not a value of the Request type"]), 3);
 }

@@ -1,15 +1,14 @@
 //! The thread that owns the state machine. It sends replies directly to the transport and snapshots
 //! directly to the checkpointer, so they do not pass through the protocol thread.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::typed::is_invalid_input_reply;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
 use vsrlog_transport::{PendingSends, ReplicaTransport};
 
@@ -18,8 +17,8 @@ use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
 use super::local_clients::LocalClients;
-use super::monitor::log_invalid_request;
 use super::protocol_host::Event;
+use super::request_filter::RequestFilter;
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -27,6 +26,8 @@ struct CallTracker {
     /// The method, and its op unless that is the last applied one.
     current_call: Cell<Option<(&'static str, Option<OpNumber>)>>,
     restored_op: Cell<Option<OpNumber>>,
+    /// Why the executor is blocked permanently, before a committed request.
+    validation_error: OnceCell<ReplicaError>,
 }
 
 impl CallTracker {
@@ -46,19 +47,13 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
-    replica: ReplicaId,
-    invalid_request_count: u64,
+    request_filter: &'a RequestFilter,
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let call = || self.inner.apply(context, request);
-        let reply = self.tracker.track_call("StateMachine::apply", Some(context.op), call);
-        if is_invalid_input_reply(&reply) {
-            self.invalid_request_count += 1;
-            log_invalid_request(self.replica, context.op, self.invalid_request_count);
-        }
-        reply
+        self.tracker.track_call("StateMachine::apply", Some(context.op), call)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
@@ -100,6 +95,11 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
+        if let Err(cause) = self.request_filter.validate_request(request, context.version) {
+            let error = ReplicaError::IncompatibleRequest { op: context.op, cause };
+            let error = self.tracker.validation_error.get_or_init(|| error);
+            return Err(CheckpointError::from_cause(error));
+        }
         let call = || self.inner.prefetch_request(context, request, checkpoint);
         self.tracker.track_call("StateMachine::prefetch_request", Some(context.op), call)
     }
@@ -125,12 +125,9 @@ pub(super) fn run_executor(
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine {
-        inner: state_machine,
-        tracker: &tracker,
-        replica: lifecycle.replica,
-        invalid_request_count: 0,
-    };
+    let request_filter = protocol.get_request_filter();
+    let state_machine =
+        TrackedStateMachine { inner: state_machine, tracker: &tracker, request_filter };
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
@@ -159,6 +156,11 @@ pub(super) fn run_executor(
                     job_store.cancel_calls();
                 }
                 ExecutorEvent::CheckpointAdopted => store.set_restoring(false),
+                ExecutorEvent::MembershipApplied(ref membership) => {
+                    request_filter.record_version(membership.get_version());
+                }
+                // This thread returns the error, which the protocol would report as a checkpoint's.
+                ExecutorEvent::Blocked(_) if tracker.validation_error.get().is_some() => return,
                 _ => {}
             }
             protocol.queue_event(Event::Executor(event));
@@ -177,7 +179,11 @@ pub(super) fn run_executor(
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }
             executor.handle_command(command, &mut emit);
+            if let Some(error) = tracker.validation_error.get() {
+                return Err(error.clone());
+            }
         }
+        Ok(())
     }));
     result.map_err(|panic| match tracker.current_call.get() {
         Some((method, op)) => ReplicaError::StateMachinePanic {
@@ -186,5 +192,5 @@ pub(super) fn run_executor(
             message: describe_panic(&*panic),
         },
         None => resume_unwind(panic),
-    })
+    })?
 }

@@ -1,7 +1,7 @@
 //! Why a replica does not start, or stops by itself.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_core::FatalError;
@@ -29,7 +29,7 @@ pub enum ReplicaError {
     #[error(transparent)]
     Transport(Arc<TransportError>),
     /// `data_directory` cannot be opened, or a write or sync in it failed.
-    #[error("storage error in {}: {cause}", data_directory.display())]
+    #[error("{}", describe_storage_error(data_directory, cause))]
     Storage { data_directory: PathBuf, cause: Arc<StorageError> },
     /// The operating system refused to start `thread`.
     #[error("cannot start thread {thread}: {cause}")]
@@ -37,10 +37,23 @@ pub enum ReplicaError {
     /// The replica has other results than a majority, or a checkpoint cannot be used.
     #[error(transparent)]
     Fatal(FatalError),
+    /// The state machine's validator refuses the committed request at `op`, which was not applied.
+    #[error(
+        "this binary cannot apply the committed request at op {op}: {cause}; the request type differs \
+         from that of the binary that accepted it, so start that binary on this data directory"
+    )]
+    IncompatibleRequest { op: OpNumber, cause: String },
     /// The application's `method` panicked with `message`, at `op`.
     #[error("{method} panicked at op {op}: {message}")]
     StateMachinePanic { method: &'static str, op: OpNumber, message: String },
     /// `thread` panicked with `message`, outside the state machine.
     #[error("thread {thread} panicked: {message}")]
     ThreadPanic { thread: String, message: String },
+}
+
+fn describe_storage_error(data_directory: &Path, cause: &StorageError) -> String {
+    match cause {
+        StorageError::DirectoryLocked(_) => cause.to_string(),
+        _ => format!("storage error in {}: {cause}", data_directory.display()),
+    }
 }

@@ -21,6 +21,7 @@ mod paced_disk;
 mod peer_thread;
 mod protocol_host;
 mod protocol_runner;
+mod request_filter;
 mod role_watcher;
 mod storage_threads;
 
@@ -49,6 +50,7 @@ use self::paced_disk::PacedDisk;
 pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
+use self::request_filter::RequestFilter;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
@@ -117,7 +119,8 @@ impl Replica {
         if disk.is_none() && directory.exists() {
             disk = Some(open_disk().map_err(to_error)?);
         }
-        let protocol = ProtocolRunner::new(&lifecycle);
+        let request_filter = RequestFilter::new(state_machine.get_request_validator());
+        let protocol = ProtocolRunner::new(&lifecycle, request_filter);
         let peers = PeerAddresses::resolve_configured(config)?;
         let transport = Arc::new(start_transport(
             config,
@@ -140,6 +143,7 @@ impl Replica {
         let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
             Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
+        protocol.get_request_filter().record_version(membership.get_version());
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
         let mut protocol_config = config.protocol.clone();
@@ -297,7 +301,8 @@ impl Replica {
     ///
     /// A replica stops by itself, with an error, after a failed write or sync, after a panic in
     /// the state machine or in one of its threads, when a majority has other results than it, when
-    /// it is removed from the cluster, or when the cluster activates a version that it lacks.
+    /// it is removed from the cluster, when the cluster activates a version that it lacks, or when
+    /// it cannot decode a committed request.
     pub fn wait(&self) -> Result<(), ReplicaError> {
         self.lifecycle.wait_until_stopped()
     }

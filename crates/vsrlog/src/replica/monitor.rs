@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use vsrlog_core::storage::StoredState;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress};
 use vsrlog_transport::ReplicaEvent;
 
@@ -30,20 +30,6 @@ pub(super) fn log_start(id: ReplicaId, directory: &Path, stored: &StoredState, t
     }
     if !stored.damaged_ranges.is_empty() {
         tracing::warn!(replica, ops = ?stored.damaged_ranges, "damaged ops need repair from peers");
-    }
-}
-
-/// During a replay, no client receives the reply that reports the failure. Only counts that are
-/// powers of two are logged, so that a client cannot fill the log.
-pub(super) fn log_invalid_request(id: ReplicaId, op: OpNumber, invalid_request_count: u64) {
-    if invalid_request_count.is_power_of_two() {
-        tracing::warn!(
-            replica = id.0,
-            op = op.0,
-            invalid_request_count,
-            "a request is not a value of the Request type and has no effect; if this binary \
-             changed that type, run the previous one"
-        );
     }
 }
 

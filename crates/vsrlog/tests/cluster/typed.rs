@@ -1,12 +1,16 @@
 //! The `serde` layer, and what it reports when the two sides disagree about types.
 
+use std::marker::PhantomData;
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
-    ApplyContext, ClientError, Execution, OpNumber, TypedClient, TypedStateMachine, decode_input,
+    ApplyContext, ClientError, Execution, OpNumber, ReplicaError, ReplicaId, ReplicaOptions,
+    TypedClient, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 
-use crate::fixture::wait_until;
+use crate::fixture::{create_client_options, wait_for_error, wait_until};
 
 /// Adds numbers, and replies with the sum.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,11 +53,63 @@ impl TypedStateMachine for NewerSum {
     type Query = ();
     type Answer = ();
 
+    const VERSION: u32 = 2;
+
+    fn get_request_version(request: &NewerRequest) -> u32 {
+        match request {
+            NewerRequest::Add(_) => 1,
+            NewerRequest::Clear => 2,
+        }
+    }
+
     fn apply_request(&mut self, _context: &ApplyContext, _request: NewerRequest) -> (u64, u64) {
         (0, 0)
     }
 
     fn answer_query(&self, (): ()) {}
+}
+
+/// Counts requests of type `R`. Its state has the same encoding for every `R`.
+#[derive(Serialize, Deserialize)]
+struct Count<R>(u64, PhantomData<R>);
+
+impl<R> Clone for Count<R> {
+    fn clone(&self) -> Self {
+        Self(self.0, PhantomData)
+    }
+}
+
+impl<R> Default for Count<R> {
+    fn default() -> Self {
+        Self(0, PhantomData)
+    }
+}
+
+impl<R: Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Count<R> {
+    type Request = R;
+    type Reply = ();
+    type Query = ();
+    type Answer = u64;
+
+    fn apply_request(&mut self, _context: &ApplyContext, _request: R) {
+        self.0 += 1;
+    }
+
+    fn answer_query(&self, (): ()) -> u64 {
+        self.0
+    }
+}
+
+/// Its `Deserialize` panics for zero.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "u64")]
+struct Divisor(u64);
+
+impl From<u64> for Divisor {
+    fn from(value: u64) -> Self {
+        assert_ne!(value, 0);
+        Self(value)
+    }
 }
 
 #[tokio::test]
@@ -98,4 +154,92 @@ async fn mismatched_types_tell_whether_the_request_executed() {
         assert_eq!(error.get_execution(), expected, "{error}");
     }
     assert_eq!(TypedClient::<Sum>::new(client).read(&()).await.unwrap().value, 7);
+}
+
+/// Commits `u64` requests, starts a binary whose request type is `R`, and then the first binary.
+async fn check_changed_request_type<R>(expected_cause: &str)
+where
+    R: Serialize + DeserializeOwned + Send + 'static,
+{
+    let mut cluster = TestCluster::start(1, Count::<u64>::default).unwrap();
+    let client = TypedClient::<Count<u64>>::new(cluster.connect_client().await.unwrap());
+    let first_op = client.submit(&2).await.unwrap().op;
+    client.submit(&4).await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+
+    // A checkpoint is due at once, and would make skipped requests permanent.
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
+    cluster.start_stopped_replicas_with(|_| Count::<R>::default()).unwrap();
+    let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
+    assert!(
+        matches!(error, ReplicaError::IncompatibleRequest { op, .. } if op == first_op),
+        "{error}"
+    );
+    assert!(error.to_string().contains(expected_cause), "{error}");
+
+    cluster.start_stopped_replicas().unwrap();
+    assert_eq!(client.read(&()).await.unwrap().value, 2);
+}
+
+#[tokio::test]
+async fn changed_request_type_stops_the_replica_and_loses_nothing() {
+    check_changed_request_type::<(u64, u64)>("the bytes are not a (u64, u64)").await;
+    // `postcard` alone decodes the `u64` 2 as the `i64` 1.
+    check_changed_request_type::<i64>("other variant names, field names or field types").await;
+}
+
+#[tokio::test]
+async fn invalid_requests_get_errors_and_stop_no_replica() {
+    let mut cluster = TestCluster::start(3, Count::<Divisor>::default).unwrap();
+    let primary = cluster.get_replica(cluster.wait_until_ready().unwrap());
+    let local_client = primary.connect_client(create_client_options()).unwrap();
+    let client = TypedClient::<Count<Divisor>>::new(cluster.connect_client().await.unwrap());
+    let invalid_requests = [
+        Vec::new(),
+        vec![0xff; 3],
+        // It is large enough to be forwarded to the backups while it arrives.
+        vec![0xff; 1 << 20],
+        encode_input(&1i64).unwrap(),
+        encode_input(&0u64).unwrap(),
+    ];
+    for request in invalid_requests {
+        for client in [client.get_client(), &local_client] {
+            let reply = client.submit(request.clone()).await.unwrap();
+            let error = decode_output::<()>(&reply.body).unwrap_err();
+            assert_eq!(error.execution, Execution::NotExecuted, "{error}");
+        }
+    }
+    let op = client.submit(&Divisor(1)).await.unwrap().op;
+
+    // The replay has a type that accepts the zero, which must remain without effect.
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas_with(|_| Count::<u64>::default()).unwrap();
+    for id in cluster.get_config().iter_replica_ids() {
+        assert_eq!(client.read_at(Some(id), op, &()).await.unwrap().value, 1);
+    }
+}
+
+#[tokio::test]
+async fn new_variant_is_refused_until_its_version_is_active() {
+    let mut cluster = TestCluster::create(3, || NewerSum).unwrap();
+    let (old_id, options) = (ReplicaId(2), ReplicaOptions::default());
+    cluster.start_replica_with(old_id, options, Count::<Request>::default()).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    let client = TypedClient::<NewerSum>::new(cluster.connect_client().await.unwrap());
+    let error = client.submit(&NewerRequest::Clear).await.unwrap_err();
+    assert!(matches!(error, ClientError::Encoding(_)), "{error}");
+    assert_eq!(error.get_execution(), Execution::NotExecuted);
+    client.get_client().read_from(old_id, "").await.unwrap();
+
+    cluster.stop_replica(old_id).unwrap();
+    cluster.start_replica(old_id).unwrap();
+    for (_, replica) in cluster.iter_replicas() {
+        let is_active = || replica.get_status().membership.get_version() == 2;
+        wait_until("version 2 is active", is_active).await;
+    }
+    // Every replica has applied the activation once it answers a read.
+    for id in cluster.get_config().iter_replica_ids() {
+        client.read_from(id, &()).await.unwrap();
+    }
+    client.submit(&NewerRequest::Clear).await.unwrap();
 }

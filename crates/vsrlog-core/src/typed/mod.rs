@@ -1,16 +1,20 @@
 //! State machines whose state and messages are `serde` types.
 //!
-//! A request or a query is the `postcard` encoding of its value. A reply is that of an `Outcome`: the
-//! value, or the reason why the replica could not decode or encode a message.
+//! A request or a query is the `postcard` encoding of its value, followed by the checksum of its shape,
+//! so it is never empty. A reply is the encoding of an `Outcome`: the value, or the reason why the
+//! replica could not decode or encode a message.
+
+mod shape;
 
 use std::any::type_name;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::shape::compute_shape_checksum;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
-use crate::state_machine::{ApplyContext, StateMachine};
+use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 
 /// A deterministic application whose state fits in memory. Every such type is a [`StateMachine`].
 ///
@@ -19,6 +23,7 @@ use crate::state_machine::{ApplyContext, StateMachine};
 ///
 /// The encoding stores no names. Requests stay in the log and states in checkpoints, so a new
 /// release may add variants at the end of an enum, but may not reorder variants or change fields.
+/// A replica stops before a committed request that is not a value of its `Request` type.
 pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'static {
     /// A change of the state.
     type Request: Serialize + DeserializeOwned;
@@ -31,6 +36,13 @@ pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'stat
 
     /// See [`StateMachine::get_version`].
     const VERSION: u32 = crate::quorum::INITIAL_VERSION;
+
+    /// Returns the version that introduced the variant of `request`. Clients get an error for it until
+    /// that version is active, so that it cannot reach a replica with an older binary.
+    fn get_request_version(request: &Self::Request) -> u32 {
+        let _ = request;
+        crate::quorum::INITIAL_VERSION
+    }
 
     /// Applies a committed request. The new state and the reply may depend only on the previous
     /// state and the arguments. A panic stops every replica.
@@ -61,7 +73,11 @@ enum Outcome<T> {
 
 /// Encodes a request or a query.
 pub fn encode_input<T: Serialize>(value: &T) -> Result<Vec<u8>, EncodingError> {
-    postcard::to_stdvec(value).map_err(|error| EncodingError {
+    let result = postcard::to_stdvec(value).and_then(|mut bytes| {
+        bytes.extend(compute_shape_checksum(value)?);
+        Ok(bytes)
+    });
+    result.map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
         execution: Execution::NotExecuted,
     })
@@ -82,8 +98,8 @@ pub fn decode_output<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingErr
 }
 
 /// Decodes a request or a query, for example one from a subscription.
-pub fn decode_input<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    decode_exactly(bytes).map_err(|cause| EncodingError {
+pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
+    decode_with_shape(bytes).map_err(|cause| EncodingError {
         message: format!("the bytes are not a {}: {cause}", type_name::<T>()),
         execution: Execution::NotExecuted,
     })
@@ -97,27 +113,35 @@ fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     }
 }
 
-/// The end of the message of `Outcome::InvalidInput`, and therefore of its encoding.
-const INVALID_INPUT_SUFFIX: &str = "bytes as its Request or Query type";
+fn decode_with_shape<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let (bytes, expected) = bytes.split_last_chunk().ok_or("the shape checksum is missing")?;
+    let value = decode_exactly(bytes)?;
+    if compute_shape_checksum(&value).map_err(|error| error.to_string())? != *expected {
+        return Err("they were encoded with other variant names, field names or field types".into());
+    }
+    Ok(value)
+}
 
-/// Returns whether `reply` says that a [`TypedStateMachine`] could not decode its input. It is for
-/// diagnostics only, because another state machine may return the same bytes.
-pub fn is_invalid_input_reply(reply: &[u8]) -> bool {
-    reply.ends_with(INVALID_INPUT_SUFFIX.as_bytes())
+fn validate_request<S: TypedStateMachine>(request: &[u8], active: u32) -> Result<(), String> {
+    let request = decode_input(request).map_err(|error| error.message)?;
+    match S::get_request_version(&request) {
+        required if required <= active => Ok(()),
+        required => Err(format!("it requires version {required}, and version {active} is active")),
+    }
 }
 
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
-fn process_input<I: DeserializeOwned, O: Serialize>(
+fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
     bytes: &[u8],
     process: impl FnOnce(I) -> O,
 ) -> Vec<u8> {
-    let outcome = match decode_exactly(bytes) {
+    let outcome = match decode_with_shape(bytes) {
         Ok(input) => Outcome::Value(process(input)),
-        Err(_) => Outcome::InvalidInput(format!(
-            "the replica cannot decode the call's {} {INVALID_INPUT_SUFFIX}",
-            bytes.len()
-        )),
+        Err(_) => Outcome::InvalidInput(
+            "the replica cannot decode the call as its Request or Query type in the active version"
+                .to_owned(),
+        ),
     };
     postcard::to_stdvec(&outcome).unwrap_or_else(|_| {
         let message = "the replica cannot encode its Reply or Answer with postcard".to_owned();
@@ -128,6 +152,10 @@ fn process_input<I: DeserializeOwned, O: Serialize>(
 impl<S: TypedStateMachine> StateMachine for S {
     fn get_version(&self) -> u32 {
         S::VERSION
+    }
+
+    fn get_request_validator(&self) -> Option<RequestValidator> {
+        Some(validate_request::<S>)
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
