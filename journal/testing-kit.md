@@ -22,6 +22,6 @@ sees a damaged chunk, so the conformance check injects store errors instead.
 
 ## Evidence
 
-`crates/vsrlog/tests/testing_kit.rs` plants ten faults in one state machine. The conformance check names the
+`crates/vsrlog/tests/testing_kit.rs` plants eleven faults in one state machine. The conformance check names the
 expected rule for each. The simulator is tried on five of them and catches all five, and refutes a workload
 that takes a timeout for "not executed", with the same message when that seed is run alone.

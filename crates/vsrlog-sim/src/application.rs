@@ -164,6 +164,9 @@ struct TypedGuest<S> {
 
 impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId) {
+        // The simulator upgrades its own state machine, to versions that the application may lack.
+        let context = &mut { *context };
+        context.version = context.version.min(self.state_machine.get_version());
         let tables = &mut *lock_tables(&self.tables);
         let (request, (checkpoint, _)) =
             (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);

@@ -22,6 +22,7 @@ enum Fault {
     IgnoresStoreError,
     PanicsOnShortRequest,
     BreaksInvariant,
+    ReadsClockInLastVersion,
 }
 
 /// Counts requests by their first byte, and replies with that count and the total.
@@ -45,12 +46,13 @@ impl Histogram {
 }
 
 impl StateMachine for Histogram {
-    fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        assert!(context.version <= self.get_version());
         assert!(self.fault != Fault::PanicsOnShortRequest || !request.is_empty());
         let key = request.first().copied().unwrap_or(0);
         *self.counts.lock().unwrap().entry(key).or_default() += 1;
         self.total += if self.fault == Fault::BreaksInvariant && key == 7 { 2 } else { 1 };
-        if self.fault == Fault::ReadsClock {
+        if self.fault == Fault::ReadsClock || context.version == 3 {
             self.extra = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
         }
         [self.encode_count(key), std::mem::take(&mut self.extra).to_le_bytes().to_vec()].concat()
@@ -58,6 +60,10 @@ impl StateMachine for Histogram {
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         self.encode_count(query.first().copied().unwrap_or(0))
+    }
+
+    fn get_version(&self) -> u32 {
+        if self.fault == Fault::ReadsClockInLastVersion { 3 } else { 1 }
     }
 
     fn preview_request(&mut self, _request: &[u8]) {
@@ -145,6 +151,7 @@ fn conformance_check_names_the_rule_that_each_fault_violates() {
         (Fault::None, None),
         (Fault::BreaksInvariant, Some(Rule::Workload)),
         (Fault::ReadsClock, Some(Rule::Determinism)),
+        (Fault::ReadsClockInLastVersion, Some(Rule::Determinism)),
         (Fault::SerializesHashMap, Some(Rule::Determinism)),
         (Fault::OmitsTotalFromCheckpoint, Some(Rule::Restore)),
         (Fault::MergesOnRestore, Some(Rule::RestoreOverState)),

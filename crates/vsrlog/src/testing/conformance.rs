@@ -147,7 +147,12 @@ impl<S: StateMachine> Run<S> {
         script: &mut Vec<Step>,
     ) -> Result<(), String> {
         let mut context = ApplyContext::new(OpNumber(0), START_TIME);
-        for _ in 0..REQUEST_COUNT {
+        let first_version = context.version;
+        let added_version_count = self.state_machine.get_version().saturating_sub(first_version);
+        for index in 0..REQUEST_COUNT {
+            // Each version gets an equal part of the script, as in a cluster that is upgraded.
+            let version_index = index * (added_version_count as usize + 1) / REQUEST_COUNT;
+            context.version = first_version + version_index as u32;
             // Other entries take ops too, and time advances by anything up to about a minute.
             let max_delay_ns = 1 << self.rng.u32(..36);
             context.op = context.op + self.rng.u64(1..=2);
