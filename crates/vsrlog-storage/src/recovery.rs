@@ -158,6 +158,7 @@ fn recover_intact_prefix(
     }
     anchor.commit = anchor.commit.min(anchor.head.op);
     index.lock_exclusive().set_head(anchor.head.op);
+    recovered.state.view = recovered.state.view.max(anchor.head.view);
     Ok(recovered)
 }
 

@@ -88,7 +88,7 @@ impl Anchor {
         let LogStart { base, trimmed_op, first_segment, .. } = self.start;
         [trimmed_op, base.op, self.head.op].iter().all(|op| op.0 < MAX_COUNTER)
             && self.generation < MAX_COUNTER
-            && (first_segment..u32::MAX).contains(&self.position.segment)
+            && (first_segment..u32::MAX / 2).contains(&self.position.segment)
     }
 
     /// Returns a checksum of what the records of this generation depend on.
