@@ -47,5 +47,4 @@ one pause inflates for dozens of ACKs, so pacing now applies only within a secon
 The window is capped at 4 MiB because quinn closes a connection whose stream has over 1,024 gaps.
 That limits one lane to 4 MiB per round trip.
 
-Not measured: Cubic and BBR in this benchmark, and a competing flow. Like any delay-based
-controller, this one should be expected to yield to Cubic on a deep shared queue.
+`congestion-control.md` compares this controller with Cubic and BBR, and describes its successor.

@@ -25,11 +25,11 @@ pub enum CongestionControl {
     /// Reacts to queueing delay and to loss that it causes, but not to random loss.
     #[default]
     Delay,
-    /// Shares a link evenly with TCP, whatever the depth of its queue. It is not the default because
-    /// it fills that queue and collapses under random loss. Use it where a share is mandated.
+    /// The usual algorithm of TCP. It is not the default because it fills a link's queue and collapses
+    /// under random loss. Use it on a link without random loss that is shared with bulk TCP.
     Cubic,
-    /// quinn's experimental BBR, which paces at the measured rate. It is not the default because it
-    /// delays large requests. Use it behind a policer that drops bursts.
+    /// quinn's experimental BBR. It tolerates random loss too, but is not the default because it
+    /// delays some requests by over 100 ms. Use it only to compare.
     Bbr,
 }
 
