@@ -32,7 +32,7 @@ tuned against a model of one link in virtual time, which is now its unit test.
 | The same, with a background that only falls with lower samples | Stuck at 41% | A reduction aims at the background, so a wrong one confirms itself. It now decays while the queue is never empty: 2%. |
 | Sample from the first ACK after a reduction | 31 to 63 MB/s at 30% real loss, against 138 before; the model showed nothing | Losses are detected later than deliveries, so every reduction seemed to work. Sampling starts a round trip later, and the model got that lag: 79 MB/s. |
 | One excessive sample reduces | 13% of the link with 30% loss and 10 ms stalls (model) | A stall separates losses from deliveries. Two consecutive samples are needed: 46%, where 50% is the limit, and 134 MB/s real. |
-| Growth of one packet per round trip after a reduction | 4% beside a loss-based flow on a 200 ms queue (model) | The competitor's queue slows the round trips. Growth is per time: 7%. |
+| Growth of one packet per round trip after a reduction | 4% beside a loss-based flow on a 200 ms queue (model) | The competitor's queue slows the round trips. Growth per time, with a milder reduction: 7%. |
 
 A target that grows with the foreign delay would give an even share beside Cubic. It was not built: three
 of our own flows on one uplink would then take each other's queue for foreign, without a bound.
