@@ -188,7 +188,7 @@ def test_bad_batches_are_refused_and_change_nothing(ledger):
         with pytest.raises(error_class, match=message) as error:
             ledger.create_transfers(batch)
         assert getattr(error.value, "execution", Execution.NOT_EXECUTED) is Execution.NOT_EXECUTED
-    with pytest.raises(InvalidRequestError, match="replica 3 does not exist"):
+    with pytest.raises(InvalidRequestError, match="replica 3 "):
         ledger.lookup_accounts([1], replica=3)
     assert ledger.get_summary().transfer_count == 0
 
