@@ -286,3 +286,32 @@ late confirmations of its previous boot. Their high round numbers then counted f
 Fix: the confirmations are dropped with the reads when a view ends.
 
 Test: `read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index`.
+
+## 21. The log of a standby counted as a vote for the start of its epoch
+
+Seed 11,750; no progress, and a rising view number.
+
+Only a standby held an entry of the new epoch. A candidate counts the votes within reach from heartbeats, and took
+that head as proof that the previous voters were no longer needed. The standby casts no vote, so each view that the
+candidate proposed timed out. The cluster had to wait in any case, and the progress checker made the same mistake.
+
+Fix: both count only the voters and the previous voters.
+
+Test: `log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start`.
+
+## 22. Standbys that were down hid a divergence
+
+Seed 52,906. Two voters gave different replies and served clients. Their two standbys were down, and results were
+compared only once a majority of all members had reported them.
+
+Fix: reports from a view-change quorum of the voters suffice to report a divergence. Stopping a replica still takes a
+majority of the members.
+
+Test: `voters_report_a_divergence_although_most_members_are_down`.
+
+## 23. The bound on views under loss ignored handovers
+
+Seeds 35,105 and 60,728. This was an error in a new check, which allowed two views in 20 timeouts of 30% loss. With
+`handover_interval_ms` as short as one timeout, primaries still yielded for their distance and for earlier faults, and
+one of those view changes timed out. Each offered handover now allows two more views. The planted bug
+`heartbeats-stay-rare-under-loss` shows that the check can still fail.

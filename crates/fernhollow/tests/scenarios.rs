@@ -140,7 +140,7 @@ fn run_with_arguments(
     }
     assert!(get_count(&report, "/processors/core_count") > 0);
     let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
-    assert!(replica_cores.len() == 6 && replica_cores.iter().any(|cores| cores != 0.0));
+    assert!(replica_cores.len() >= 6 && replica_cores.iter().any(|cores| cores != 0.0));
     assert!(get_count(&report, "/coverage/accepted_transfers") > 0);
     assert!(
         get_count(&report, "/coverage/accepted_transfers")
@@ -200,6 +200,21 @@ fn answers_survive_the_loss_of_a_zone() {
 fn answers_survive_a_restart_of_all_replicas() {
     let report = run_scaled_scenario("full_restart", 5, 1);
     assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 6);
+}
+
+#[test]
+fn answers_survive_a_rolling_upgrade() {
+    run_scaled_scenario("rolling_upgrade", 5, 1);
+}
+
+#[test]
+fn answers_survive_the_replacement_of_every_replica() {
+    assert_eq!(run_scaled_scenario("replace_all", 5, 1)["final_voters"], 6);
+}
+
+#[test]
+fn answers_survive_a_primary_crash_after_the_loss_of_a_zone() {
+    run_with_arguments("zone_then_primary", 12, 2, &["--cluster=demotion_timeout_ms=1000"]);
 }
 
 #[test]

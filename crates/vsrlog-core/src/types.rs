@@ -199,9 +199,9 @@ define_integer! {
 }
 
 impl ReplicaSet {
-    /// Returns whether `replica` is in the set.
+    /// Returns whether `replica`, which may be any value from a message, is in the set.
     pub fn contains(self, replica: ReplicaId) -> bool {
-        self.0 & (1 << replica.0) != 0
+        self.0.checked_shr(replica.0.into()).is_some_and(|bits| bits & 1 == 1)
     }
 
     /// Adds `replica` to the set.
@@ -215,7 +215,7 @@ impl ReplicaSet {
     }
 
     /// Iterates over the set in ascending order.
-    pub fn iter(self) -> impl Iterator<Item = ReplicaId> {
+    pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone {
         (0..(u32::BITS - self.0.leading_zeros()) as u8)
             .map(ReplicaId)
             .filter(move |&replica| self.contains(replica))

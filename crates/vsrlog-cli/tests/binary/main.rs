@@ -8,6 +8,7 @@ mod documentation;
 mod fixture;
 mod flooding;
 mod log_fixture;
+mod member;
 mod monitoring;
 mod records;
 mod verify;

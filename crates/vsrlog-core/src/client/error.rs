@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::message::RejectionReason;
-use crate::types::{OpNumber, ReplicaId};
+use crate::types::{Epoch, OpNumber, ReplicaId};
 
 /// Whether the request of a failed call took effect.
 ///
@@ -48,9 +48,9 @@ pub enum CallError {
     /// Incomplete calls hold `limit` bytes. Wait for some of them.
     #[error("incomplete calls have reached max_pending_bytes = {limit}; the call had no effect")]
     QueueFull { limit: usize },
-    /// `replica` is not among the cluster's `replica_count` replicas.
-    #[error("replica {replica} does not exist in a cluster of {replica_count} replicas")]
-    UnknownReplica { replica: ReplicaId, replica_count: usize },
+    /// `replica` is not in the latest membership that the client knows, which is that of `epoch`.
+    #[error("replica {replica} is not a member of the cluster in epoch {epoch}")]
+    UnknownReplica { replica: ReplicaId, epoch: Epoch },
     /// The session ended while the request was in flight. Later calls use a new one.
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,

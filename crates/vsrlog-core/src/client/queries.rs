@@ -35,10 +35,7 @@ impl Query {
     fn send_attempt(&mut self, context: &mut Context, target: ReadTarget) {
         self.receiver = match target {
             ReadTarget::Replica(replica) => Some(replica),
-            ReadTarget::Primary => {
-                let primary_index = context.primary.get_next_hop().to_index();
-                context.find_connected_replica(primary_index + self.retry_count as usize)
-            }
+            ReadTarget::Primary => context.find_connected_replica(self.retry_count as usize),
         };
         self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
         let id = self.call.id.0;
@@ -124,6 +121,17 @@ impl QueryQueue {
     pub(super) fn close(&mut self, context: &mut Context) {
         let error = CallError::Closed { execution: Execution::NotExecuted };
         self.fail_calls(context, Instant(u64::MAX), &error);
+    }
+
+    /// Fails all calls if the target has been removed from the cluster.
+    pub(super) fn check_target(&mut self, context: &mut Context) {
+        let membership = context.primary.get_membership();
+        if let ReadTarget::Replica(replica) = self.target
+            && !membership.contains(replica)
+        {
+            let error = CallError::UnknownReplica { replica, epoch: membership.get_epoch() };
+            self.fail_calls(context, Instant(u64::MAX), &error);
+        }
     }
 
     /// Fails the calls whose deadline has passed, and returns the earliest remaining deadline.

@@ -8,7 +8,7 @@ use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{
-    BootId, Checksum, ClientIdentity, Instant, OpNumber, ReplicaSet, Timestamp, View,
+    BootId, Checksum, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet, Timestamp, View,
 };
 
 /// How far a replica's state can be relied on.
@@ -26,6 +26,18 @@ pub enum Standing {
     Trusted = 3,
     /// The replica has lost synced data.
     Empty = 4,
+}
+
+/// How well a replica keeps up with the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum Load {
+    /// Its state machine is idle most of the time.
+    Light = 1,
+    /// It keeps up with its peers, but has no capacity for the additional work of a primary.
+    Busy = 2,
+    /// It is behind its peers by enough to prolong a view change.
+    Behind = 3,
 }
 
 /// What a replica does in its view.
@@ -87,6 +99,10 @@ define_wire_struct! {
         reply_marks: [ReplyMark; 2],
         /// The view of the entry at `head_op`.
         head_view: View,
+        /// The epoch of that entry.
+        head_epoch: Epoch,
+        /// The highest version of the state machine that the sender's binary has.
+        supported_version: u32,
         /// The replicas that the sender has recently heard.
         heard: ReplicaSet,
         /// The replicas that the sender has recently heard and that hear it.
@@ -107,8 +123,8 @@ define_wire_struct! {
         has_space: bool,
         /// Whether the sender's disk or state machine stays behind those of its peers.
         is_lagging: bool,
-        /// Whether they are behind by enough to prolong a view change.
-        is_behind: bool,
+        /// How much more work they could take.
+        load: Load,
         /// Whether the sender was recently paused, down or cut off.
         is_unstable: bool,
         /// Whether the sender asks for a heartbeat at every tick.
@@ -293,4 +309,10 @@ define_wire_struct! {
         /// The chunk.
         id: ChunkId,
     }
+}
+
+define_wire_struct! {
+    /// Asks a replica for its membership (`RequestMembership`), or carries the sender's as the body,
+    /// to a replica (`Membership`) or to a client (`MembershipNotice`).
+    NoFields {}
 }

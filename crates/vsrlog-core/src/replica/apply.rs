@@ -67,6 +67,9 @@ impl Replica {
                 self.route_to_client(connection, *message)
             }
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
+            ExecutorEvent::MembershipApplied(membership) => {
+                self.handle_membership_applied(membership)
+            }
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;

@@ -47,6 +47,8 @@ impl Replica {
             pinned_manifest: self.state_transfer.get_pinned_manifest(),
             reply_marks: self.determinism.get_own_marks(),
             head_view: head.view,
+            head_epoch: head.epoch,
+            supported_version: self.epochs.supported_version,
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
@@ -59,7 +61,7 @@ impl Replica {
             can_lead: self.can_lead(),
             has_space: self.has_space,
             is_lagging: self.is_lagging(),
-            is_behind: self.is_behind(),
+            load: self.get_load(),
             is_unstable: self.is_unstable(),
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()
@@ -71,7 +73,7 @@ impl Replica {
     }
 
     pub(super) fn advance_heartbeat(&mut self) {
-        if !std::mem::take(&mut self.is_heartbeat_due) {
+        if !std::mem::take(&mut self.is_heartbeat_due) || self.epochs.is_joining {
             return;
         }
         let now = self.get_now();

@@ -229,6 +229,10 @@ impl Scenario {
         self.load.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults[{index}]"), self.duration_s)?;
+            // The targets of other faults are resolved among the first six replicas.
+            if fault.kind == FaultKind::Replace && self.faults.len() > 1 {
+                return reject_key(&format!("faults[{index}]"), "must be the only fault");
+            }
         }
         let known_keys = Figures::default().to_map();
         for (name, bounds) in &self.expect {

@@ -6,6 +6,7 @@
 use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryHeader, EntryRange, LogHead};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
@@ -13,6 +14,7 @@ use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 use super::bounds::{QueueSizes, check_bound, is_exempt_from_limits};
 use super::checkpoints::CheckpointChecker;
 use super::log::LogChecker;
+use super::reconfiguration::ReconfigurationChecker;
 use super::restart::RestartChecker;
 use super::timestamps::TimestampChecker;
 use crate::network::Node;
@@ -53,18 +55,20 @@ pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
     pub(crate) checkpoints: CheckpointChecker,
     restarts: RestartChecker,
+    pub(crate) reconfiguration: ReconfigurationChecker,
     pub(crate) timestamps: TimestampChecker,
     config: ProtocolConfig,
     replicas: Vec<ReplicaRecord>,
 }
 
 impl ProtocolChecker {
-    pub(crate) fn new(zones: &[u8], config: ProtocolConfig) -> Self {
+    pub(crate) fn new(membership: &Membership, config: ProtocolConfig) -> Self {
         Self {
-            restarts: RestartChecker::new(zones.len(), config.rollback_tolerance),
-            timestamps: TimestampChecker::new(zones.len(), &config),
-            replicas: vec![ReplicaRecord::default(); zones.len()],
-            log: LogChecker::new(zones),
+            restarts: RestartChecker::new(config.rollback_tolerance),
+            reconfiguration: ReconfigurationChecker::new(&config),
+            timestamps: TimestampChecker::new(membership.get_voter_count(), &config),
+            replicas: vec![ReplicaRecord::default(); MAX_REPLICA_COUNT],
+            log: LogChecker::new(membership),
             checkpoints: CheckpointChecker::default(),
             config,
         }
@@ -101,11 +105,13 @@ impl ProtocolChecker {
     }
 
     /// Returns whether the guarantees cover a rollback of `replica` now. They cover
-    /// `rollback_tolerance` disks, but never a whole quorum.
+    /// `rollback_tolerance` disks, but never a whole quorum of any epoch.
     pub(crate) fn can_roll_back(&self, replica: ReplicaId) -> bool {
-        let limit = (self.config.rollback_tolerance)
-            .min(self.log.get_replication_quorum() - 1)
-            .min(self.replicas.len() / 2);
+        let limit = (self.log.epochs.iter_quorums())
+            .map(|quorums| {
+                (quorums.replication_quorum - 1).min(quorums.voters.count_replicas() / 2)
+            })
+            .fold(self.config.rollback_tolerance, usize::min);
         let others = (0..).zip(&self.replicas).filter(|&(id, _)| ReplicaId(id) != replica);
         others.filter(|(_, record)| record.is_rolled_back).count() < limit
     }
@@ -181,7 +187,9 @@ impl ProtocolChecker {
                     self.log.find_header(entries.get_head().view, entries.get_first_op() - 1);
                 record.synced_head = parent.map(|header| header.to_head()).unwrap_or_default();
             }
-            WriteOperation::SaveState(state) => record.synced_state.is_empty &= state.is_empty,
+            WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
+                record.synced_state.is_empty &= state.is_empty
+            }
             WriteOperation::SaveCheckpoint(checkpoint) => record.trimmable_op = checkpoint.head.op,
             WriteOperation::ResetLog(checkpoint) => {
                 let op = checkpoint.head.op;
@@ -205,8 +213,13 @@ impl ProtocolChecker {
         record.queues.set_writes(unwritten);
         let mut new_head = last_entry.map(|entry| entry.get_header().to_head());
         for command in completed {
+            if let WriteOperation::SaveMembership(membership, _) = &command.operation {
+                self.reconfiguration.record_membership_synced(status.id, membership.get_epoch());
+            }
             match command.operation {
-                WriteOperation::SaveState(state) => record.synced_state = state,
+                WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
+                    record.synced_state = state
+                }
                 WriteOperation::SaveCheckpoint(checkpoint) => record.saved_checkpoint = checkpoint,
                 WriteOperation::ResetLog(checkpoint) => new_head = Some(checkpoint.head),
                 WriteOperation::Append { .. } | WriteOperation::Repair(_) => {}
@@ -238,6 +251,7 @@ impl ProtocolChecker {
             match action {
                 Action::SendToReplica(_, message) if message.sender == status.id => {
                     self.check_message(now, status, message);
+                    self.reconfiguration.check_message(message, &self.log.epochs);
                 }
                 Action::Write(command) => self.check_write(now, status, &command.operation),
                 Action::Execute(ExecutorCommand::Apply(entries)) => {
@@ -251,6 +265,7 @@ impl ProtocolChecker {
             }
         }
         self.check_status(status);
+        self.reconfiguration.check_status(status, &self.log.epochs);
     }
 
     fn check_status(&mut self, status: &ReplicaStatus) {
@@ -272,7 +287,7 @@ impl ProtocolChecker {
         if is_verified && !record.is_verified {
             require_complete(status.id, record, "becomes verified");
             self.log.check_caught_up(status.id, &record.synced_head, view);
-            self.restarts.check_verification(status);
+            self.restarts.check_verification(status, &self.log.epochs);
             record.is_rolled_back = false;
         }
         (record.view, record.commit, record.is_verified) = (view, commit, is_verified);
@@ -311,7 +326,7 @@ impl ProtocolChecker {
                 // Joining the view later in the same batch may have changed the log again.
                 let is_current = vote.head == record.issued_head || status.role != Role::Voter;
                 assert!(is_current, "{name} votes with {:?}, which is not its head", vote.head);
-                self.restarts.record_vote(view, **vote);
+                self.restarts.record_vote(status.id, view, **vote);
             }
             Payload::ConfirmVoteOk(confirmation) => {
                 self.restarts.record_confirmation(
@@ -323,15 +338,24 @@ impl ProtocolChecker {
             Payload::StartView(start, _) if status.role == Role::Primary && status.view == view => {
                 let selected = self.log.find_header(view, start.view_start_op - 1);
                 let selected_head = selected.map(EntryHeader::to_head).unwrap_or_default();
-                self.restarts.check_view_start(status, start, selected_head);
+                self.restarts.check_view_start(status, start, selected_head, &self.log.epochs);
             }
             Payload::RecoveryResponse(response) => {
                 require_verified(status, "a probe");
+                self.require_voter(message, "a probe");
                 self.restarts.record_probe_answer(status.id, response.boot_id);
             }
-            Payload::ConfirmViewOk(_) => require_verified(status, "a round of reads"),
+            Payload::ConfirmViewOk(_) => {
+                require_verified(status, "a round of reads");
+                self.require_voter(message, "a round of reads");
+            }
             _ => {}
         }
+    }
+
+    fn require_voter(&self, message: &Message, subject: &str) {
+        let is_voter = self.log.epochs.get_quorums(message.epoch).voters.contains(message.sender);
+        assert!(is_voter, "{} answers {subject} as a standby", Node::from(message.sender));
     }
 
     fn check_acknowledgement(&mut self, status: &ReplicaStatus, view: View, op: OpNumber) {
@@ -349,6 +373,13 @@ impl ProtocolChecker {
     fn check_write(&mut self, now: Instant, status: &ReplicaStatus, operation: &WriteOperation) {
         match operation {
             WriteOperation::SaveState(_) => {}
+            WriteOperation::SaveMembership(membership, _) => {
+                let is_committed =
+                    membership == self.log.epochs.get_membership(membership.get_epoch());
+                assert!(is_committed, "{} saves {membership:?}", Node::from(status.id));
+                self.reconfiguration.record_membership_issued(status.id);
+                self.timestamps.record_voter_count(membership.get_voter_count());
+            }
             WriteOperation::SaveCheckpoint(checkpoint) => {
                 self.checkpoints.check_descriptor(&self.log, status.id, checkpoint);
                 self.replicas[status.id.to_index()].has_deviated |=
@@ -393,6 +424,7 @@ impl ProtocolChecker {
             }
             let header = entry.get_header();
             self.timestamps.check_new_entry(now, header);
+            self.reconfiguration.check_entry(status.id, entry, &self.log.epochs);
             if !is_exempt_from_limits(header.kind) {
                 let op_count = header.op.count_since(status.synced_op.min(status.applied_op));
                 check_bound("the pipeline", op_count as usize, self.config.max_pipeline_ops);

@@ -12,6 +12,7 @@ mod backlog;
 mod checkpoints;
 mod clients;
 mod detection;
+mod membership;
 mod placement;
 mod progress;
 mod script;

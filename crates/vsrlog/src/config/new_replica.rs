@@ -1,0 +1,69 @@
+//! Prepares the configuration and the certificate of a replica that is added to a running cluster.
+
+use std::path::Path;
+
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
+use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::{CertificateAuthority, Identity};
+
+use super::{Config, ConfigError, ReplicaConfig};
+use crate::{CreateError, ReplicaLocation};
+
+impl Config {
+    /// Adds an entry for a replica at `location`, issues its certificate unless one exists, and returns
+    /// its id. New paths are below `directory`. The caller saves the configuration and calls
+    /// [`Client::add_standby`](crate::Client::add_standby).
+    ///
+    /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
+    /// one, or, after 15 replicas, the lowest one that `membership` has freed.
+    pub fn add_replica(
+        &mut self,
+        location: ReplicaLocation,
+        membership: &Membership,
+        directory: &Path,
+    ) -> Result<ReplicaId, CreateError> {
+        let ReplicaLocation { address, zone, listen_address } = location;
+        let mut config = self.clone();
+        // Other members may have been added through another copy of the file.
+        for Member { id, zone, address, .. } in membership.get_members() {
+            if let Some(address) = address {
+                let replica = config.get_or_insert_entry(id.to_index());
+                (replica.address, replica.zone) = (address.clone(), *zone);
+            }
+        }
+        let is_free = |&index: &usize| !membership.contains(ReplicaId(index as u8));
+        let index = (config.iter_replicas().find(|(_, replica)| replica.address == address))
+            .map(|(id, _)| id.to_index())
+            .or_else(|| {
+                (config.replicas.len()..MAX_REPLICA_COUNT).chain(0..MAX_REPLICA_COUNT).find(is_free)
+            })
+            .ok_or_else(|| {
+                let message =
+                    format!("the cluster has {MAX_REPLICA_COUNT} members; remove one first");
+                ConfigError::InvalidValue(message)
+            })?;
+        if is_free(&index) {
+            let replica = config.get_or_insert_entry(index);
+            (replica.address, replica.zone, replica.listen_address) =
+                (address, zone, listen_address);
+        }
+        config.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
+        config.validate()?;
+        let (id, ReplicaConfig { certificate, key, .. }) =
+            (ReplicaId(index as u8), &config.replicas[index]);
+        if !certificate.exists() {
+            CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
+                .issue_certificate(&Identity::Replica(id))?
+                .save(certificate, key)?;
+        }
+        *self = config;
+        Ok(id)
+    }
+
+    fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {
+        let unused = ReplicaConfig { is_removed: true, ..ReplicaConfig::default() };
+        self.replicas.resize(self.replicas.len().max(index + 1), unused);
+        self.replicas[index].is_removed = false;
+        &mut self.replicas[index]
+    }
+}
