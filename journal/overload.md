@@ -30,3 +30,7 @@ second also has a faster ledger, which explains the higher peak but not the stea
 
 The cost: a single client needs four round trips to reach 8 MiB. More than 600 clients that all start with full windows
 still overflow the queue once, and the rejection then shrinks each window to what was admitted.
+
+At first the fastest answer was never forgotten, so a lasting increase of 40 ms, such as a failover to a distant zone,
+held the window at its minimum. After 5 s there, the fastest answer of those 5 s becomes the base. The runs above
+predate this.

@@ -13,6 +13,8 @@ const INITIAL_BYTES: usize = 512 << 10;
 const MIN_BYTES: usize = 32 << 10;
 /// The latency above the lowest one that counts as a queue. It is far below the retry timeout.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
+/// A delay that remains after this long at the minimum size is not this client's queue.
+const REBASE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct SendWindow {
@@ -20,11 +22,18 @@ pub(super) struct SendWindow {
     min_latency: Duration,
     /// The answers to requests that were sent earlier say nothing about the current size.
     reduced_at: Instant,
+    /// Since when the size has been below twice `MIN_BYTES`, and the lowest latency since then.
+    minimum_period: Option<(Instant, Duration)>,
 }
 
 impl Default for SendWindow {
     fn default() -> Self {
-        Self { bytes: INITIAL_BYTES, min_latency: Duration::MAX, reduced_at: Instant(0) }
+        Self {
+            bytes: INITIAL_BYTES,
+            min_latency: Duration::MAX,
+            reduced_at: Instant(0),
+            minimum_period: None,
+        }
     }
 }
 
@@ -43,7 +52,7 @@ impl SendWindow {
         in_flight_bytes: usize,
     ) {
         let latency = now - sent_at;
-        self.min_latency = self.min_latency.min(latency);
+        self.update_min_latency(now, latency);
         let queue_delay = latency - self.min_latency;
         if queue_delay > MAX_QUEUE_DELAY {
             if sent_at >= self.reduced_at {
@@ -51,6 +60,20 @@ impl SendWindow {
             }
         } else if self.bytes < INITIAL_BYTES.max(2 * in_flight_bytes) {
             self.bytes += if queue_delay < MAX_QUEUE_DELAY / 4 { size } else { size / 4 };
+        }
+    }
+
+    fn update_min_latency(&mut self, now: Instant, latency: Duration) {
+        self.min_latency = self.min_latency.min(latency);
+        let (started_at, period_latency) = self.minimum_period.take().unwrap_or((now, latency));
+        if self.bytes >= 2 * MIN_BYTES {
+            return;
+        }
+        let period_latency = period_latency.min(latency);
+        if now - started_at >= REBASE_INTERVAL {
+            self.min_latency = period_latency;
+        } else {
+            self.minimum_period = Some((started_at, period_latency));
         }
     }
 
@@ -87,5 +110,18 @@ mod tests {
         assert_eq!(run_rounds(&mut window, &mut now, 10, 300), MIN_BYTES);
         assert!(window.has_room(0, 0) && !window.has_room(MIN_BYTES, usize::MAX));
         assert_eq!(run_rounds(&mut window, &mut now, 4, 200), INITIAL_BYTES);
+    }
+
+    #[test]
+    fn window_recovers_from_a_lasting_latency_increase() {
+        let (mut window, mut now) = (SendWindow::default(), Instant(0));
+        // Two periods of 4 s at the minimum do not add up.
+        for _ in 0..2 {
+            run_rounds(&mut window, &mut now, 4, 1);
+            assert_eq!(run_rounds(&mut window, &mut now, 48, 100), MIN_BYTES);
+        }
+        assert!(run_rounds(&mut window, &mut now, 12, 100) >= INITIAL_BYTES);
+        // A queue above the new base still reduces it.
+        assert_eq!(run_rounds(&mut window, &mut now, 20, 150), MIN_BYTES);
     }
 }
