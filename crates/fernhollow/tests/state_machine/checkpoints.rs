@@ -250,6 +250,28 @@ fn fresh_ids_cost_no_read_and_old_ids_cost_two_calls() {
 }
 
 #[test]
+fn old_id_of_a_dense_history_costs_one_directory_and_one_block() {
+    let rng = &mut SmallRng::seed_from_u64(6);
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let mut old_transfers = Vec::new();
+    for _ in 0..5 {
+        ledger.now_ms += PERIOD_MS;
+        for _ in 0..3 {
+            let transfers = generate_transfers(rng, ledger.now_ms, 2, MAX_BATCH_SIZE);
+            ledger.create_transfers(&transfers);
+            old_transfers.push(transfers[0]);
+        }
+        ledger.take_checkpoint();
+    }
+    ledger.store.take_counters();
+    for transfer in old_transfers {
+        ledger.create_transfer(transfer);
+        let read_bytes = ledger.store.take_counters().read_bytes;
+        assert!((1..8_192).contains(&read_bytes), "{read_bytes} bytes");
+    }
+}
+
+#[test]
 fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     use TransferResult::{Exists, Ok};
     let mut ledger = TestLedger::new().with_id_cache_size(0);
@@ -302,8 +324,8 @@ fn sparse_history_takes_few_chunks() {
     }
 }
 
-#[test]
-fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
+/// Returns the bytes written by each of 20 checkpoints of 1,000 transfers, `interval_ms` apart.
+fn measure_small_checkpoints(interval_ms: u64) -> Vec<usize> {
     let rng = &mut SmallRng::seed_from_u64(3);
     let account_count = 600_000;
     let mut ledger = TestLedger::new();
@@ -313,14 +335,27 @@ fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
     }
     ledger.take_checkpoint();
     assert!(ledger.store.take_counters().written_bytes > 8 << 20);
-    for _ in 0..20 {
-        ledger.now_ms += PERIOD_MS;
+    let measure_checkpoint = |_| {
+        ledger.now_ms += interval_ms;
         ledger.create_transfers(&generate_transfers(rng, ledger.now_ms, account_count, 1_000));
         ledger.take_checkpoint();
+        ledger.store.take_counters().written_bytes
+    };
+    (0..20).map(measure_checkpoint).collect()
+}
+
+#[test]
+fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
+    // The ids of each checkpoint are in another group of the sparse tier, so none are merged.
+    let sizes = measure_small_checkpoints(128 * PERIOD_MS);
+    assert!(sizes.iter().all(|&size| size < 200 << 10), "{sizes:?}");
+
+    // Within one group, a merge may also rewrite the 1,000 ids of each earlier checkpoint.
+    let sizes = measure_small_checkpoints(PERIOD_MS);
+    for (index, &size) in sizes.iter().enumerate() {
+        assert!(size < (200 << 10) + index * 24_000, "checkpoint {index} of {sizes:?}");
     }
-    // A merge rewrites the ids of several of these checkpoints, so the bound is on their sum.
-    let written_bytes = ledger.store.take_counters().written_bytes;
-    assert!(written_bytes < 20 * (128 << 10), "{written_bytes} bytes");
+    assert!(sizes.iter().sum::<usize>() < 20 * (128 << 10), "{sizes:?}");
 }
 
 #[test]

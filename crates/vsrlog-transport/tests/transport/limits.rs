@@ -44,25 +44,30 @@ fn full_lanes_drop_the_excess_and_do_not_block_control() {
         assert!(get_dropped_count() <= max_count);
     }
     send(create_prepare_ok(7));
-    let (mut batches, mut views) = (Vec::new(), Vec::new());
+    let (mut batches, mut views, mut bulk_views) = (Vec::new(), Vec::new(), Vec::new());
     let mut has_control = false;
     let mut record_messages = |batch: &mut MessageBatch| {
         let messages: Vec<_> = batch.collect();
-        let replicated = messages.iter().filter(|it| it.payload.get_lane() == Lane::Replication);
-        views.extend(replicated.map(|message| message.view.0));
-        (messages.iter().any(|it| matches!(it.payload, Payload::PrepareOk(_))), views.len())
+        for (lane, views) in [(Lane::Replication, &mut views), (Lane::Bulk, &mut bulk_views)] {
+            let lane_messages = messages.iter().filter(|it| it.payload.get_lane() == lane);
+            views.extend(lane_messages.map(|message| message.view.0));
+        }
+        let has_control = messages.iter().any(|it| matches!(it.payload, Payload::PrepareOk(_)));
+        (has_control, views.len(), bulk_views.len())
     };
     while !has_control {
         let mut batch = receive_batch(&receiver);
         let replicated_count;
-        (has_control, replicated_count) = record_messages(&mut batch);
+        (has_control, replicated_count, _) = record_messages(&mut batch);
         assert!(replicated_count <= 65, "{replicated_count} MiB are delivered and not dropped");
         batches.push(batch);
     }
 
+    // Each lane has kept the start of its burst.
     drop(batches);
-    while record_messages(&mut receive_batch(&receiver)).1 < 100 {}
+    while !matches!(record_messages(&mut receive_batch(&receiver)), (_, 100.., 50..)) {}
     assert!(views[..100].iter().copied().eq(0..100));
+    assert!(bulk_views[..50].iter().copied().eq(0..50));
 }
 
 #[test]

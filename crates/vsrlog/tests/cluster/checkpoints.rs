@@ -154,7 +154,10 @@ async fn three_of_six_replicas_fetch_a_checkpoint_at_once() {
     test.assert_blobs().await;
     // Three of six replicas commit, but cannot change the view. So the setup is repeated if a view
     // change began while the others stopped.
+    let mut attempt_count = 0;
     let stopped_ids = loop {
+        attempt_count += 1;
+        assert!(attempt_count <= 10, "three of six replicas answered no read in 10 attempts");
         let primary = test.cluster.wait_until_ready().unwrap();
         let ids = [1, 2, 3].map(|offset| ReplicaId((primary.0 + offset) % 6));
         ids.into_iter().for_each(|id| test.cluster.stop_replica(id).unwrap());

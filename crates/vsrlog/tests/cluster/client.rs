@@ -142,9 +142,10 @@ async fn expired_idle_session_is_renewed() {
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
     // A stall of this process can expire a session before its first request.
+    let mut expiry_count = 0;
     let op = loop {
         match client.submit("").await {
-            Err(ClientError::Call(CallError::SessionExpired)) => {}
+            Err(ClientError::Call(CallError::SessionExpired)) => expiry_count += 1,
             result => break result.unwrap().op,
         }
     };
@@ -154,8 +155,9 @@ async fn expired_idle_session_is_renewed() {
     cluster.stop_all_replicas().unwrap();
     let entries = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0))).unwrap();
     let headers = entries.map(|entry| *entry.unwrap().get_header());
-    let mut between = headers.filter(|header| (op..second_op).contains(&header.op));
-    assert!(between.any(|header| header.kind == EntryKind::Register));
+    let registrations: Vec<_> = headers.filter(|it| it.kind == EntryKind::Register).collect();
+    assert_eq!(registrations.len(), 2 + expiry_count);
+    assert!((op..second_op).contains(&registrations[1 + expiry_count].op));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -320,3 +320,36 @@ impl IdHistory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::compose_transfer_id;
+
+    #[test]
+    fn history_at_its_budget_reuses_memory() {
+        let (budget, hasher) = (20_000, IdHasher::new());
+        let mut history = IdHistory::new(budget as u64).unwrap();
+        // Without reuse, this pool would be exhausted after 8 of the 100 batches.
+        history.pool = SegmentPool::new(1 << 16).unwrap();
+        for op in 1..=100 {
+            let now_ms = op * PERIOD_MS;
+            let records = (0..MAX_BATCH_SIZE as u16).map(|item_index| {
+                let id = compose_transfer_id(now_ms, item_index.into());
+                let (amount, rows, code, result, is_linked) = Default::default();
+                let record =
+                    TransferRecord { id, op, amount, rows, item_index, code, result, is_linked };
+                (record, hasher.hash_id(id))
+            });
+            history.advance_window(now_ms, MAX_BATCH_SIZE);
+            history.insert_records(now_ms / SLICE_MS, records.clone());
+            history.capture_changes();
+            history.evict_segments(budget);
+            let slice = history.get_slice_records(now_ms / SLICE_MS);
+            for (record, hash) in records.step_by(80) {
+                assert_eq!(slice.find_record(record.id, hash).map(|found| found.op), Some(op));
+            }
+            assert!(history.get_window().record_count <= budget as u64);
+        }
+    }
+}
