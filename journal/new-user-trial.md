@@ -48,8 +48,13 @@ the value's JSON would depend on the order of a `HashMap`.
 An upgraded primary could accept a new variant that stops the replicas with the old binary. The validator therefore
 receives the active version.
 
-The cost is one more decode on each replica and another where the request arrives, plus the checksums; it was not
-measured. Without a validator it is one branch for each event and each request. The simulator does not run validators.
+The first design validated on the network thread that received the request, to keep decoding out of the protocol
+step. That gave wrong answers: a backup that was catching up emptied a valid request of the new version and relayed
+it, and a new primary could do the same before it had applied its backlog. Validation is now part of the primary's
+admission, where the version is exact (`lagging_replica_relays_requests_unchanged`).
+
+The cost is one more decode on each replica and another in the primary's protocol step, plus the checksums; it was not
+measured. Without a validator it is one branch for each request. The simulator does not run validators.
 
 ## Smaller changes
 

@@ -83,9 +83,9 @@ pub trait StateMachine {
     /// binary cannot decode. It must be deterministic, and accept in every later version what it
     /// accepts in one.
     ///
-    /// A replica calls it on a network thread for each arriving request, and replaces a refused one
-    /// with the empty request, which [`StateMachine::apply`] must answer with an error. It calls it
-    /// again before each `apply` of a nonempty request, and stops if that is refused.
+    /// The primary calls it in the protocol step that admits a request, so it must be fast. A refused
+    /// request is replaced with the empty one, which [`StateMachine::apply`] must answer with an error.
+    /// Every replica calls it before each `apply` of a nonempty request, and stops if that is refused.
     fn get_request_validator(&self) -> Option<RequestValidator> {
         None
     }

@@ -49,8 +49,8 @@ pub enum ExecutorEvent {
     /// Every entry up to `latest.op` is applied. `periodic` is the last of the marks that all
     /// replicas take at the same ops.
     Applied { latest: ReplyMark, periodic: ReplyMark },
-    /// The answer to [`ExecutorCommand::LoadSessions`].
-    SessionsLoaded { view: View, sessions: Vec<SessionSummary> },
+    /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
+    SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
     /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
     ReadAnswered { query_bytes: usize },
     /// This message is for a client that is connected through a backup.

@@ -174,7 +174,9 @@ impl<S: StateMachine> Executor<S> {
             }
             ExecutorCommand::LoadSessions { view } => {
                 let sessions = self.state.sessions.summarize_sessions();
-                emit(ExecutorOutput::Event(ExecutorEvent::SessionsLoaded { view, sessions }));
+                let version = self.state.version.max(INITIAL_VERSION);
+                let event = ExecutorEvent::SessionsLoaded { view, version, sessions };
+                emit(ExecutorOutput::Event(event));
             }
             ExecutorCommand::RouteReplies { view, session, connection } => {
                 self.routes.insert_route(view, session, connection);

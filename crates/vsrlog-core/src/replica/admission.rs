@@ -6,8 +6,13 @@
 //! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
 //! log never contains it twice. A client that resends its requests meanwhile gets the replies to those
 //! in the backlog as they are applied.
+//!
+//! The executor reports the state machine's version together with the table. Admission ends with a
+//! `Reconfigure` entry, so every admitted request is applied in that version. Requests are validated
+//! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -60,6 +65,8 @@ struct Sessions {
     by_id: BTreeMap<SessionId, Session>,
     by_registration: BTreeMap<Registration, SessionId>,
     next_scan_at: Instant,
+    /// The version of the state machine in which their next requests are applied.
+    active_version: u32,
 }
 
 impl Sessions {
@@ -164,13 +171,21 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_sessions_loaded(&mut self, view: View, summaries: Vec<SessionSummary>) {
+    pub(super) fn handle_sessions_loaded(
+        &mut self,
+        view: View,
+        active_version: u32,
+        summaries: Vec<SessionSummary>,
+    ) {
         let now = self.get_now();
         if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
             && primary.admission.sessions.is_none()
         {
             primary.admission.early_sessions.clear();
-            let sessions = primary.admission.sessions.insert(Sessions::default());
+            let sessions = primary
+                .admission
+                .sessions
+                .insert(Sessions { active_version, ..Sessions::default() });
             summaries.into_iter().for_each(|summary| sessions.insert_session(summary, now));
         }
     }
@@ -384,7 +399,7 @@ impl Replica {
         }
         self.require_space()?;
         session.last_request = number;
-        let (kind, body) = (EntryKind::Request, body.clone());
+        let (kind, body) = (EntryKind::Request, self.filter_request(body, sessions.active_version));
         Ok(Some(EntryContent {
             kind,
             session: id,
@@ -392,6 +407,16 @@ impl Replica {
             unacknowledged_count,
             body,
         }))
+    }
+
+    /// Returns `body`, or an empty one if the validator refuses it in `version`. The session then stays
+    /// in order, and the request gets its error reply like any other.
+    fn filter_request(&self, body: &Body, version: u32) -> Body {
+        let request: &[u8] = body.get_bytes();
+        let is_valid = self.request_validator.is_none_or(|validator| {
+            matches!(catch_unwind(|| validator(request, version)), Ok(Ok(())))
+        });
+        if is_valid { body.clone() } else { Body::new(Vec::new()) }
     }
 
     fn require_space(&mut self) -> Result<(), RejectionReason> {

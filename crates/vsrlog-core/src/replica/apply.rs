@@ -58,8 +58,8 @@ impl Replica {
     pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
         self.has_new_events = true;
         match event {
-            ExecutorEvent::SessionsLoaded { view, sessions } => {
-                self.handle_sessions_loaded(view, sessions)
+            ExecutorEvent::SessionsLoaded { view, version, sessions } => {
+                self.handle_sessions_loaded(view, version, sessions)
             }
             ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
             ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),

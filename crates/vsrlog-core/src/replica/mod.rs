@@ -88,6 +88,7 @@ use self::view_change::Voter;
 use crate::config::ProtocolConfig;
 use crate::message::{CLIENT, Lane, Message, Payload, Rejection, RejectionReason, Role, Standing};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::state_machine::RequestValidator;
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
     BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
@@ -104,6 +105,8 @@ pub struct ReplicaOptions {
     pub address: Option<String>,
     /// The result of [`StateMachine::get_version`](crate::state_machine::StateMachine::get_version).
     pub state_machine_version: u32,
+    /// The state machine's validator, which the primary calls for each request that it admits.
+    pub request_validator: Option<RequestValidator>,
     /// Valid limits and timeouts.
     pub config: ProtocolConfig,
     /// A nonzero random number, drawn anew for this boot.
@@ -133,6 +136,7 @@ pub struct Replica {
     epochs: Epochs,
     member_health: MemberHealth,
     config: ProtocolConfig,
+    request_validator: Option<RequestValidator>,
     view: View,
     phase: Phase,
     standing: Standing,
@@ -181,6 +185,7 @@ impl Replica {
         let mut replica = Self {
             id,
             boot_id,
+            request_validator: options.request_validator,
             view: stored.durable_state.view,
             // The replica may have voted in its stored view, or led it, and forgotten.
             phase: Phase::Observer,

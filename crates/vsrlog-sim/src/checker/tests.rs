@@ -179,6 +179,7 @@ fn create_status() -> ReplicaStatus {
         membership,
         address: None,
         state_machine_version: 1,
+        request_validator: None,
         config,
         boot_id: BootId(1),
         trust_disk: false,

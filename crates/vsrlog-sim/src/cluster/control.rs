@@ -176,6 +176,7 @@ impl Cluster {
             membership,
             address: None,
             state_machine_version: host.binary_version,
+            request_validator: None,
             config,
             boot_id,
             trust_disk,

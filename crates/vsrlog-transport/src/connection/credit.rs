@@ -92,11 +92,6 @@ impl MessageBatch {
         let _count_charge = count_budget.map(|budget| Charge::new(budget, messages.len()));
         Self { messages: messages.into_iter(), _charge: Charge::new(budget, size), _count_charge }
     }
-
-    /// Returns the remaining messages.
-    pub fn as_mut_slice(&mut self) -> &mut [Message] {
-        self.messages.as_mut_slice()
-    }
 }
 
 impl Iterator for MessageBatch {

@@ -18,7 +18,6 @@ use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
 use super::local_clients::LocalClients;
 use super::protocol_host::Event;
-use super::request_filter::RequestFilter;
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -47,7 +46,18 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
-    request_filter: &'a RequestFilter,
+}
+
+impl<S: StateMachine> TrackedStateMachine<'_, S> {
+    /// Returns the reason why `request` must not be in the log while `version` is active. The primary
+    /// empties such a request, so a committed one was accepted by another binary.
+    fn validate_request(&self, request: &[u8], version: u32) -> Result<(), String> {
+        let validator = self.inner.get_request_validator().filter(|_| !request.is_empty());
+        let Some(validator) = validator else { return Ok(()) };
+        catch_unwind(|| validator(request, version)).unwrap_or_else(|panic| {
+            Err(format!("the validator panicked: {}", describe_panic(&*panic)))
+        })
+    }
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
@@ -95,7 +105,7 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        if let Err(cause) = self.request_filter.validate_request(request, context.version) {
+        if let Err(cause) = self.validate_request(request, context.version) {
             let error = ReplicaError::IncompatibleRequest { op: context.op, cause };
             let error = self.tracker.validation_error.get_or_init(|| error);
             return Err(CheckpointError::from_cause(error));
@@ -125,9 +135,7 @@ pub(super) fn run_executor(
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let request_filter = protocol.get_request_filter();
-    let state_machine =
-        TrackedStateMachine { inner: state_machine, tracker: &tracker, request_filter };
+    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
@@ -156,9 +164,6 @@ pub(super) fn run_executor(
                     job_store.cancel_calls();
                 }
                 ExecutorEvent::CheckpointAdopted => store.set_restoring(false),
-                ExecutorEvent::MembershipApplied(ref membership) => {
-                    request_filter.record_version(membership.get_version());
-                }
                 // This thread returns the error, which the protocol would report as a checkpoint's.
                 ExecutorEvent::Blocked(_) if tracker.validation_error.get().is_some() => return,
                 _ => {}

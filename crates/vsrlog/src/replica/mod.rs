@@ -21,7 +21,6 @@ mod paced_disk;
 mod peer_thread;
 mod protocol_host;
 mod protocol_runner;
-mod request_filter;
 mod role_watcher;
 mod storage_threads;
 
@@ -50,7 +49,6 @@ use self::paced_disk::PacedDisk;
 pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
-use self::request_filter::RequestFilter;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
@@ -119,8 +117,7 @@ impl Replica {
         if disk.is_none() && directory.exists() {
             disk = Some(open_disk().map_err(to_error)?);
         }
-        let request_filter = RequestFilter::new(state_machine.get_request_validator());
-        let protocol = ProtocolRunner::new(&lifecycle, request_filter);
+        let protocol = ProtocolRunner::new(&lifecycle);
         let peers = PeerAddresses::resolve_configured(config)?;
         let transport = Arc::new(start_transport(
             config,
@@ -143,7 +140,6 @@ impl Replica {
         let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
             Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
-        protocol.get_request_filter().record_version(membership.get_version());
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
         let mut protocol_config = config.protocol.clone();
@@ -153,6 +149,7 @@ impl Replica {
             membership,
             address: Some(replica_config.address.clone()),
             state_machine_version,
+            request_validator: state_machine.get_request_validator(),
             config: protocol_config.clone(),
             boot_id: BootId(rand::random_range(1..=u64::MAX)),
             trust_disk: options.trust_disk,

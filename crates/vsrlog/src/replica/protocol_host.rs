@@ -40,16 +40,6 @@ pub(super) enum Event {
     Chunk(ChunkEvent),
 }
 
-impl Event {
-    pub(super) fn get_client_messages(&mut self) -> &mut [Message] {
-        match self {
-            Self::Transport(ReplicaEvent::ClientMessages(_, messages)) => messages.as_mut_slice(),
-            Self::LocalClientMessage(_, message) => std::slice::from_mut(message),
-            _ => &mut [],
-        }
-    }
-}
-
 pub(super) struct ProtocolHost {
     pub(super) replica: vsrlog_core::Replica,
     pub(super) clock: Clock,

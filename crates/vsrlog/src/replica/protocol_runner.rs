@@ -18,7 +18,6 @@ use vsrlog_transport::{PendingSends, WakeModerator};
 use super::ReplicaError;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::{Event, ProtocolHost};
-use super::request_filter::RequestFilter;
 
 /// From this rate of client messages on, a step starts once per interval.
 const MODERATION_MESSAGES_PER_S: u32 = 25_000;
@@ -37,7 +36,6 @@ struct RunnerState {
 
 pub(super) struct ProtocolRunner {
     lifecycle: Arc<Lifecycle>,
-    request_filter: RequestFilter,
     event_sender: Sender<Event>,
     events: Receiver<Event>,
     /// Present while the protocol thread runs.
@@ -48,11 +46,10 @@ pub(super) struct ProtocolRunner {
 
 impl ProtocolRunner {
     /// Events accumulate until [`Self::run_protocol_thread`] is called.
-    pub(super) fn new(lifecycle: &Arc<Lifecycle>, request_filter: RequestFilter) -> Arc<Self> {
+    pub(super) fn new(lifecycle: &Arc<Lifecycle>) -> Arc<Self> {
         let (event_sender, events) = unbounded();
         Arc::new(Self {
             lifecycle: Arc::clone(lifecycle),
-            request_filter,
             event_sender,
             events,
             state: Mutex::default(),
@@ -61,14 +58,8 @@ impl ProtocolRunner {
         })
     }
 
-    pub(super) fn get_request_filter(&self) -> &RequestFilter {
-        &self.request_filter
-    }
-
-    /// Queues `event`, after filtering its requests. The caller then calls
-    /// [`Self::run_queued_events`].
-    pub(super) fn queue_event(&self, mut event: Event) {
-        self.request_filter.filter_messages(event.get_client_messages());
+    /// Queues `event`. The caller then calls [`Self::run_queued_events`].
+    pub(super) fn queue_event(&self, event: Event) {
         self.event_sender.send(event).expect("this object owns the receiver");
     }
 

@@ -13,6 +13,7 @@ mod handover;
 mod local_reads;
 mod membership;
 mod plain_log;
+mod relay;
 mod replication;
 mod snapshot_failures;
 mod startup;

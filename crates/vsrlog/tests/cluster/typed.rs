@@ -39,10 +39,10 @@ impl TypedStateMachine for Sum {
 
 /// A later release of `Sum`, with another request and another type of reply.
 #[derive(Clone, Serialize, Deserialize)]
-struct NewerSum;
+pub(crate) struct NewerSum;
 
 #[derive(Serialize, Deserialize)]
-enum NewerRequest {
+pub(crate) enum NewerRequest {
     Add(u64),
     Clear,
 }

@@ -63,6 +63,7 @@ fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
         membership,
         address: None,
         state_machine_version: INITIAL_VERSION,
+        request_validator: None,
         config,
         boot_id: BootId(1),
         trust_disk: false,
@@ -123,8 +124,12 @@ impl Node {
 
     fn submit_registration(&mut self) {
         let status = self.replica.get_status();
-        let (view, sessions) = (status.view, Vec::new());
-        self.replica.handle_executor_event(ExecutorEvent::SessionsLoaded { view, sessions });
+        let (view, version, sessions) = (status.view, INITIAL_VERSION, Vec::new());
+        self.replica.handle_executor_event(ExecutorEvent::SessionsLoaded {
+            view,
+            version,
+            sessions,
+        });
         let payload = Payload::Register(Register { nonce: u128::from(status.head.op.0).into() });
         let message = create_message(&self.options.membership, status.id, view, payload);
         let client = ClientAddress { connection: ConnectionId(1), identity: Default::default() };
