@@ -232,7 +232,21 @@ impl Peers {
         })
     }
 
-    /// Records `heartbeat`. Returns false if a later one of the same boot has already arrived.
+    /// Returns whether `heartbeat` may have been sent before the recorded one of `sender`.
+    ///
+    /// Boot ids have no order, and the clocks of two boots are unrelated. So another boot replaces one
+    /// that is still heard only if its echo shows that it was running after the last arrival.
+    fn is_outdated(&self, sender: ReplicaId, heartbeat: &Heartbeat) -> bool {
+        let Some(peer) = self.find_peer(sender) else { return false };
+        if peer.heartbeat.boot_id == heartbeat.boot_id {
+            return peer.heartbeat.sent_at >= heartbeat.sent_at;
+        }
+        let is_newer =
+            heartbeat.echo_boot_id == self.own_boot_id && heartbeat.echo >= peer.arrived_at;
+        self.heard.contains(sender) && !is_newer
+    }
+
+    /// Records `heartbeat`. Returns false, and changes nothing, if it may be older than the last one.
     pub(super) fn record_heartbeat(
         &mut self,
         sender: ReplicaId,
@@ -240,12 +254,10 @@ impl Peers {
         heartbeat: &Heartbeat,
         clock: &Clock,
     ) -> bool {
-        let previous = self.find_peer(sender);
-        if previous.is_some_and(|Peer { heartbeat: last, .. }| {
-            last.boot_id == heartbeat.boot_id && last.sent_at >= heartbeat.sent_at
-        }) {
+        if self.is_outdated(sender, heartbeat) {
             return false;
         }
+        let previous = self.find_peer(sender);
         let (heard_at, arrived_at) = (clock.get_running_time(), clock.get_machine_time().monotonic);
         let (mut round_trips, mut path_round_trips) =
             previous.map(|peer| (peer.round_trips, peer.path_round_trips)).unwrap_or_default();
