@@ -139,3 +139,39 @@ fn view_number_stays_while_no_group_is_a_quorum() {
     cluster.commit_request(client);
     assert_eq!(cluster.count_started_views(), 2);
 }
+
+/// The copies include the first heartbeat of a boot, which hears nobody, and later ones with an echo.
+#[test]
+fn late_heartbeat_of_an_earlier_boot_does_not_make_the_primary_resign() {
+    let (mut cluster, _) =
+        start_with_options(ClusterOptions { zones: vec![0, 1], ..Default::default() });
+    let heartbeats = cluster.copy_packets(match_packets!(Payload::Heartbeat(_), |p| p.source == B));
+    cluster.restart_replica(B);
+    cluster.run_for_timeouts(2);
+    cluster.remove_rule(heartbeats);
+    cluster.restart_replica(B);
+    cluster.run_for(Duration::from_secs(2));
+    let resignation_count = cluster.count_event(TraceEvent::OfferedResignation);
+
+    for packet in cluster.get_matched_packets(heartbeats).to_vec() {
+        cluster.inject_packets([packet]);
+        cluster.run_for_timeouts(1);
+    }
+
+    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), resignation_count);
+}
+
+#[test]
+fn restart_of_the_primary_is_detected_before_the_timeout() {
+    for seed in 0..20 {
+        let (mut cluster, _) = start_with_seed(seed);
+        cluster.run_for(Duration::from_millis(2_000 + seed));
+        let start = cluster.get_time();
+
+        cluster.restart_replica(A);
+        cluster.wait_until(|cluster| cluster.count_started_views() == 2);
+
+        let duration = cluster.get_time() - start;
+        assert!(duration < cluster.get_suspicion_timeout(), "seed {seed} took {duration:?}");
+    }
+}
