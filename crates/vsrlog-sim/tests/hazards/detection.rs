@@ -144,21 +144,24 @@ fn view_number_stays_while_no_group_is_a_quorum() {
 #[test]
 fn late_heartbeat_of_an_earlier_boot_does_not_make_the_primary_resign() {
     let (mut cluster, _) =
-        start_with_options(ClusterOptions { zones: vec![0, 1], ..Default::default() });
+        start_with_options(ClusterOptions { zones: vec![0, 1, 2], ..Default::default() });
     let heartbeats = cluster.copy_packets(match_packets!(Payload::Heartbeat(_), |p| p.source == B));
     cluster.restart_replica(B);
     cluster.run_for_timeouts(2);
     cluster.remove_rule(heartbeats);
     cluster.restart_replica(B);
+    cluster.wait_for_convergence();
+    cluster.crash_replica(C);
     cluster.run_for(Duration::from_secs(2));
-    let resignation_count = cluster.count_event(TraceEvent::OfferedResignation);
 
     for packet in cluster.get_matched_packets(heartbeats).to_vec() {
         cluster.inject_packets([packet]);
+        cluster.run_for(Duration::from_millis(1));
+        assert!(cluster.get_status(A).linked_replicas.contains(&B));
         cluster.run_for_timeouts(1);
     }
 
-    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), resignation_count);
+    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 0);
 }
 
 #[test]
