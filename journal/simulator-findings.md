@@ -315,3 +315,26 @@ Seeds 35,105 and 60,728. This was an error in a new check, which allowed two vie
 `handover_interval_ms` as short as one timeout, primaries still yielded for their distance and for earlier faults, and
 one of those view changes timed out. Each offered handover now allows two more views. The planted bug
 `heartbeats-stay-rare-under-loss` shows that the check can still fail.
+
+## 24. A late heartbeat of an earlier boot made the primary resign
+
+23 of the seeds 0 to 999,999 at commit 4f2000b, among them 124,754, 160,373 and 975,854; three or four views during
+the loss of messages.
+
+The first guess was false suspicions or handovers. There were none: the views followed offers to resign, and before all 88
+of those the primary's last heartbeat from some peer was of an earlier boot, delayed since the phase with faults.
+Heartbeats were ordered only within a boot, so it replaced the current one. It described a replica that was unverified or
+heard nobody, and an idle primary then counted too few supporters. Loss only delayed the correction.
+
+Fix (`peers.rs`): while a boot is heard, another boot replaces it only with an echo that is no earlier than the last
+arrival. A lower view does not identify a late heartbeat, because two boots can share a view. A list of replaced boots
+would miss a boot that was never heard. The check is unchanged.
+
+With the fix enabled only from the start of the loss, so that each seed reaches the same state, none of the 23 starts a view in
+the period that had failed. The planted bug `heartbeats-stay-rare-under-loss` is still found, by seed 176.
+
+Cost: a peer that restarts within one timeout counts only once it has received a heartbeat. After an instant restart of
+the primary, the next view starts in 12 to 27 ms instead of 7 to 11 ms (20 simulated runs each). The timeout after a crash is the same.
+
+Tests: `late_heartbeat_of_an_earlier_boot_does_not_make_the_primary_resign` and
+`restart_of_the_primary_is_detected_before_the_timeout`.
