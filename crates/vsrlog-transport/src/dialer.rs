@@ -76,13 +76,18 @@ impl Dialer {
         self.enqueue_link(id);
     }
 
-    pub(crate) fn remove_link(&mut self, id: LinkId) {
-        let Some((_, destination)) = self.get_link(id) else { return };
-        if !destination.dialing.remove(&id) && !destination.connected.remove(&id) {
+    /// Returns whether the link has a dial in progress, which the caller must close. The id may be
+    /// added again, and the result of that dial would then enqueue it twice.
+    pub(crate) fn remove_link(&mut self, id: LinkId) -> bool {
+        let Some((_, destination)) = self.get_link(id) else { return false };
+        let is_dialing = destination.dialing.remove(&id);
+        if !is_dialing && !destination.connected.remove(&id) {
             destination.waiting.retain(|&other| other != id);
+            self.delayed.retain(|&(_, other)| other != id);
         }
         self.links.remove(&id);
         self.remove_unused_destinations();
+        is_dialing
     }
 
     /// Returns false if the link has been removed.

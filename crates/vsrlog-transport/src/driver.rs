@@ -298,7 +298,9 @@ impl Driver {
             Command::Receive(packet) => self.handle_packet(now, packet),
             Command::AddLink(target) => self.dialer.add_link(target),
             Command::RemoveLink(link) => {
-                self.dialer.remove_link(link);
+                if self.dialer.remove_link(link) {
+                    self.cancel_dial(now, link);
+                }
                 if let Some(&handle) = self.links.get(&link) {
                     self.flush_and_close(now, handle);
                 }
@@ -392,6 +394,18 @@ impl Driver {
                 let error = ConnectionError::Protocol(error.to_string());
                 self.dialer.handle_failed(now, target.link, &error);
             }
+        }
+    }
+
+    fn cancel_dial(&mut self, now: Instant, link: LinkId) {
+        let index = self.slots.iter().position(|slot| {
+            slot.as_deref().is_some_and(|Slot { connection, .. }| {
+                connection.is_opening()
+                    && connection.target.as_ref().is_some_and(|target| target.link == link)
+            })
+        });
+        if let Some(index) = index {
+            self.close_connection(now, ConnectionHandle(index), &ConnectionError::Closed);
         }
     }
 

@@ -9,4 +9,5 @@ mod limits;
 mod raw_client;
 mod recovery;
 mod relay;
+mod removal;
 mod support;

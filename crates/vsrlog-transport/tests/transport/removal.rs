@@ -1,0 +1,38 @@
+//! A replica's id can be removed and then reused at another address.
+
+use std::net::UdpSocket;
+
+use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::{ClientEvent, ConnectionError};
+
+use crate::support::*;
+
+#[test]
+fn dial_of_a_removed_replica_does_not_affect_its_successor() {
+    let cluster = Cluster::new();
+    let [old_socket, new_socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let wait_for_dial = |socket: &UdpSocket| {
+        socket.set_nonblocking(true).unwrap();
+        wait_until(|| socket.recv(&mut [0; 2048]).is_ok());
+    };
+    let client =
+        cluster.start_client(cluster.configure_client(&[old_socket.local_addr().unwrap()]));
+    wait_for_dial(&old_socket);
+    let new_address = new_socket.local_addr().unwrap();
+    client.transport.remove_replica(ReplicaId(0));
+    client.transport.set_replica_address(ReplicaId(0), new_address).unwrap();
+    wait_for_dial(&new_socket);
+
+    // The old dial may have timed out before the removal, but reports nothing after it.
+    let earlier_count = client.events.len();
+    for event_index in 0.. {
+        let error = client.wait_for_event(|event| match event {
+            ClientEvent::Disconnected(_, error) => Some(error),
+            _ => None,
+        });
+        if matches!(error, ConnectionError::NoResponse(it) if it.port() == new_address.port()) {
+            break;
+        }
+        assert!(event_index < earlier_count, "{error}");
+    }
+}
