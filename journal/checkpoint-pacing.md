@@ -87,3 +87,6 @@ was contended in both runs, so the gain of each change by itself is not known.
 
 The full scenario then caught up in 20.8 s, against 6.7 s before and a limit of 20, on a host that withheld a tenth
 of the processor time, and its p99 was no better. Whether this pacing is worth its cost is therefore still open.
+
+With the packed log and the reworked ledger, and on a calm host, the full scenario passes with this pacing: p99 7.8 ms, catch-up
+13.7 s, and the worst second of the restart at 22 ms. It stays. No run without it was made on that code.

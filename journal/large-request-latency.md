@@ -60,28 +60,74 @@ What remained above 10 ms were disk writes of 10 to 70 ms on all six replicas at
 showed discards of 1.5 to 3 GB/s at those moments, from unrelated files being deleted. Checkpoint writes of
 550 MB/s in all added under 1 ms.
 
-## Not built
+## The second round
 
-| Idea | Estimated gain | Why not now |
+A scheduler trace (`perf record -e sched:sched_switch -e sched:sched_waking`) attributed each wait above 0.7 ms to
+whatever ran on that core. Half of it was the ledger's prefault thread: the first touch of a huge page cannot be
+preempted. A second trace stamped each 64 KiB batch. Every stage takes 80 to 140 µs per batch, twice as long as in a hot
+loop, because at 19 requests/s each one starts on a halted vCPU with a cold cache.
+
+Each row alternates two commits three times on an otherwise idle 32-vCPU machine: `mission.toml`, 20 s, with 40 million
+accounts. Rows are from different machines, so compare only within a row.
+
+| Change | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| Fewer hand-offs (`thread-handoffs.md`; 4 million accounts, 12 s) | 8.7, 8.2, 8.0 | 8.5, 8.0, 8.1 | 20.1, 10.6, 11.0 | 10.9, 10.6, 11.2 |
+| Cut-through forwarding, with 250 µs of polling inside a message | 8.6, 8.7, 8.7 | 8.5, 8.4, 8.6 | 17.9, 12.4, 12.4 | 12.6, 12.8, 12.8 |
+| A leading batch of two packets that wakes the path, and polling for the commit after a preview | 7.5, 7.9, 7.8 | 8.1, 8.1, 8.0 | 56.7, 12.2, 12.6 | 56.4, 12.3, 15.2 |
+
+Between the second and the third row, the ledger's reworked apply (`ledger-apply.md`) took about 0.8 ms off. The packed
+encoding (`batch-encoding.md`) precedes the second row, and was not measured end to end by itself.
+
+- **Forwarding gained 0.15 ms, not the estimated 0.9.** On a busy machine, one pair of traces had a backup's copy complete
+  after 4.8 instead of 5.85 ms. It stays, because the saving is one transmission of the request, which is 3 ms for a client
+  on a 1 Gbit/s link. That case was not measured. Commit `2957716` forwards only complete requests.
+- **Waking the path early and polling made it slower**, and was removed; commit `f79ee5a` has it. The emulator's lateness
+  rose too. The guess that the guest's scheduler stacks bursts on a few cores was wrong: two small C programs found six
+  woken threads on six cores. Polling vCPUs may share physical cores with working ones; that was not confirmed.
+- **The stalls of 50 to 90 ms** in the third row came about ten seconds into the load. A trace showed all six replicas
+  committing 300 MB each at that point, when the checkpoint of the account load ended. That buffer is now committed with
+  the accounts.
+
+## The floor
+
+`fio` with `O_DIRECT` and `O_DSYNC` on an idle 8-vCPU machine of the same kind, overwriting:
+
+| Writes | p50 (ms) | p99 (ms) |
 |---|---|---|
-| Forward a request while it arrives | 0.9 ms | Needs entries without bodies in the transport. |
-| Omit the bytes that all transfers of a batch share | 0.5 ms | A new ledger encoding. |
-| Spin instead of sleeping between stages | 0.7 ms | Costs cores on small machines. |
+| One of 8 KiB, 40 times a second | 0.63 | 2.21 |
+| One of 368 KiB, 19 times a second | 0.82 | 3.10 |
+| Four of 368 KiB at once, 19 times a second: the remote backups of `mission.toml` | 1.63 | 4.55 |
+| Six writers of 40 KiB, saturated | 0.45 | 0.82 |
+| Six of 80 KiB at 480 MB/s, beside 680 MB/s of 256 KiB writes | 0.63 | 1.73 |
+| The same with the bulk writes going to new space | 1.14 | 4.08 |
+| Six of 1 MiB, saturated: 2.3 GB/s | 2.67 | 4.82 |
 
-## Built and removed
+A disk that is mostly idle is several times slower than a busy one. For a full batch from another zone, the links (2.4 ms)
+and that disk alone give 4.0 ms at p50 and 7.0 ms at p99. Encrypting and copying 370 KB over two hops adds about 1.5 ms,
+the decision 0.45, and a dozen wake-ups 1.5, which is 7.5 and 10.5 ms before any queueing. One batch in 16 also arrives while
+the apply thread is busy with the previous one for 3.3 ms, which page walks bound.
 
-Commit `dd010f6` let backups answer small requests too, below 2,000 ops/s, on the guess that they set the p99 of
-`mission_mixed.toml`. In one pair of 20 s runs the median fell from 6.7 to 6.3 ms, and the p99 of a calm second
-was 8 to 9.5 ms both ways: the large batches and sporadic stalls set it. That did not justify six replies per
-request.
+Not built: writing a request to the log while it arrives (at most 0.7 ms), and striping it over several connections (about
+0.5 ms). Keeping the disk awake with idle writes, or delaying the writes of the zone that is not needed, would only help
+replicas that share a disk.
+
+## Backups answer small requests too
+
+Commit `dd010f6` did that below 2,000 ops/s, and was removed because the large batches set the p99. Once those were faster,
+a small request from another zone, with its two round trips, was the slower kind, so it is back. Acknowledgements skip the
+primary's zone, and each reply tells the client whether to ask the backups, so 10,000 busy clients do not.
+
+Three alternating full runs of `mission_mixed.toml`, with `light_load_ops_per_s` at 0 and at 2,000: p50 5.4, 5.6, 5.7 against
+5.1, 5.6, 5.1 ms, and p99 14.2, 13.5, 15.3 against 12.0, 16.0, 12.1. The second run with it had the most steal time. The gain
+is at most 0.5 ms and not beyond the noise at p99; it costs 0.1 core per backup.
 
 ## The host decides
 
 The same code had medians from 6.1 to 16.6 ms within an hour. The runs differed in *steal time*, during which the
 hypervisor does not run a vCPU that has work: 1 to 2 CPU seconds in the calm 45 s runs, and up to 1,700 in a run of
-200 s. A request passes about 15 thread wake-ups, each of which then waits for the host. Fewer hand-offs, or
-spinning between stages, would make the path less sensitive; neither was built. Record steal time with every figure.
+200 s. A request passes about 15 thread wake-ups, each of which then waits for the host. Record steal time with every figure.
 
 The first election was also a race, because a heartbeat shows its sender as a candidate one tick late. In
 `mission_mixed.toml` that put the primary in the zone farthest from a quorum. It now goes to the first replica
-that is up. Placement by round trips smaller than 5 ms is not built.
+that is up.
