@@ -315,3 +315,56 @@ Seeds 35,105 and 60,728. This was an error in a new check, which allowed two vie
 `handover_interval_ms` as short as one timeout, primaries still yielded for their distance and for earlier faults, and
 one of those view changes timed out. Each offered handover now allows two more views. The planted bug
 `heartbeats-stay-rare-under-loss` shows that the check can still fail.
+
+## 24. A wrong state and its copy outvoted a member that was added later
+
+Seed 680,175; a correct replica stopped.
+
+A, whose replies were wrong, became the only member. C was added and restored A's checkpoint, which then equalled those
+of all members, so C counted as independent. B was added again with its old disk, computed the correct state, and was
+outvoted. The agreement of all members says nothing about a replica that was not one of them.
+
+Fix: the addition of a member, or a skipped epoch, discards the confirmation of a restored state and all reports. The
+three then report a divergence. The same can still happen to a member that took part in the agreement and whose disk is
+then rolled back to before the error.
+
+Test: `copies_that_agreed_before_a_member_was_added_do_not_outvote_it`.
+
+## 25. Sessions expired before their registration committed
+
+Seed 181,332; no progress under 30% loss, with a replication quorum of all eight replicas and a session timeout of three
+suspicion timeouts.
+
+Commits took longer than the session timeout. The primary expired each session while its `Register` entry was
+uncommitted, and the client registered again. Those entries were lost in turn, and kept the commits slow.
+
+Fix: a session is not idle while its last entry is not applied. The seed passes if the fix is enabled only in its last
+view, which leaves the earlier events unchanged.
+
+Not changed: a lost `RequestRange`, or a lost answer to it, costs a whole transfer timeout, which doubles up to 16
+suspicion timeouts. At 30% loss half of the attempts fail, so commits are slow when they need every replica.
+
+Test: `session_does_not_expire_while_its_entry_waits_for_a_commit`.
+
+## 26. A damaged repair hid the intact original
+
+Seed 855,226; no progress until a restart.
+
+After a transient read error, the scrubber wrote the only copy of an entry again. A misdirected write then destroyed the
+new record. The index knew only that one, although a scan would have found the original. The first guess was that the
+repair itself had been misdirected; reading each repair back did not help, and was dropped.
+
+Fix (`index.rs`, `scrubber.rs`): the index keeps replaced extents until their ops are trimmed. When the scrubber finds an
+entry damaged, it has an intact earlier copy written again.
+
+Test: `earlier_copy_replaces_a_damaged_repair`.
+
+## 27. The progress check queued more requests than its deadline allowed
+
+Seeds 209,956, 345,413 and 527,838. This was an error in the check: the cluster committed requests throughout.
+
+A replica was down while it was removed and added again. At each boot, a peer that was still in the epoch between told it
+of its removal, and it stopped, as documented. The check restarted it at once and submitted one more request each time,
+up to 337,000 in under a second. It then required an answer to the last one within 1,000 timeouts.
+
+Fix: such a restart waits for one timeout. The conditions and the deadline are unchanged.

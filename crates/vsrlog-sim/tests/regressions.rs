@@ -405,3 +405,77 @@ fn late_collection_does_not_report_damage_of_a_superseded_checkpoint() {
     assert_eq!(cluster.get_coverage().count_event(TraceEvent::FoundDamagedChunk), 0);
     cluster.wait_for_convergence();
 }
+
+#[test]
+fn copies_that_agreed_before_a_member_was_added_do_not_outvote_it() {
+    let options = ClusterOptions { spare_zones: vec![2], ..create_retaining_options(vec![0, 1]) };
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.wait_for_convergence();
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_for_convergence();
+    cluster.set_nondeterminism(A, Some(Nondeterminism::Replies));
+    cluster.commit_checkpoint(client, &[A, B]);
+    cluster.wait_for_convergence();
+    cluster.crash_replica(B);
+    cluster.commit_membership(&[A], &[]);
+    // Without this entry, C has to copy the wrong state.
+    cluster.corrupt_entry(A, op);
+    cluster.commit_membership(&[A], &[C]);
+    cluster.restart_replica(C);
+    cluster.wait_for_convergence();
+    cluster.run_for(cluster.get_suspicion_timeout());
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint), 1);
+
+    cluster.commit_membership(&[A], &[B, C]);
+    cluster.wait_for_convergence();
+    cluster.restart_replica(B);
+    cluster.wait_until(|cluster| cluster.get_status(B).commit == cluster.get_commit());
+    cluster.run_for(cluster.get_suspicion_timeout());
+
+    assert!([A, B, C].into_iter().all(|replica| cluster.get_status(replica).divergence.is_some()));
+}
+
+#[test]
+fn session_does_not_expire_while_its_entry_waits_for_a_commit() {
+    let mut cluster =
+        start_three_replicas(ProtocolConfig { session_timeout_ms: 300, ..Default::default() });
+    cluster.wait_for_convergence();
+    let entries =
+        cluster.hold_packets(|packet| matches!(packet.message.payload, Payload::Prepare(..)));
+    let client = cluster.add_client();
+    let call = cluster.submit_request(client);
+    cluster.wait_until(|cluster| !cluster.get_matched_packets(entries).is_empty());
+    let retries =
+        cluster.drop_packets(|packet| matches!(packet.message.payload, Payload::Register(_)));
+
+    cluster.run_for(Duration::from_secs(1));
+    cluster.remove_rule(entries);
+    cluster.remove_rule(retries);
+
+    cluster.wait_for_answer(call);
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::ExpiredSession), 0);
+}
+
+#[test]
+fn earlier_copy_replaces_a_damaged_repair() {
+    let protocol =
+        ProtocolConfig { scrub_interval_ms: 100, log_cache_bytes: 0, ..Default::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { zones: vec![0], protocol, ..Default::default() });
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.get_disk(A).set_faults(DiskFaults { read_error: 1.0, ..Default::default() });
+    cluster.wait_until(|cluster| cluster.get_status(A).damaged_op_count >= op.0);
+    let original = cluster.get_disk(A).locate_entry(op);
+    cluster.get_disk(A).set_faults(DiskFaults::default());
+    cluster.wait_for_convergence();
+    assert_ne!(cluster.get_disk(A).locate_entry(op), original);
+
+    cluster.corrupt_entry(A, op);
+    assert_eq!(cluster.list_damaged_ops(A), [op]);
+    cluster.run_for(Duration::from_secs(30));
+
+    assert_eq!(cluster.list_damaged_ops(A), []);
+}

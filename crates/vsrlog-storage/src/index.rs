@@ -118,6 +118,8 @@ pub(crate) enum Lookup<'a> {
 pub(crate) struct LogIndex {
     /// Disjoint, ascending, after `trimmed_op` and at most `head_op`.
     extents: Vec<Extent>,
+    /// The extents that repairs have replaced, until their ops are trimmed. They may be intact.
+    replaced_extents: Vec<Extent>,
     trimmed_op: OpNumber,
     head_op: OpNumber,
     /// Ascending.
@@ -168,6 +170,7 @@ impl LogIndex {
         self.trimmed_op = trimmed_op;
         let count = self.extents.partition_point(|extent| extent.get_last_op() <= trimmed_op);
         self.extents.drain(..count);
+        self.replaced_extents.retain(|extent| extent.get_last_op() > trimmed_op);
         if let Some(first) = self.extents.first_mut() {
             *first = first.slice_ops(trimmed_op + 1, self.head_op).expect("an op is retained");
         }
@@ -213,6 +216,8 @@ impl LogIndex {
             let start = self.extents.partition_point(|extent| extent.get_last_op() < first_op);
             let end = self.extents.partition_point(|extent| extent.first_op <= last_op);
             let replaced = &self.extents[start..end];
+            self.replaced_extents
+                .extend(replaced.iter().filter_map(|old| old.slice_ops(first_op, last_op)));
             let prefix = replaced.first().and_then(|old| old.slice_ops(OpNumber(0), first_op - 1));
             let suffix = replaced.last().and_then(|old| old.slice_ops(last_op + 1, head_op));
             let replacement = prefix.into_iter().chain(adjacent.iter().copied()).chain(suffix);
@@ -229,6 +234,15 @@ impl LogIndex {
             Some(extent) if extent.first_op <= op => Lookup::Found(&self.extents[index..]),
             _ => Lookup::Damaged(self.get_gap_before(index)),
         }
+    }
+
+    /// Returns the earlier copies of the entry at `op`. An equal view identifies the same entries.
+    pub(crate) fn list_earlier_copies(&self, op: OpNumber) -> Vec<Extent> {
+        let Lookup::Found([current, ..]) = self.find_op(op) else { return Vec::new() };
+        (self.replaced_extents.iter())
+            .filter(|old| old.view == current.view && old.first_op <= op)
+            .filter_map(|old| old.slice_ops(op, current.get_last_op()))
+            .collect()
     }
 
     /// Returns the record that holds `op`.

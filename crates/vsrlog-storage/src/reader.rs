@@ -64,6 +64,22 @@ impl LogReader {
         }
     }
 
+    /// Returns entries from `command.first_op` on from a copy that a repair has replaced.
+    pub(crate) fn read_earlier_copy(
+        &mut self,
+        command: &ReadCommand,
+    ) -> Result<Option<EntryRange>, StorageError> {
+        let copies = self.index.lock_shared().list_earlier_copies(command.first_op);
+        for extent in copies {
+            if let ReadOutcome::Entries(entries) = self.read_selected_entries(&[extent], command)?
+                && extent.record.segment >= self.index.lock_shared().get_first_segment()
+            {
+                return Ok(Some(entries));
+            }
+        }
+        Ok(None)
+    }
+
     fn read_selected_entries(
         &mut self,
         extents: &[Extent],

@@ -149,6 +149,9 @@ impl Scrubber {
                 Ok(None)
             }
             ReadOutcome::Damaged(ops) => {
+                // A repair after a transient read error leaves an intact copy, which may be the last.
+                let entries = self.reader.read_earlier_copy(&command)?;
+                self.requests.lock_rewrites().entries = entries;
                 self.next_op = *ops.end() + 1;
                 Ok(Some(ops))
             }

@@ -52,6 +52,8 @@ struct Session {
     last_request: RequestNumber,
     connection: Option<ConnectionId>,
     active_at: Instant,
+    /// The op of its last entry in this view, or 0.
+    last_op: OpNumber,
 }
 
 /// The sessions as of the head of the log.
@@ -65,8 +67,11 @@ struct Sessions {
 impl Sessions {
     fn insert_session(&mut self, summary: SessionSummary, now: Instant) {
         let SessionSummary { id, registration, last_request } = summary;
-        self.by_id
-            .insert(id, Session { registration, last_request, connection: None, active_at: now });
+        let (connection, last_op) = (None, OpNumber(0));
+        self.by_id.insert(
+            id,
+            Session { registration, last_request, connection, active_at: now, last_op },
+        );
         self.by_registration.insert(registration, id);
     }
 
@@ -297,6 +302,11 @@ impl Replica {
         }
         let timeout = Duration::from_millis(self.config.session_timeout_ms);
         sessions.next_scan_at = self.get_now() + timeout / EXPIRY_SCAN_COUNT;
+        // A client that waits for the log is not idle. If commits took longer than the timeout, each
+        // session would otherwise expire before its registration is answered.
+        let (processed_op, now) = (self.get_processed_op(), self.get_now());
+        let waiting_sessions = sessions.by_id.values_mut().filter(|it| it.last_op > processed_op);
+        waiting_sessions.for_each(|session| session.active_at = now);
         let idle_sessions =
             sessions.by_id.iter().filter(|(_, session)| self.is_session_idle(session));
         idle_sessions.map(|(&id, _)| id).collect()
@@ -315,7 +325,7 @@ impl Replica {
                 self.judge_registration(sessions, client, *register, op)
             }
             Submission::Request(request, body) => {
-                self.judge_request(sessions, client, *request, body)
+                self.judge_request(sessions, client, *request, body, op)
             }
             Submission::Close(close) => {
                 sessions.find_owned(close.session, client)?;
@@ -343,15 +353,13 @@ impl Replica {
             let summary = SessionSummary { id, registration, last_request: RequestNumber(0) };
             sessions.insert_session(summary, self.get_now());
         }
-        self.attach_session(
-            id,
-            sessions.by_id.get_mut(&id).expect("both maps hold the session"),
-            client,
-        );
+        let session = sessions.by_id.get_mut(&id).expect("both maps hold the session");
+        self.attach_session(id, session, client);
         if existing_id.is_some() {
             self.repeat_reply(id, RequestNumber(0));
             return Ok(None);
         }
+        session.last_op = op;
         Ok(Some(EntryContent::new(
             EntryKind::Register,
             Body::new(registration.as_bytes().to_vec()),
@@ -364,6 +372,7 @@ impl Replica {
         client: ClientAddress,
         request: Request,
         body: &Body,
+        op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
         let Request { session: id, number, acknowledged } = request;
         let session = sessions.find_owned(id, client).ok_or(RejectionReason::SessionExpired)?;
@@ -383,7 +392,7 @@ impl Replica {
             return Err(RejectionReason::LimitExceeded);
         }
         self.require_space()?;
-        session.last_request = number;
+        (session.last_request, session.last_op) = (number, op);
         let (kind, body) = (EntryKind::Request, body.clone());
         Ok(Some(EntryContent {
             kind,

@@ -7,6 +7,7 @@
 //! A restored state may be a copy of another replica's, and would repeat its error. It therefore
 //! counts towards a majority only after its checkpoint has equalled those of an independent
 //! majority, or of all replicas. Otherwise a wrong replica and its copies would stop the correct one.
+//! A new member may have the only correct state, so its addition requires that confirmation again.
 
 use std::collections::BTreeMap;
 
@@ -121,7 +122,9 @@ pub(super) struct Determinism {
     manifests: Comparison<ChunkId>,
     replies: Agreement,
     checkpoints: Agreement,
-    /// The checkpoint that was last restored, until the state is confirmed.
+    /// The checkpoint that was last restored.
+    restored_manifest: Option<ChunkId>,
+    /// `restored_manifest`, until the state is confirmed.
     unconfirmed_manifest: Option<ChunkId>,
 }
 
@@ -132,6 +135,13 @@ impl Determinism {
 
     pub(super) fn record_restore(&mut self, manifest: ChunkId) {
         (self.own_marks, self.unconfirmed_manifest) = (Default::default(), Some(manifest));
+        self.restored_manifest = Some(manifest);
+    }
+
+    /// Discards the confirmation and the reports, in which the new member had no part.
+    pub(super) fn record_member_addition(&mut self) {
+        (self.marks, self.manifests) = Default::default();
+        self.unconfirmed_manifest = self.restored_manifest;
     }
 
     pub(super) fn is_independent(&self) -> bool {

@@ -100,6 +100,12 @@ impl Replica {
         let previous = std::mem::replace(&mut self.membership, membership);
         (self.epochs.is_joining, self.has_new_events) = (false, true);
         self.peers.set_membership(&self.membership);
+        // Within skipped epochs, a member may have been removed and added again.
+        if epoch.0 > own_epoch.0 + 1
+            || self.membership.iter_replicas().any(|id| !previous.contains(id))
+        {
+            self.determinism.record_member_addition();
+        }
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
         self.log.stage_membership(self.membership.clone());
         if view > self.view {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
-use vsrlog_core::{TraceEvent, WaitReason};
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
@@ -179,6 +179,13 @@ impl Driver {
             }
             if self.require_progress(group, clients).is_ok() {
                 return expectation;
+            }
+            // A member that was removed and added again stops each time that it hears a peer which
+            // is still in between. Restarts without a delay would queue a request per round trip.
+            let is_removed =
+                |&id| matches!(self.cluster.find_fatal_error(id), Some(FatalError::Removed { .. }));
+            if group.iter().any(is_removed) {
+                self.cluster.run_for(self.cluster.get_suspicion_timeout());
             }
         }
     }
