@@ -316,7 +316,30 @@ Seeds 35,105 and 60,728. This was an error in a new check, which allowed two vie
 one of those view changes timed out. Each offered handover now allows two more views. The planted bug
 `heartbeats-stay-rare-under-loss` shows that the check can still fail.
 
-## 24. A wrong state and its copy outvoted a member that was added later
+## 24. A late heartbeat of an earlier boot made the primary resign
+
+23 of the seeds 0 to 999,999 at commit 4f2000b, among them 124,754, 160,373 and 975,854; three or four views during
+the loss of messages.
+
+The first guess was false suspicions or handovers. There were none: the views followed offers to resign, and before all 88
+of those the primary's last heartbeat from some peer was of an earlier boot, delayed since the phase with faults.
+Heartbeats were ordered only within a boot, so it replaced the current one. It described a replica that was unverified or
+heard nobody, and an idle primary then counted too few supporters. Loss only delayed the correction.
+
+Fix (`peers.rs`): while a boot is heard, another boot replaces it only with an echo that is no earlier than the last
+arrival. A lower view does not identify a late heartbeat, because two boots can share a view. A list of replaced boots
+would miss a boot that was never heard. The check is unchanged.
+
+With the fix enabled only from the start of the loss, so that each seed reaches the same state, none of the 23 starts a view in
+the period that had failed. The planted bug `heartbeats-stay-rare-under-loss` is still found, by seed 176.
+
+Cost: a peer that restarts within one timeout counts only once it has received a heartbeat. After an instant restart of
+the primary, the next view starts in 12 to 27 ms instead of 7 to 11 ms (20 simulated runs each). The timeout after a crash is the same.
+
+Tests: `late_heartbeat_of_an_earlier_boot_does_not_make_the_primary_resign` and
+`restart_of_the_primary_is_detected_before_the_timeout`.
+
+## 25. A wrong state and its copy outvoted a member that was added later
 
 Seed 680,175; a correct replica stopped.
 
@@ -330,7 +353,7 @@ then rolled back to before the error.
 
 Test: `copies_that_agreed_before_a_member_was_added_do_not_outvote_it`.
 
-## 25. Sessions expired before their registration committed
+## 26. Sessions expired before their registration committed
 
 Seed 181,332; no progress under 30% loss, with a replication quorum of all eight replicas and a session timeout of three
 suspicion timeouts.
@@ -346,7 +369,7 @@ suspicion timeouts. At 30% loss half of the attempts fail, so commits are slow w
 
 Test: `session_does_not_expire_while_its_entry_waits_for_a_commit`.
 
-## 26. A damaged repair hid the intact original
+## 27. A damaged repair hid the intact original
 
 Seed 855,226; no progress until a restart.
 
@@ -359,7 +382,7 @@ entry damaged, it has an intact earlier copy written again.
 
 Test: `earlier_copy_replaces_a_damaged_repair`.
 
-## 27. The progress check queued more requests than its deadline allowed
+## 28. The progress check queued more requests than its deadline allowed
 
 Seeds 209,956, 345,413 and 527,838. This was an error in the check: the cluster committed requests throughout.
 
@@ -367,4 +390,9 @@ A replica was down while it was removed and added again. At each boot, a peer th
 of its removal, and it stopped, as documented. The check restarted it at once and submitted one more request each time,
 up to 337,000 in under a second. It then required an answer to the last one within 1,000 timeouts.
 
-Fix: such a restart waits for one timeout. The conditions and the deadline are unchanged.
+A delay of one timeout before each restart fixed these seeds. But in another, the peer never left that epoch, and the
+check restarted the replica without end.
+
+Fix: if the replica stops that way after the check has started it, the check erases it, as `docs/membership.md` tells an
+operator to do with a removed replica. The conditions and the deadline are unchanged. The product is not changed: a
+replica that is added again with its old disk can be stopped by such a peer at every start.

@@ -180,12 +180,12 @@ impl Driver {
             if self.require_progress(group, clients).is_ok() {
                 return expectation;
             }
-            // A member that was removed and added again stops each time that it hears a peer which
-            // is still in between. Restarts without a delay would queue a request per round trip.
-            let is_removed =
-                |&id| matches!(self.cluster.find_fatal_error(id), Some(FatalError::Removed { .. }));
-            if group.iter().any(is_removed) {
-                self.cluster.run_for(self.cluster.get_suspicion_timeout());
+            // A member that was removed and added again with its old disk stops each time that it
+            // hears a peer in an epoch between. An operator has to erase a removed replica.
+            for &replica in group {
+                if let Some(FatalError::Removed { .. }) = self.cluster.find_fatal_error(replica) {
+                    self.cluster.erase_disk(replica);
+                }
             }
         }
     }
