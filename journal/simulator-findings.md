@@ -390,9 +390,9 @@ A replica was down while it was removed and added again. At each boot, a peer th
 of its removal, and it stopped, as documented. The check restarted it at once and submitted one more request each time,
 up to 337,000 in under a second. It then required an answer to the last one within 1,000 timeouts.
 
-A delay of one timeout before each restart fixed these seeds. But in another, the peer never left that epoch, and the
-check restarted the replica without end.
+A delay of one timeout before each restart fixed these seeds. But in another, the replica applied its removal from
+its own log before any peer answered, and the check restarted it without end.
 
 Fix: if the replica stops that way after the check has started it, the check erases it, as `docs/membership.md` tells an
 operator to do with a removed replica. The conditions and the deadline are unchanged. The product is not changed: a
-replica that is added again with its old disk can be stopped by such a peer at every start.
+replica that is added again with its old disk can stop at every start, until it is erased.

@@ -181,7 +181,7 @@ impl Driver {
                 return expectation;
             }
             // A member that was removed and added again with its old disk stops each time that it
-            // hears a peer in an epoch between. An operator has to erase a removed replica.
+            // learns of an epoch between, from a peer or its own log. An operator has to erase it.
             for &replica in group {
                 if let Some(FatalError::Removed { .. }) = self.cluster.find_fatal_error(replica) {
                     self.cluster.erase_disk(replica);
