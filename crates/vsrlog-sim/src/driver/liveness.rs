@@ -8,7 +8,7 @@ use std::time::Duration;
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
-use vsrlog_core::{TraceEvent, WaitReason};
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
@@ -179,6 +179,13 @@ impl Driver {
             }
             if self.require_progress(group, clients).is_ok() {
                 return expectation;
+            }
+            // A member that was removed and added again with its old disk stops each time that it
+            // learns of an epoch between, from a peer or its own log. An operator has to erase it.
+            for &replica in group {
+                if let Some(FatalError::Removed { .. }) = self.cluster.find_fatal_error(replica) {
+                    self.cluster.erase_disk(replica);
+                }
             }
         }
     }
