@@ -5,9 +5,11 @@ machine. This audit was done without reading the implementation: its load progra
 checker follow only `docs/`, rustdoc and `--help`, and use only the public clients. They are not in the
 repository.
 
-**Result.** No wrong answer and no lost write in 66 million transfers: three runs, each repeated on a later
-commit. One reply gap exceeded the audit's own limit, under more faults than the guarantees cover; see
-[findings](#findings).
+**Result.** No wrong answer and no lost write in 66 million transfers at 21a06af and fb9df60, nor in 51 million at
+6d2705d, which adds exports, handovers and reconfiguration. Availability did not pass. After an overload, one
+total power loss stopped commits for 21 s, and repeated faults stopped replies for 52 s. One further run lost its
+quorum for good after a demotion had left two voters. Both findings are open; see
+[the second audit](#the-second-audit). The first audit had one gap over its limit; see [its findings](#findings).
 
 ## Promises and checks
 
@@ -112,10 +114,87 @@ by the time, so they differed. The clients kept the library of 21a06af; only the
   the clients returned from the first partition.
 - The texts of findings 2 and 4 have been corrected.
 
+## The second audit
+
+Replicas and clients ran commit 6d2705d. Since fb9df60 it had gained protocol steps on network threads, cut-through
+forwarding, replies from backups, the reworked ledger, subscriptions, client relay, handover and reconfiguration.
+
+### Further promises and checks
+
+The earlier checks still apply, with an op and an item index as the position of a call.
+
+| Promise | Check on the recorded history |
+|---|---|
+| Coalesced calls keep their order and results | The calls of an op are of one session, and their `first_item_index` ranges have no gap or overlap. The final lookup returns the same index. |
+| A chain is atomic, and ends with its call | The reference ledger implements chains. A quarter of the calls have linked transfers, also open and repeated chains. |
+| An export has each decided id once, in order | Two exports equal the replay in op, timestamp, and a digest of ids, indexes, accounts, amounts, flags and results. One uses any replica; the other resumes on a random one every 0.7 s. Only `Trimmed` may skip ops. |
+| A subscription has no gap or duplicate; a cancelled call loses nothing | Its transfer requests equal the replay in op, timestamp and item count. Calls of all three consumers are cancelled after 2 to 500 ms, and each consumer must reach the last op. |
+| `lookup_accounts_at` is exact; `read_at` includes its op | Each equals the replay at its op, and `read_at` reports no earlier op than requested. |
+| Relay, handover and membership changes preserve all promises | All checks hold while clients reach one zone only, and across these changes. Every final member answers the final reads. |
+
+The checker rejected all 26 planted violations: the earlier 15, a gap, a duplicate and a wrong value in an export, a
+gap, a duplicate and a swap in a subscription, a consumer that ends early, a wrong item index, a `read_at` below its
+op, a past balance of another op, and a partly executed chain.
+
+### Runs
+
+Six virtual machines with four cores each ran the replicas, about 2 ms apart. Every 3 s, a kill, pause, shutdown or disk
+fault hit the primary or a random replica, and an operator command followed each pause of 0.5 to 5 s. An independent schedule
+added power losses, partitions of replicas and of clients, and in runs D and E packet loss. Calls had 1 to 8,000 transfers.
+
+- **Run D:** 1,200 calls/s, and handovers.
+- **Run E:** 8,000 calls/s, with 64,000 for 4 s of every 20, which is an overload. Up to 35,000 ops/s committed.
+- **Runs F and G:** 1,200 and 8,000 calls/s. Voters were also demoted and promoted, by command and automatically after
+  3 s, and three were replaced.
+
+| | D | E | F | G |
+|---|---|---|---|---|
+| Checkpoint interval / log retention, MiB | 4 / 8 | 16 / 48 | 4 / 8 | 16 / 48 |
+| Duration, s | 249 | 267 | 195 | 176 |
+| Transfers executed | 10,386,511 | 20,449,082 | 8,219,270 | 12,388,388 |
+| Calls acknowledged | 272,880 | 1,761,041 | 211,929 | 1,256,780 |
+| Calls that joined another's op | 27,853 | 707,967 | 21,240 | 199,737 |
+| Requests of 96 KiB or more | 1,234 | 1,456 | 1,000 | 859 |
+| Reads answered | 111,317 | 43,364 | 87,121 | 78,812 |
+| Restarts observed | 79 | 62 | 30 | 45 |
+| Total power losses | 4 | 2 | 1 | 1 |
+| Erased, old or overwritten disks | 23 | 17 | 13 | 12 |
+| Epochs entered | 0 | 0 | 67 | 48 |
+| Replicas that stopped by themselves, other than removed ones | 0 | 0 | 0 | 0 |
+| Wrong answers or lost writes | 0 | 0 | 0 | 0 |
+| Replicas whose final reads timed out after 30 s | 0 | **2** | 0 | 0 |
+| Gaps over the 3 s limit | 0 | **6** | 0 | 0 |
+
+Runs F and G each had one gap, of 3.7 s and 5.1 s, while a zone was partitioned and a third voter was paused or erased.
+Promise 7 does not cover that. The two replicas of run E had the same commit number as the others afterwards, but their
+final state was not compared with the replay.
+
+### Findings of the second audit
+
+5. **Open: after an overload, replay is so slow that the cluster stalls (run E).** No request committed for 36 s, and none was
+   acknowledged for 52 s, although views started promptly. New primaries were still applying their backlog, it seems, when the next
+   fault or handover came. One fault reproduces it: under the same load, a total power loss after a burst stopped commits for 21 s.
+   The view started within 2 s, but the replicas then replayed 39,000 ops at 1,000 to 2,500 ops/s, which they had
+   applied at over 20,000 ops/s before. Half a minute later the cluster committed only about 2,500 ops/s.
+
+   The probable cause, which was not profiled, is the cost that [ledger.md](../docs/ledger.md) states for an id that is not above
+   the stored ones after a restart: two rounds of disk reads, here for each small op in turn. Queues in the clients
+   reorder id times during an overload, and the apply threads were mostly waiting. Without the bursts, in run G, replies resumed 2 s after a total power loss.
+6. **Open: `member demote` can leave two voters without a warning.** In a first attempt at run F, two voters had been demoted
+   automatically 2 to 3 s before the command demoted two more. The primary's disk was then erased. As documented for two
+   replicas, the cluster stopped for good, although the five other members held the log. That history has no final reads, so it could not be
+   checked, and it is not counted above. The schedule had left the fault model; runs F and G demote only while four voters remain.
+   Commands reported "no view after view 0 started" meanwhile, in view 412.
+7. **Exports lag under overload.** The two exports of run E failed 50 times with `Trimmed`, and the subscription never did.
+8. **A consumer can be slow to find a reachable replica.** With two zones unreachable for the clients, an export and the
+   subscription waited 6 s in run D, while writes had no gap of 0.5 s. One of the two reachable replicas was down for most of that time.
+
 ## What this does not show
 
-- Commits after fb9df60 were not audited, nor changes to the client after 21a06af.
+- Commits after 6d2705d were not audited. They include changes to the protocol.
+- The second audit did not repeat the wrong clocks, slow disks and session expiry of run B, so finding 1 remains open. It did not
+  cover the plain log, the Python client, backups, rolling upgrades, or polling on eight cores or more.
 - These machines lose unsynced buffered writes in a power loss, but keep `O_DIRECT` writes and tear no
   block. So a missing sync of the log would probably have passed.
-- The availability check uses the replicas' own reports of standing and links.
-- The bounds of promise 8, full disks, damaged packets and other cluster sizes were not tested, nor was latency.
+- The availability check uses the replicas' own reports of standing and links, and assumes six voters.
+- The bounds of promise 8, full disks, damaged packets and other initial cluster sizes were not tested, nor was latency.
