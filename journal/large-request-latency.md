@@ -108,6 +108,10 @@ and that disk alone give 4.0 ms at p50 and 7.0 ms at p99. Encrypting and copying
 the decision 0.45, and a dozen wake-ups 1.5, which is 7.5 and 10.5 ms before any queueing. One batch in 16 also arrives while
 the apply thread is busy with the previous one for 3.3 ms, which page walks bound.
 
+A full run on a calm host (steal 0.03 cores), with every `pwrite` traced, had p50 7.2 and p99 10.8 ms. Its large log writes
+took 1.15 ms at p50 and 3.14 ms at p99. So the disk and the links alone do not forbid 10 ms there; on another
+machine, three full runs had 14.4 to 19.1 ms, from stalls that were not traced.
+
 Not built: writing a request to the log while it arrives (at most 0.7 ms), and striping it over several connections (about
 0.5 ms). Keeping the disk awake with idle writes, or delaying the writes of the zone that is not needed, would only help
 replicas that share a disk.

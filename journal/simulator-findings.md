@@ -396,3 +396,17 @@ its own log before any peer answered, and the check restarted it without end.
 Fix: if the replica stops that way after the check has started it, the check erases it, as `docs/membership.md` tells an
 operator to do with a removed replica. The conditions and the deadline are unchanged. The product is not changed: a
 replica that is added again with its old disk can stop at every start, until it is erased.
+
+## 29. Open: a chunk that is damaged on every replica that holds it
+
+Seeds 582,300 and 906,906 at commit `5741971`, the only failures among seeds 0 to 999,999. Both have one or two voters
+after a reconfiguration. No answer is wrong, and `status` names the damaged chunk, but the cluster waits although the data
+exists in another form.
+
+- In 582,300 both voters restart from a checkpoint with a chunk that no peer can serve. Two standbys have the whole state
+  in memory, but only the primary can append the `Checkpoint` entry that would make them write it again.
+- In 906,906 the only voter has begun a transfer of such a checkpoint. A standby still has the whole log, from which the
+  voter could continue instead.
+
+The first needs a checkpoint that a replica with a blocked executor can trigger. The second needs a transfer that is
+abandoned for the log. Both come from reading the final states, not the whole traces.
