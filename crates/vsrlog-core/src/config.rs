@@ -43,6 +43,9 @@ pub struct ProtocolConfig {
     /// The rate below which every replica counts the acknowledgements of small requests and answers
     /// them too. Zero leaves small requests to the primary.
     pub light_load_ops_per_s: u64,
+    /// Whether the primary sends new entries to one of two backups in another zone, which passes
+    /// them on.
+    pub relays_in_zones: bool,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -93,6 +96,7 @@ impl Default for ProtocolConfig {
             max_request_bytes: MIB,
             large_request_bytes: 16 * KIB,
             light_load_ops_per_s: 2_000,
+            relays_in_zones: false,
             max_sessions: 65_536,
             max_requests_in_flight: 1024,
             max_retained_reply_bytes: 256 * MIB,

@@ -271,11 +271,17 @@ impl Replica {
             return;
         }
         if receiver != self.id {
-            if self.membership.contains(receiver) && message.payload.get_lane() == Lane::Control {
+            let is_prepare = matches!(message.payload, Payload::Prepare(..));
+            if self.membership.contains(receiver)
+                && (is_prepare || message.payload.get_lane() == Lane::Control)
+            {
                 self.trace_event(TraceEvent::RelayedMessage);
-                self.actions.push_back(Action::SendToReplica(receiver, message));
+                self.actions.push_back(Action::SendToReplica(receiver, message.clone()));
             }
-            return;
+            // Entries are also for the backup that relays them.
+            if !is_prepare {
+                return;
+            }
         }
         self.has_new_events = true;
         // Only a quorum of complaints creates a view, so a higher view is proof of one.
