@@ -38,7 +38,10 @@ impl BodyPool {
         let classes = pool.classes.clone();
         thread::Builder::new()
             .name("net-prefault".into())
-            .spawn(move || capacities.iter().for_each(|capacity| refill_class(&classes, capacity)))
+            .spawn(move || {
+                crate::ThreadClass::Compute.assign_current_thread();
+                capacities.iter().for_each(|capacity| refill_class(&classes, capacity));
+            })
             .map_err(TransportError::Thread)?;
         Ok(pool)
     }

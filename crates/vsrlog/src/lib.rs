@@ -59,6 +59,8 @@ pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
     Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
+pub use vsrlog_transport::ThreadClass;
+
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, Verification, read_log};

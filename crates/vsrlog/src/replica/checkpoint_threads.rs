@@ -10,7 +10,7 @@ use vsrlog_core::types::OpNumber;
 
 use super::ReplicaError;
 use super::chunks::Pacer;
-use super::lifecycle::{Lifecycle, describe_panic, lower_thread_priority};
+use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 
@@ -24,7 +24,6 @@ pub(super) fn run_checkpointer(
     commands: &Receiver<CheckpointerCommand>,
     protocol: &ProtocolRunner,
 ) -> Result<(), ReplicaError> {
-    lower_thread_priority();
     let mut checkpointer = Checkpointer::default();
     let mut op = OpNumber(0);
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
@@ -55,7 +54,6 @@ pub(super) fn run_chunk_worker(
     commands: &Receiver<ChunkCommand>,
     protocol: &ProtocolRunner,
 ) {
-    lower_thread_priority();
     let mut worker = ChunkWorker::new(Arc::clone(store));
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         match &command {

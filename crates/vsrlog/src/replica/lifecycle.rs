@@ -15,6 +15,7 @@ use crossbeam_channel::{Receiver, Sender};
 use tokio::sync::SetOnce;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
+use vsrlog_transport::ThreadClass;
 
 use super::ReplicaError;
 
@@ -128,12 +129,14 @@ impl ThreadGroup {
     pub(super) fn spawn_thread(
         &mut self,
         role: &str,
+        class: ThreadClass,
         run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
     ) -> Result<(), ReplicaError> {
         let lifecycle = Arc::clone(&self.lifecycle);
         let name = format!("vsr{}-{role}", lifecycle.replica);
         let thread = name.clone();
         let run_guarded = move || {
+            class.assign_current_thread();
             let result =
                 catch_unwind(AssertUnwindSafe(|| run(&lifecycle))).unwrap_or_else(|panic| {
                     Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })
@@ -151,9 +154,10 @@ impl ThreadGroup {
     pub(super) fn spawn_storage_thread(
         &mut self,
         role: &str,
+        class: ThreadClass,
         run: impl FnOnce(&Lifecycle) -> Result<(), StorageError> + Send + 'static,
     ) -> Result<(), ReplicaError> {
-        self.spawn_thread(role, |lifecycle| {
+        self.spawn_thread(role, class, |lifecycle| {
             run(lifecycle).map_err(|cause| lifecycle.convert_storage_error(cause))
         })
     }
@@ -166,15 +170,6 @@ impl Drop for ThreadGroup {
             // Each thread has already recorded its own panic.
             let _ = thread.join();
         }
-    }
-}
-
-/// Lets the calling thread yield the CPU to the threads that clients wait for. Only Linux has a nice
-/// value per thread; elsewhere the call would affect the whole host process.
-pub(super) fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(10) {
-        tracing::debug!("cannot lower the priority of a background thread: {error}");
     }
 }
 

@@ -35,7 +35,7 @@ use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
-    Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
+    Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig, ThreadClass,
     TransportStatistics,
 };
 
@@ -186,21 +186,21 @@ impl Replica {
             next_status_time: Default::default(),
         };
         let runner = Arc::clone(&protocol);
-        workers.spawn_thread("protocol", move |_| {
+        workers.spawn_thread("protocol", ThreadClass::Interactive, move |_| {
             runner.run_protocol_thread(host);
             Ok(())
         })?;
         let (runner, load) = (Arc::clone(&protocol), Arc::clone(&disk_load));
-        workers.spawn_storage_thread("wal", move |lifecycle| {
+        workers.spawn_storage_thread("wal", ThreadClass::Interactive, move |lifecycle| {
             storage_threads::run_writer(lifecycle, writer, &write_receiver, &runner, &load)
         })?;
         let (runner, pacer) =
             (Arc::clone(&protocol), Pacer::new(config.storage.transfer_rate_mib_s, &disk_load));
-        workers.spawn_storage_thread("read", move |lifecycle| {
+        workers.spawn_storage_thread("read", ThreadClass::Compute, move |lifecycle| {
             storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &runner)
         })?;
         let load = Arc::clone(&disk_load);
-        workers.spawn_storage_thread("maintain", move |lifecycle| {
+        workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
             storage_threads::run_maintenance(lifecycle, preparer, scrubber, &load)
         })?;
         let store: Arc<dyn ChunkStore> = chunks;
@@ -215,11 +215,11 @@ impl Replica {
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
         let runner = Arc::clone(&protocol);
-        workers.spawn_thread("checkpoint", move |lifecycle| {
+        workers.spawn_thread("checkpoint", ThreadClass::Background, move |lifecycle| {
             checkpoint_threads::run_checkpointer(lifecycle, &checkpointer_receiver, &runner)
         })?;
         let pacer = Pacer::new(config.storage.transfer_rate_mib_s, &disk_load);
-        workers.spawn_thread("chunk", move |lifecycle| {
+        workers.spawn_thread("chunk", ThreadClass::Background, move |lifecycle| {
             checkpoint_threads::run_chunk_worker(
                 lifecycle,
                 &store,
@@ -230,12 +230,12 @@ impl Replica {
             Ok(())
         })?;
         let (dialing_transport, peer_status) = (Arc::clone(&transport), Arc::clone(&status));
-        workers.spawn_thread("peers", move |lifecycle| {
+        workers.spawn_thread("peers", ThreadClass::Compute, move |lifecycle| {
             peer_thread::follow_membership(lifecycle, peers, &peer_status, &dialing_transport);
             Ok(())
         })?;
         let weak_local_clients = Arc::downgrade(&local_clients);
-        workers.spawn_thread("apply", move |_| {
+        workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
             apply_thread::run_executor(
                 &store_context,
                 &protocol_config,
@@ -249,7 +249,7 @@ impl Replica {
 
         let mut monitor = ThreadGroup::new(&lifecycle);
         let monitored_status = Arc::clone(&status);
-        monitor.spawn_thread("monitor", move |lifecycle| {
+        monitor.spawn_thread("monitor", ThreadClass::Compute, move |lifecycle| {
             monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
             Ok(())
         })?;

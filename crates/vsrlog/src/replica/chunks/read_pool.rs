@@ -59,17 +59,21 @@ impl ReadPool {
         let (tasks, task_receiver) = bounded::<Task>(thread_count);
         for _ in 0..thread_count {
             let tasks = task_receiver.clone();
-            threads.spawn_thread("chunk-read", move |lifecycle| {
-                loop {
-                    select! {
-                        recv(tasks) -> task => match task {
-                            Ok(task) => task(),
-                            Err(_) => return Ok(()),
-                        },
-                        recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
+            threads.spawn_thread(
+                "chunk-read",
+                crate::ThreadClass::Interactive,
+                move |lifecycle| {
+                    loop {
+                        select! {
+                            recv(tasks) -> task => match task {
+                                Ok(task) => task(),
+                                Err(_) => return Ok(()),
+                            },
+                            recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
+                        }
                     }
-                }
-            })?;
+                },
+            )?;
         }
         Ok(Self { tasks, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
     }
