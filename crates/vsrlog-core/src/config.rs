@@ -68,6 +68,9 @@ pub struct ProtocolConfig {
     pub transfer_window_bytes: usize,
     /// The size of the entries between two checkpoints.
     pub checkpoint_interval_bytes: usize,
+    /// The size by which that interval may be exceeded while the previous checkpoint is being written.
+    /// The primary admits these entries more and more slowly.
+    pub max_checkpoint_overrun_bytes: usize,
     /// How long a replica keeps a checkpoint for a peer that it no longer hears.
     pub checkpoint_lease_ms: u64,
     /// The number of committed views whose first op is remembered.
@@ -104,6 +107,7 @@ impl Default for ProtocolConfig {
             repair_window_bytes: 2 * MIB,
             transfer_window_bytes: 4 * MIB,
             checkpoint_interval_bytes: 256 * MIB,
+            max_checkpoint_overrun_bytes: 128 * MIB,
             checkpoint_lease_ms: 60_000,
             max_history_views: 16,
             scrub_bytes_per_s: 4 * MIB,
@@ -157,6 +161,7 @@ impl ProtocolConfig {
             repair_window_bytes: 1, MAX_BYTES;
             transfer_window_bytes: 1, MAX_BYTES;
             checkpoint_interval_bytes: 1, MAX_BYTES;
+            max_checkpoint_overrun_bytes: 1, MAX_BYTES;
             checkpoint_lease_ms: 1, ONE_DAY_MS;
             max_history_views: 1, 1024;
             scrub_bytes_per_s: 1, MAX_BYTES;

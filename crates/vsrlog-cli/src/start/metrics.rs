@@ -48,7 +48,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
         ("damaged_ops", "The entries that await repair", status.damaged_op_count),
         ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
-        ("waiting_for_checkpoint", "Whether applying waits for a checkpoint", status.is_waiting_for_checkpoint.into()),
+        ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
         ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
         ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
     ];

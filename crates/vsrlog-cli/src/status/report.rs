@@ -167,7 +167,7 @@ pub(crate) fn list_storage_notes(status: &ReplicaStatus) -> impl Iterator<Item =
             format!("fetching the checkpoint at op {op}: {progress}")
         }),
         (status.is_waiting_for_checkpoint)
-            .then(|| "applying waits until the previous checkpoint is written".to_owned()),
+            .then(|| "the next checkpoint waits until the previous one is written".to_owned()),
         (damaged_op_count > 0)
             .then(|| format!("damaged ops that await repair: {damaged_op_count}")),
         (damaged_chunk_count > 0)

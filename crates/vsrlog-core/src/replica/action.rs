@@ -148,6 +148,8 @@ define_trace_events! {
     RejectedOverload,
     /// A request was refused because the log was full.
     RejectedLogFull,
+    /// A `Checkpoint` entry was appended although the previous checkpoint was not finished.
+    ReachedCheckpointOverrun,
     /// An idle session was expired.
     ExpiredSession,
     /// The primary's clock was too far from the median clock to be used.

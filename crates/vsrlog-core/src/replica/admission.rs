@@ -18,6 +18,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::action::{Action, TraceEvent};
+use super::checkpoint_schedule::CheckpointSchedule;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -105,7 +106,7 @@ pub(super) struct Admission {
     queued_bytes: usize,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
-    last_checkpoint_op: OpNumber,
+    checkpoint_schedule: CheckpointSchedule,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
     /// Whether this view ends with its epoch. Submissions then wait, so that the view change into the
@@ -222,7 +223,7 @@ impl Replica {
             queue,
             queued_bytes,
             pipeline,
-            last_checkpoint_op,
+            checkpoint_schedule,
             next_membership,
             is_reconfiguring,
             ..
@@ -231,8 +232,7 @@ impl Replica {
             return;
         };
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
-        let is_checkpoint_due =
-            self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
+        let is_checkpoint_due = self.poll_checkpoint_due(checkpoint_schedule);
         if queue.is_empty()
             && idle_sessions.len() == 0
             && !is_checkpoint_due
@@ -249,7 +249,7 @@ impl Replica {
                 EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())),
                 pipeline,
             );
-            *last_checkpoint_op = batch.head.op;
+            checkpoint_schedule.record_checkpoint(batch.head.op);
         }
         if let Some(membership) = next_membership.take() {
             let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
@@ -260,6 +260,7 @@ impl Replica {
             && batch.head.op < last_allowed_op
             && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
+            && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
             let content = if let Some((client, submission)) = queue.pop_front() {
                 *queued_bytes -= submission.get_size();
@@ -274,6 +275,8 @@ impl Replica {
                 break;
             };
             if let Some(content) = content {
+                checkpoint_schedule
+                    .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
                 self.push_entry(&mut batch, content, pipeline);
             }
         }

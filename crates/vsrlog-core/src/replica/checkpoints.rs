@@ -121,12 +121,6 @@ impl Replica {
         matches!(self.checkpoints.stage, Stage::Idle) && !self.checkpoints.is_collecting
     }
 
-    /// Returns whether the primary should append a `Checkpoint` entry. A full log needs one early.
-    pub(super) fn is_checkpoint_due(&self) -> bool {
-        let interval = if self.has_space { self.config.checkpoint_interval_bytes } else { 1 };
-        self.apply_feed.get_bytes_since_checkpoint() >= interval && self.can_capture()
-    }
-
     /// Returns whether a backup takes more entries. With a full log it first lets its own progress
     /// free space. It then continues, because only a later entry can trigger the next checkpoint.
     ///

@@ -25,6 +25,7 @@ mod admission;
 mod apply;
 mod cache;
 mod candidate;
+mod checkpoint_schedule;
 mod checkpoints;
 mod chunks;
 mod clock;

@@ -51,7 +51,7 @@ pub struct ReplicaStatus {
     pub checkpoint: CheckpointDescriptor,
     /// The number of checkpoints that it has taken since it started.
     pub checkpoint_count: u64,
-    /// Whether applying waits for the previous checkpoint to be written.
+    /// Whether the next checkpoint is due, and waits for the previous one to be written.
     pub is_waiting_for_checkpoint: bool,
     /// The checkpoint that it is fetching from its peers.
     pub transfer: Option<TransferProgress>,
@@ -150,7 +150,7 @@ impl Replica {
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
             checkpoint_count: self.checkpoints.completed_count,
-            is_waiting_for_checkpoint: self.apply_feed.is_waiting_for_checkpoint(),
+            is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
             transfer: self.state_transfer.find_progress(self.get_now()),
             transfer_count: self.state_transfer.begun_count,
             divergence: self.determinism.find_divergence(),

@@ -1,0 +1,88 @@
+//! When the primary appends a `Checkpoint` entry, and how many bytes it admits until it does.
+//!
+//! A state machine holds its changes in memory until a checkpoint has them, so the distance between two
+//! `Checkpoint` entries must be bounded. It is counted at the head of the log, which may be a whole
+//! pipeline ahead of the executor.
+//!
+//! The entry is *overdue* while the interval is used up and the previous checkpoint is not finished.
+//! Admission then slows down continuously, so that the load adapts to the checkpoints without a gap in
+//! replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
+//! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::action::TraceEvent;
+use crate::config::ProtocolConfig;
+use crate::types::{Instant, OpNumber};
+
+/// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
+const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct CheckpointSchedule {
+    /// The last `Checkpoint` entry of this view, or 0.
+    last_checkpoint_op: OpNumber,
+    /// The size of the entries after the last `Checkpoint` entry of the log.
+    uncaptured_bytes: usize,
+    overdue_since: Option<Instant>,
+}
+
+impl CheckpointSchedule {
+    pub(super) fn record_entry(&mut self, encoded_size: usize) {
+        self.uncaptured_bytes += encoded_size;
+    }
+
+    pub(super) fn record_checkpoint(&mut self, op: OpNumber) {
+        *self = Self { last_checkpoint_op: op, ..Self::default() };
+    }
+
+    /// Returns whether one more entry may be appended at `now`.
+    ///
+    /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
+    /// the rest within 15 times that.
+    pub(super) fn can_admit(&self, now: Instant, config: &ProtocolConfig) -> bool {
+        let Some(overrun_bytes) =
+            self.uncaptured_bytes.checked_sub(config.checkpoint_interval_bytes)
+        else {
+            return true;
+        };
+        let delay = self.overdue_since.map_or(Duration::ZERO, |since| now - since);
+        let share = UNDELAYED_OVERRUN_SHARE
+            + delay.div_duration_f64(delay + Duration::from_millis(config.lag_timeout_ms));
+        (overrun_bytes as f64) < share.min(1.0) * config.max_checkpoint_overrun_bytes as f64
+    }
+}
+
+impl Replica {
+    /// Returns whether the primary appends a `Checkpoint` entry now. A full log needs one early.
+    pub(super) fn poll_checkpoint_due(&mut self, schedule: &mut CheckpointSchedule) -> bool {
+        let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
+        if is_previous_captured {
+            // This includes the entries of earlier views.
+            schedule.uncaptured_bytes =
+                schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
+        }
+        let interval_bytes = self.config.checkpoint_interval_bytes;
+        let due_bytes = if self.has_space { interval_bytes } else { 1 };
+        if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
+            return true;
+        }
+        if schedule.uncaptured_bytes >= interval_bytes + self.config.max_checkpoint_overrun_bytes {
+            self.trace_event(TraceEvent::ReachedCheckpointOverrun);
+            return true;
+        }
+        if schedule.uncaptured_bytes >= interval_bytes {
+            schedule.overdue_since.get_or_insert(self.get_now());
+        }
+        false
+    }
+
+    /// Returns whether applying or admission is delayed by this replica's previous checkpoint, or would
+    /// be if it were the primary.
+    pub(super) fn is_waiting_for_checkpoint(&self) -> bool {
+        self.apply_feed.is_waiting_for_checkpoint()
+            || self.apply_feed.get_bytes_since_checkpoint() >= self.config.checkpoint_interval_bytes
+                && !self.can_capture()
+    }
+}

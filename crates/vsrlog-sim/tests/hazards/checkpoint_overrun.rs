@@ -1,0 +1,73 @@
+//! Schedules in which the load outruns the checkpoints.
+
+use std::time::Duration;
+
+use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind};
+use vsrlog_core::types::View;
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_sim::{A, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
+
+use crate::script::*;
+
+const ENTRY_SIZE: usize = ENTRY_HEADER_SIZE + MIN_PAYLOAD_SIZE;
+const INTERVAL_ENTRY_COUNT: usize = 100;
+const OVERRUN_ENTRY_COUNT: usize = 200;
+
+fn start_with_overrun_limit() -> (Cluster, ClientId) {
+    start_with_protocol(ProtocolConfig {
+        checkpoint_interval_bytes: INTERVAL_ENTRY_COUNT * ENTRY_SIZE,
+        max_checkpoint_overrun_bytes: OVERRUN_ENTRY_COUNT * ENTRY_SIZE,
+        ..Default::default()
+    })
+}
+
+/// Returns the largest number of committed entries without a `Checkpoint` entry among them.
+fn count_longest_interval(cluster: &Cluster) -> usize {
+    let intervals = cluster.get_committed_log().split(|entry| entry.kind == EntryKind::Checkpoint);
+    intervals.map(<[_]>::len).max().unwrap_or(0)
+}
+
+#[test]
+fn overdue_checkpoint_slows_admission_without_a_gap() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+
+    // Without a limit, this would commit 1,000 requests.
+    let max_latency = run_load(&mut cluster, client, Duration::from_secs(1));
+
+    let overrun_count = count_longest_interval(&cluster) - INTERVAL_ENTRY_COUNT;
+    assert!((OVERRUN_ENTRY_COUNT / 2..OVERRUN_ENTRY_COUNT).contains(&overrun_count));
+    assert!(max_latency < Duration::from_millis(30), "{max_latency:?}");
+    assert!(cluster.get_status(A).is_waiting_for_checkpoint);
+
+    ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    cluster.run_for_timeouts(2);
+    assert!(!cluster.get_status(A).is_waiting_for_checkpoint);
+    let max_latency = run_load(&mut cluster, client, Duration::from_millis(50));
+    assert!(max_latency <= compute_latency_bound(&cluster), "{max_latency:?}");
+    assert_eq!(cluster.count_event(TraceEvent::ReachedCheckpointOverrun), 0);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn primary_whose_checkpoint_does_not_finish_is_replaced_at_the_overrun_limit() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    cluster.stall_stage(A, Stage::Checkpoint);
+
+    cluster.commit_requests(client, 3 * INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT);
+
+    assert_eq!(cluster.count_event(TraceEvent::ReachedCheckpointOverrun), 1);
+    assert_eq!(count_longest_interval(&cluster), INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT);
+    assert_ne!(cluster.wait_for_primary_after(View(1)), A);
+}
+
+#[test]
+fn entries_in_the_pipeline_count_towards_the_interval() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Write, 20));
+
+    let calls: Vec<_> = (0..1_000).map(|_| cluster.submit_request(client)).collect();
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+
+    assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT / 2);
+}
