@@ -1,8 +1,15 @@
-//! The store of one checkpoint job: it paces the job's writes and logs its progress.
+//! The store of one checkpoint job. A second thread paces and performs its writes, so that the snapshot
+//! encodes the next chunks meanwhile: the job takes the longer of the two times instead of their sum.
+//!
+//! A write is therefore complete, and its error known, only after a later call. That suffices, because a
+//! snapshot reads only the previous checkpoint, and a job ends with `sync_chunks`.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::panic::resume_unwind;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,84 +19,139 @@ use vsrlog_core::types::OpNumber;
 use super::{ManagedStore, Pacer, StoreContext};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 
 pub(in crate::replica) struct JobStore {
-    inner: ManagedStore,
+    job: Job,
+    /// Runs from the first write of an attempt until its sync or a failed write.
+    writer: Mutex<Option<WriterThread>>,
+    next_warning_time: Mutex<Instant>,
+}
+
+#[derive(Clone)]
+struct Job {
+    store: ManagedStore,
     op: OpNumber,
     start_time: Instant,
-    progress: Mutex<Progress>,
 }
 
-struct Progress {
-    pacer: Pacer,
-    written_bytes: u64,
-    next_log_time: Instant,
+struct WriterThread {
+    chunks: SyncSender<(ChunkId, Vec<u8>)>,
+    /// Returns the size of the new chunks.
+    handle: JoinHandle<Result<u64, CheckpointError>>,
 }
 
-impl JobStore {
-    pub(in crate::replica) fn new(inner: ManagedStore, op: OpNumber) -> Self {
-        let StoreContext { checkpoint_rate_mib_s, disk_load, .. } = &*inner.context;
-        let (pacer, start_time) =
-            (Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load), Instant::now());
-        let progress =
-            Progress { pacer, written_bytes: 0, next_log_time: start_time + LOG_INTERVAL };
-        Self { inner, op, start_time, progress: Mutex::new(progress) }
+impl WriterThread {
+    /// The thread inherits the caller's low priority.
+    fn start(job: Job) -> Result<Self, CheckpointError> {
+        let (chunks, receiver) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
+        let builder = thread::Builder::new().name("chunk-write".to_owned());
+        let handle = builder.spawn(move || job.write_chunks(&receiver)).map_err(|error| {
+            CheckpointError::Fatal(format!("cannot start the thread chunk-write: {error}"))
+        })?;
+        Ok(Self { chunks, handle })
     }
 
-    fn lock_progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    fn finish_writes(self) -> thread::Result<Result<u64, CheckpointError>> {
+        drop(self.chunks);
+        self.handle.join()
+    }
+}
+
+impl Job {
+    fn write_chunks(&self, chunks: &Receiver<(ChunkId, Vec<u8>)>) -> Result<u64, CheckpointError> {
+        let StoreContext { lifecycle, checkpoint_rate_mib_s, disk_load, .. } = &*self.store.context;
+        let mut pacer = Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load);
+        let (mut written_bytes, mut next_log_time) = (0, Instant::now() + LOG_INTERVAL);
+        for (id, bytes) in chunks {
+            if !self.store.contains_chunk(id) {
+                pacer.wait_for_budget(lifecycle, bytes.len());
+                written_bytes += id.size;
+            }
+            self.store.write_chunk(id, &bytes)?;
+            if Instant::now() >= next_log_time {
+                next_log_time = Instant::now() + LOG_INTERVAL;
+                self.log_progress(written_bytes, "writing a checkpoint");
+            }
+        }
+        Ok(written_bytes)
     }
 
     fn log_progress(&self, written_bytes: u64, message: &str) {
-        let (replica, op) = (self.inner.context.lifecycle.replica.0, self.op.0);
+        let (replica, op) = (self.store.context.lifecycle.replica.0, self.op.0);
         let elapsed_ms = self.start_time.elapsed().as_millis() as u64;
         tracing::debug!(replica, op, written_bytes, elapsed_ms, "{message}");
     }
 }
 
+impl JobStore {
+    pub(in crate::replica) fn new(store: ManagedStore, op: OpNumber) -> Self {
+        let job = Job { store, op, start_time: Instant::now() };
+        let next_warning_time = Mutex::new(job.start_time + LOG_INTERVAL);
+        Self { job, writer: Mutex::default(), next_warning_time }
+    }
+
+    fn lock_writer(&self) -> MutexGuard<'_, Option<WriterThread>> {
+        self.writer.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Waits for the queued writes. Returns the size of the new chunks, or the first error.
+    fn finish_writes(&self) -> Result<u64, CheckpointError> {
+        let Some(writer) = self.lock_writer().take() else { return Ok(0) };
+        writer
+            .finish_writes()
+            .unwrap_or_else(|panic| resume_unwind(panic))
+            .inspect_err(|error| self.log_error(error))
+    }
+
+    fn log_error(&self, error: &CheckpointError) {
+        let mut next_time = self.next_warning_time.lock().unwrap_or_else(PoisonError::into_inner);
+        if Instant::now() >= *next_time && self.job.store.check_active().is_ok() {
+            *next_time = Instant::now() + LOG_INTERVAL;
+            let (replica, op) = (self.job.store.context.lifecycle.replica.0, self.job.op.0);
+            tracing::warn!(replica, op, "cannot write a checkpoint: {error}");
+        }
+    }
+}
+
+impl Drop for JobStore {
+    /// No write may outlive the replica's threads. The job was abandoned, so its result is unused.
+    fn drop(&mut self) {
+        self.job.store.cancel_calls();
+        let _ = self.lock_writer().take().map(WriterThread::finish_writes);
+    }
+}
+
 impl ChunkStore for JobStore {
     fn contains_chunk(&self, id: ChunkId) -> bool {
-        self.inner.contains_chunk(id)
+        self.job.store.contains_chunk(id)
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        if self.contains_chunk(id) {
-            return self.inner.write_chunk(id, bytes);
-        }
-        let lifecycle = &self.inner.context.lifecycle;
-        let mut progress = self.lock_progress();
-        progress.pacer.wait_for_budget(lifecycle, bytes.len());
-        let result = self.inner.write_chunk(id, bytes);
-        progress.written_bytes += if result.is_ok() { id.size } else { 0 };
-        if Instant::now() >= progress.next_log_time {
-            progress.next_log_time = Instant::now() + LOG_INTERVAL;
-            match &result {
-                Ok(()) => self.log_progress(progress.written_bytes, "writing a checkpoint"),
-                Err(error) => tracing::warn!(
-                    replica = lifecycle.replica.0,
-                    op = self.op.0,
-                    "cannot write a checkpoint: {error}"
-                ),
-            }
-        }
-        result
+        let chunks = match &mut *self.lock_writer() {
+            Some(writer) => writer.chunks.clone(),
+            absent => absent.insert(WriterThread::start(self.job.clone())?).chunks.clone(),
+        };
+        // The thread ends early only after an error.
+        chunks.send((id, bytes.to_vec())).or_else(|_| self.finish_writes().map(drop))
     }
 
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        self.inner.read_ranges(ranges)
+        self.job.store.read_ranges(ranges)
     }
 
     /// This is the last step of a job.
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
-        self.inner.sync_chunks()?;
-        self.log_progress(self.lock_progress().written_bytes, "wrote a checkpoint");
+        let written_bytes = self.finish_writes()?;
+        self.job.store.sync_chunks()?;
+        self.job.log_progress(written_bytes, "wrote a checkpoint");
         Ok(())
     }
 
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
-        self.inner.retain_chunks(retained)
+        self.job.store.retain_chunks(retained)
     }
 }

@@ -3,7 +3,7 @@
 //! The chunk worker uses the store directly. The executor uses a [`ManagedStore`], which adds what
 //! the sans-I/O core cannot do: it waits for the repair of a damaged chunk, reads on several threads,
 //! paces a restore, and fails once it is cancelled. Each checkpoint job uses a [`JobStore`], which
-//! also paces writes.
+//! also paces writes and performs them in the background.
 
 mod job_store;
 mod pacer;

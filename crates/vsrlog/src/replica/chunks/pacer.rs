@@ -11,10 +11,12 @@ use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
 
-/// A checkpoint of up to this multiple of the checkpoint interval finishes within one interval, at
-/// any load.
+/// Lets a transfer or a read of the log overtake the log, at any load.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// Multiplies the rate while `apply` or a full log waits for the checkpoint.
+/// A checkpoint of up to the size of the checkpoint interval finishes within one interval, at any load.
+/// A larger one becomes urgent.
+const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
+/// Multiplies the rate while the next checkpoint is due.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
@@ -70,6 +72,7 @@ impl RateMeter {
 /// Schedules one sequence of disk operations.
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
+    log_rate_multiple: u64,
     urgent_rate_factor: u64,
     load: Arc<DiskLoad>,
     next_start: Instant,
@@ -78,7 +81,13 @@ pub(in crate::replica) struct Pacer {
 impl Pacer {
     pub(in crate::replica) fn new(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         let (base_bytes_per_s, next_start) = (base_mib_s << 20, Instant::now());
-        Self { base_bytes_per_s, urgent_rate_factor: 1, load: Arc::clone(load), next_start }
+        Self {
+            base_bytes_per_s,
+            log_rate_multiple: LOG_RATE_MULTIPLE,
+            urgent_rate_factor: 1,
+            load: Arc::clone(load),
+            next_start,
+        }
     }
 
     /// Creates a pacer that ignores the log, whose rate is highest while a replica catches up.
@@ -88,7 +97,11 @@ impl Pacer {
 
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        Self { urgent_rate_factor: URGENT_RATE_FACTOR, ..Self::new(base_mib_s, load) }
+        Self {
+            log_rate_multiple: CHECKPOINT_LOG_RATE_MULTIPLE,
+            urgent_rate_factor: URGENT_RATE_FACTOR,
+            ..Self::new(base_mib_s, load)
+        }
     }
 
     /// Blocks until an operation on `bytes` may start, or until a stop is requested.
@@ -102,7 +115,7 @@ impl Pacer {
     /// Returns the delay from `now` until the operation starts.
     fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
         let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
-        let mut bytes_per_s = self.base_bytes_per_s + LOG_RATE_MULTIPLE * log_bytes_per_s;
+        let mut bytes_per_s = self.base_bytes_per_s + self.log_rate_multiple * log_bytes_per_s;
         if self.load.is_checkpoint_urgent.load(Ordering::Relaxed) {
             bytes_per_s *= self.urgent_rate_factor;
         }
@@ -132,7 +145,7 @@ mod tests {
             assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
         };
         assert_delay(10, 1000.0);
-        load.set_log_rate(32 << 20);
+        load.set_log_rate(64 << 20);
         assert_delay(20, 500.0);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
         assert_delay(30, 125.0);
