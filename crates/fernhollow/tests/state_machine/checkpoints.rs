@@ -272,6 +272,34 @@ fn old_id_of_a_dense_history_costs_one_directory_and_one_block() {
 }
 
 #[test]
+fn small_requests_with_late_ids_read_each_chunk_a_few_times() {
+    let rng = &mut SmallRng::seed_from_u64(7);
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let mut stored = Vec::new();
+    for _ in 0..10 {
+        ledger.now_ms += 1_000;
+        stored.push(generate_transfers(rng, ledger.now_ms, 2, MAX_BATCH_SIZE));
+        ledger.create_transfers(&stored[stored.len() - 1]);
+    }
+    let stored = stored.concat();
+    // The ids are evicted at first, and then precede a restore. The later checkpoints merge runs.
+    for round in 0..6 {
+        ledger.take_checkpoint();
+        if round == 1 {
+            ledger.restore_checkpoint();
+        }
+        ledger.store.take_counters();
+        for _ in 0..1_000 {
+            let late = build_transfer(ledger.now_ms - rng.random_range(0..9_000), rng.random());
+            let results = ledger.create_transfers(&[late, *stored.choose(rng).unwrap()]);
+            assert_eq!(results, [TransferResult::Ok, TransferResult::Exists]);
+        }
+        let read_call_count = ledger.store.take_counters().read_call_count;
+        assert!((1..100).contains(&read_call_count), "{read_call_count} calls in round {round}");
+    }
+}
+
+#[test]
 fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     use TransferResult::{Exists, Ok};
     let mut ledger = TestLedger::new().with_id_cache_size(0);

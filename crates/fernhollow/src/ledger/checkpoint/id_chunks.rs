@@ -11,6 +11,7 @@ use vsrlog::{Checkpoint, CheckpointError, MAX_CHUNK_SIZE};
 use zerocopy::IntoBytes;
 
 use super::build_format_error;
+use super::chunk_cache::ChunkCache;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group};
 use crate::ledger::history::{PERIOD_MS, RING_SIZE, TransferRecord};
@@ -178,51 +179,83 @@ struct ChunkSearch<'a> {
 struct BlockSearch<'a> {
     layout: RecordLayout,
     row_count: usize,
+    /// The bytes of the blocks in their chunk.
+    range: Range<usize>,
     ids: &'a [u128],
 }
 
 /// Returns the records of `checkpoint` that have one of `ids`, which ascend. It makes at most
-/// two calls to the store: one for the directories and one for the blocks.
+/// three calls to the store: for the chunks that enter `cache`, for directories, and for blocks.
 pub(in crate::ledger) fn find_records(
     checkpoint: &Checkpoint,
+    cache: &mut ChunkCache,
     ids: &[u128],
 ) -> Result<Vec<TransferRecord>, CheckpointError> {
     let (mut records, mut chunk_searches) = (Vec::new(), Vec::new());
     for tier in Tier::ALL {
         plan_chunk_searches(checkpoint, tier, ids, &mut chunk_searches);
     }
+    let needed_chunks = chunk_searches.iter().map(|search| (search.key, search.chunk_size));
+    cache.record_request(checkpoint, needed_chunks)?;
+    let mut uncached_searches = Vec::new();
+    for search in chunk_searches {
+        let Some(chunk) = cache.find_chunk(search.key) else {
+            uncached_searches.push(search);
+            continue;
+        };
+        for block_search in search.plan_block_searches(chunk)? {
+            block_search.collect_records(&chunk[block_search.range.clone()], &mut records);
+        }
+    }
+    read_records(checkpoint, &uncached_searches, &mut records)?;
+    Ok(records)
+}
+
+/// Performs `chunk_searches` on the store, and appends their results to `records`.
+fn read_records(
+    checkpoint: &Checkpoint,
+    chunk_searches: &[ChunkSearch<'_>],
+    records: &mut Vec<TransferRecord>,
+) -> Result<(), CheckpointError> {
     if chunk_searches.is_empty() {
-        return Ok(records);
+        return Ok(());
     }
     let directory_ranges: Vec<_> = (chunk_searches.iter())
         .map(|search| (search.key, 0..search.chunk_size.min(MAX_DIRECTORY_SIZE)))
         .collect();
     let (mut block_searches, mut block_ranges) = (Vec::new(), Vec::new());
     for (search, prefix) in chunk_searches.iter().zip(checkpoint.read_ranges(&directory_ranges)?) {
-        let directory = Directory::decode_prefix(search.key, search.chunk_size, &prefix)?;
-        let layout = directory.layout;
-        let (blocks, mut ids) = {
-            let blocks: Vec<_> =
-                search.ids.iter().filter_map(|&id| directory.find_block(id)).collect();
-            // The ids without a block are those below the chunk's first id.
-            let first_index = search.ids.len() - blocks.len();
-            (blocks, &search.ids[first_index..])
-        };
-        for blocks in blocks.chunk_by(|first, second| second - first <= 1) {
-            let end_row = layout.count_rows().min((blocks[blocks.len() - 1] + 1) * BLOCK_RECORDS);
-            let rows = blocks[0] * BLOCK_RECORDS..end_row;
-            let Range { start, end } = layout.locate_rows(rows.clone());
-            block_ranges.push((search.key, directory.size + start..directory.size + end));
-            let ids = ids.split_off(..blocks.len()).expect("each id has a block");
-            block_searches.push(BlockSearch { layout, row_count: rows.len(), ids });
+        for block_search in search.plan_block_searches(&prefix)? {
+            block_ranges.push((search.key, block_search.range.clone()));
+            block_searches.push(block_search);
         }
     }
     if !block_ranges.is_empty() {
         for (search, rows) in block_searches.iter().zip(checkpoint.read_ranges(&block_ranges)?) {
-            search.collect_records(&rows, &mut records);
+            search.collect_records(&rows, records);
         }
     }
-    Ok(records)
+    Ok(())
+}
+
+impl<'a> ChunkSearch<'a> {
+    /// Divides the search by the directory at the start of `prefix`, which is the start of the chunk.
+    fn plan_block_searches(&self, prefix: &[u8]) -> Result<Vec<BlockSearch<'a>>, CheckpointError> {
+        let directory = Directory::decode_prefix(self.key, self.chunk_size, prefix)?;
+        let layout = directory.layout;
+        let blocks: Vec<_> = self.ids.iter().filter_map(|&id| directory.find_block(id)).collect();
+        // The ids without a block are those below the chunk's first id.
+        let mut ids = &self.ids[self.ids.len() - blocks.len()..];
+        let plan_search = |blocks: &[usize]| {
+            let end_row = layout.count_rows().min((blocks[blocks.len() - 1] + 1) * BLOCK_RECORDS);
+            let rows = blocks[0] * BLOCK_RECORDS..end_row;
+            let Range { start, end } = layout.locate_rows(rows.clone());
+            let range = directory.size + start..directory.size + end;
+            let ids = ids.split_off(..blocks.len()).expect("each id has a block");
+            BlockSearch { layout, row_count: rows.len(), range, ids }
+        };
+        Ok(blocks.chunk_by(|first, second| second - first <= 1).map(plan_search).collect())
+    }
 }
 
 /// A ring slot of `checkpoint` may hold an expired group. Searching it finds nothing, because

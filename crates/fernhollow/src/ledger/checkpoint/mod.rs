@@ -7,6 +7,7 @@
 //! Every chunk is a function of the previous checkpoint and those changes, so it is the same on every
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
+mod chunk_cache;
 mod field_chunks;
 mod id_chunks;
 mod id_writer;
@@ -21,6 +22,7 @@ use std::thread;
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
+pub(super) use self::chunk_cache::ChunkCache;
 pub(super) use self::id_chunks::find_records;
 pub(super) use self::total_chunks::TotalWriter;
 use super::accounts::AccountFields;

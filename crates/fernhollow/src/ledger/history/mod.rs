@@ -25,7 +25,7 @@ pub(super) use self::segment::RecordPages;
 use self::segment::{Segment, SegmentPool};
 pub(crate) use self::window::WINDOW_MS;
 pub(super) use self::window::{IdWindow, PERIOD_MS, RING_SIZE};
-use super::checkpoint::find_records;
+use super::checkpoint::{ChunkCache, find_records};
 use crate::records::get_id_time_ms;
 use crate::table::{IdHash, IdHasher};
 use crate::wire::MAX_BATCH_SIZE;
@@ -70,6 +70,7 @@ pub(super) struct IdHistory {
     restored_slice_end: u64,
     pool: SegmentPool,
     captured: Arc<Mutex<CapturedHistory>>,
+    chunk_cache: ChunkCache,
     /// The stored records that the current request needs.
     fetched_records: HashMap<u128, TransferRecord>,
     /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
@@ -137,6 +138,7 @@ impl IdHistory {
             restored_slice_end: 0,
             pool: SegmentPool::new(MAX_MEMORY_RECORDS)?,
             captured: Arc::new(Mutex::new(captured)),
+            chunk_cache: ChunkCache::default(),
             fetched_records: HashMap::default(),
             warmed_records: HashMap::default(),
         })
@@ -266,7 +268,7 @@ impl IdHistory {
             self.fetched_records.extend(record.map(|record| (*id, record)));
             false
         });
-        let records = find_records(checkpoint, &missing_ids)?;
+        let records = find_records(checkpoint, &mut self.chunk_cache, &missing_ids)?;
         self.fetched_records.extend(records.into_iter().map(|record| (record.id, record)));
         Ok(())
     }
@@ -279,7 +281,7 @@ impl IdHistory {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         let missing_ids = self.list_missing_ids(ids, hasher);
-        let records = find_records(checkpoint, &missing_ids)?;
+        let records = find_records(checkpoint, &mut self.chunk_cache, &missing_ids)?;
         if self.warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
             self.warmed_records.clear();
         }
@@ -304,6 +306,7 @@ impl IdHistory {
     /// records are in memory. Those with the latest ids stay, even if a client's clock is ahead.
     pub(super) fn evict_segments(&mut self, cache_size: usize) {
         self.captured.lock().expect("the snapshot has been written").new_pages.clear();
+        self.chunk_cache = ChunkCache::default();
         let mut segments: Vec<_> = (self.segments.iter())
             .map(|(&number, segment)| {
                 (number, segment.is_open(), segment.count_records(), segment.get_last_id_time_ms())
