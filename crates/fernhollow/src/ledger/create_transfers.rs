@@ -66,7 +66,8 @@ impl Ledger {
         let window = self.history.get_window();
         for (slice, indexes) in group_by_slice(items) {
             let records = self.history.get_slice_records(slice);
-            records.prefetch_buckets(id_hashes[indexes.clone()].iter().copied());
+            records
+                .prefetch_buckets(indexes.clone().map(|index| (items[index].id, id_hashes[index])));
             for index in indexes {
                 let item = &items[index];
                 if !window.contains_id(item.id) {
@@ -91,14 +92,15 @@ impl Ledger {
             result: results[index] as u8,
             is_linked: items[index].is_linked(),
         };
-        for (slice, indexes) in group_by_slice(items) {
+        let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
+        self.history
+            .insert_records(new_indexes.map(|index| (build_record(index), id_hashes[index])));
+
+        for start in (0..items.len()).step_by(GROUP_SIZE) {
+            let indexes = start..items.len().min(start + GROUP_SIZE);
             for row in accounts[indexes.clone()].iter().flat_map(|accounts| accounts.rows) {
                 self.accounts.prefetch_totals(row);
             }
-            let new_indexes = indexes.clone().filter(|&index| results[index].is_remembered());
-            let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
-            self.history.insert_records(slice, records);
-
             let counters = &mut self.counters;
             for index in indexes.filter(|&index| results[index] == TransferResult::Ok) {
                 let (amount, TransferAccounts { rows, are_limited }) =

@@ -124,15 +124,14 @@ impl Ledger {
         Self { id_cache_size, ..self }
     }
 
-    /// Commits, in the background, the memory that transfers will need: the id cache, the records of
-    /// the checkpoint being written and of the next, and the buffer for writing. The first touch of a
+    /// Commits, in the background, the memory that transfers will need: the records of one
+    /// checkpoint interval, those of the next or else the id cache, and the buffer for writing. The first touch of a
     /// huge page stalls its core for milliseconds, so it should not happen under load.
     fn reserve_working_memory(&mut self) {
         let share =
             (self.accounts.count_accounts() as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
-        let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
-        self.history.reserve_memory(scale_count(cache_size + 2 * CHECKPOINT_RECORD_COUNT));
+        self.history.reserve_memory(scale_count(2 * CHECKPOINT_RECORD_COUNT));
         self.posting_prefaulter.commit_rows(2 * scale_count(CHECKPOINT_RECORD_COUNT));
     }
 

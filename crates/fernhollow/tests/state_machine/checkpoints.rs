@@ -180,6 +180,42 @@ fn replicas_agree_on_a_large_state() {
     compare_replicas(LedgerLimits::default(), &log, [(0, 1), (100_000, 2)]);
 }
 
+/// Replicas compare their manifests, so a build that encodes a checkpoint differently would stop during a
+/// rolling upgrade. The hash is that of release 0.1.0.
+#[test]
+fn checkpoint_has_the_bytes_of_the_released_format() {
+    let mut counter = 0_u128;
+    // The output of `SmallRng` may change between versions and platforms.
+    let mut draw_bits = || {
+        counter += 1;
+        u128::from_le_bytes(*ChunkId::compute(&counter.to_le_bytes()).hash.first_chunk().unwrap())
+    };
+    let mut ledger = TestLedger::new();
+    create_numbered_accounts(&mut ledger, 300_000);
+    let mut root = ChunkId::default();
+    for round in 0..80_u64 {
+        ledger.now_ms += 100;
+        // Random and sequential ids, with one time or many, in both tiers.
+        let time_span_ms = [1, 3, 500, 10 * PERIOD_MS, 1][round as usize % 5];
+        let build_item = |index: u64| {
+            let bits = draw_bits();
+            let suffix = if round % 5 == 4 { (index * index).into() } else { draw_bits() };
+            Transfer {
+                debit_account_id: (bits >> 64) % 300_000,
+                credit_account_id: (bits >> 96) % 300_000,
+                amount: bits as u64 >> (round % 4 * 16),
+                code: index as u16 % 5,
+                ..build_transfer(ledger.now_ms - index % time_span_ms, suffix)
+            }
+        };
+        ledger.create_transfers(&(0..5_000).map(build_item).collect::<Vec<_>>());
+        if round % 8 == 7 {
+            root = ledger.take_checkpoint();
+        }
+    }
+    assert_eq!(root.to_string(), "24adf6711cd213b3");
+}
+
 #[test]
 fn repeated_id_has_one_answer_from_a_millisecond_to_20_hours() {
     use TransferResult::{
@@ -278,10 +314,11 @@ fn small_requests_with_late_ids_read_each_chunk_a_few_times() {
     let mut stored = Vec::new();
     for _ in 0..10 {
         ledger.now_ms += 1_000;
-        stored.push(generate_transfers(rng, ledger.now_ms, 2, MAX_BATCH_SIZE));
-        ledger.create_transfers(&stored[stored.len() - 1]);
+        let batch: Vec<_> =
+            (0..MAX_BATCH_SIZE).map(|_| build_transfer(ledger.now_ms, rng.random())).collect();
+        ledger.create_transfers(&batch);
+        stored.extend(batch);
     }
-    let stored = stored.concat();
     // The ids are evicted at first, and then precede a restore. The later checkpoints merge runs.
     for round in 0..6 {
         ledger.take_checkpoint();

@@ -1,8 +1,8 @@
 //! The id history: what was decided for each transfer id in the id window.
 //!
 //! Id time is divided into *slices* of 64 ms. A new record enters the *open* segment of its slice. A
-//! busy slice has that segment to itself, so fresh ids meet an index that fits the cache; quiet slices
-//! share one. A capture *seals* all segments and passes those that were open to the snapshot. Once the
+//! busy slice has that segment to itself, and quiet slices share one.
+//! A capture *seals* all segments and passes those that were open to the snapshot. Once the
 //! checkpoint is finished, the sealed segments with the earliest ids are *evicted*.
 //!
 //! A slice that names an evicted segment has *stored* records, which only the checkpoint holds.
@@ -34,8 +34,6 @@ const SLICE_MS: u64 = 64;
 const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
 /// The latest segment accepts further slices while it has fewer records.
 const SHARED_SEGMENT_RECORDS: usize = 4_096;
-/// Creating an index for this many records takes about 0.3 ms.
-const MAX_PRESIZED_RECORDS: usize = 1 << 18;
 /// The records for which address space is reserved. They would take over 120 GB of memory.
 const MAX_MEMORY_RECORDS: usize = 1 << 31;
 /// Bounds the answers that `warm_records` keeps for later requests.
@@ -68,6 +66,8 @@ pub(super) struct IdHistory {
     last_segment_number: SegmentNumber,
     /// The slices below this one may have records from before the latest restore.
     restored_slice_end: u64,
+    /// No slice from this one on has stored records.
+    stored_slice_end: u64,
     pool: SegmentPool,
     captured: Arc<Mutex<CapturedHistory>>,
     chunk_cache: ChunkCache,
@@ -93,11 +93,12 @@ pub(super) struct SliceRecords<'a> {
 }
 
 impl SliceRecords<'_> {
-    /// Starts loading the index buckets of `hashes`.
+    /// Starts loading the index buckets of `ids`.
     #[inline(always)]
-    pub(super) fn prefetch_buckets(&self, hashes: impl Iterator<Item = IdHash> + Clone) {
+    pub(super) fn prefetch_buckets(&self, ids: impl Iterator<Item = (u128, IdHash)> + Clone) {
         for segment in self.segments.iter().flatten() {
-            hashes.clone().for_each(|hash| segment.prefetch_bucket(&self.history.pool, hash));
+            ids.clone()
+                .for_each(|(id, hash)| segment.prefetch_bucket(&self.history.pool, id, hash));
         }
     }
 
@@ -136,6 +137,7 @@ impl IdHistory {
             open_segments: Vec::new(),
             last_segment_number: NO_SEGMENT,
             restored_slice_end: 0,
+            stored_slice_end: 0,
             pool: SegmentPool::new(MAX_MEMORY_RECORDS)?,
             captured: Arc::new(Mutex::new(captured)),
             chunk_cache: ChunkCache::default(),
@@ -152,6 +154,7 @@ impl IdHistory {
     /// Gives a new history the `window` of a checkpoint, which holds all of its records.
     pub(super) fn restore_window(&mut self, window: IdWindow) {
         self.restored_slice_end = window.last_id_time_ms / SLICE_MS + 1;
+        self.stored_slice_end = self.restored_slice_end;
         self.window = window;
     }
 
@@ -182,24 +185,24 @@ impl IdHistory {
         SliceRecords { history: self, segments, has_stored_records }
     }
 
-    /// Remembers `records`, whose ids are in `slice`, in the window, and not in the history.
+    /// Remembers `records`, whose ids are in the window and not in the history.
     ///
     /// Records that were resident may then count as stored, so the request must have finished its
     /// lookups.
     #[inline]
     pub(super) fn insert_records(
         &mut self,
-        slice: u64,
-        records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
+        mut records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
     ) {
-        if records.clone().next().is_none() {
-            return;
+        let get_time_ms = |(record, _): (TransferRecord, IdHash)| get_id_time_ms(record.id);
+        while let Some(id_time_ms) = records.clone().next().map(get_time_ms) {
+            let times_ms = records.clone().map(get_time_ms);
+            let record_count = times_ms.take_while(|&time_ms| time_ms == id_time_ms).count();
+            let number = self.open_slice(id_time_ms / SLICE_MS);
+            let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
+            segment.insert_records(&mut self.pool, id_time_ms, record_count, &mut records);
+            self.window.add_records(id_time_ms, record_count as u64);
         }
-        let number = self.open_slice(slice);
-        let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
-        let previous_count = segment.count_records();
-        let last_id_time_ms = segment.insert_records(&mut self.pool, records);
-        self.window.add_records(last_id_time_ms, (segment.count_records() - previous_count) as u64);
     }
 
     /// Returns the open segment of `slice`, after assigning one if there is none.
@@ -211,22 +214,21 @@ impl IdHistory {
         let number = self.select_segment();
         // `second` was sealed at least two captures ago, so the latest checkpoint holds it.
         let earlier = if third == NO_SEGMENT { second } else { EVICTED_SEGMENTS };
+        if earlier == EVICTED_SEGMENTS {
+            self.stored_slice_end = self.stored_slice_end.max(slice + 1);
+        }
         self.slices[slice as usize % SLICE_RING_SIZE] = [slice as u32, number, latest, earlier];
         number
     }
 
     /// Returns the segment for a slice that has no open one.
     fn select_segment(&mut self) -> SegmentNumber {
-        let latest_counts = self.open_segments.iter().rev().take(2);
-        let mut latest_counts = latest_counts.map(|number| self.segments[number].count_records());
-        let latest_count = latest_counts.next();
-        if latest_count.is_some_and(|record_count| record_count < SHARED_SEGMENT_RECORDS) {
+        let latest = self.open_segments.last().map(|number| &self.segments[number]);
+        if latest.is_some_and(|segment| segment.count_records() < SHARED_SEGMENT_RECORDS) {
             return self.last_segment_number;
         }
-        let expected_count = latest_count.min(latest_counts.next()).unwrap_or(0);
         let number = self.last_segment_number % (EVICTED_SEGMENTS - 1) + 1;
-        let expected_count = expected_count.min(MAX_PRESIZED_RECORDS);
-        self.segments.insert(number, Segment::new(&mut self.pool, expected_count));
+        self.segments.insert(number, Segment::new());
         self.open_segments.push(number);
         self.last_segment_number = number;
         number
@@ -238,7 +240,7 @@ impl IdHistory {
     /// window has no record, because the window's end never decreases.
     fn list_missing_ids(&self, ids: impl Iterator<Item = u128>, hasher: &IdHasher) -> Vec<u128> {
         let (mut missing_ids, mut latest) = (Vec::new(), None);
-        for id in ids {
+        for id in ids.filter(|&id| get_id_slice(id) < self.stored_slice_end) {
             let slice = get_id_slice(id);
             latest.take_if(|(latest_slice, _)| *latest_slice != slice);
             let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
@@ -268,6 +270,9 @@ impl IdHistory {
             self.fetched_records.extend(record.map(|record| (*id, record)));
             false
         });
+        if missing_ids.is_empty() {
+            return Ok(());
+        }
         let records = find_records(checkpoint, &mut self.chunk_cache, &missing_ids)?;
         self.fetched_records.extend(records.into_iter().map(|record| (record.id, record)));
         Ok(())
@@ -314,11 +319,12 @@ impl IdHistory {
             .collect();
         segments.sort_unstable_by_key(|&(_, is_open, _, time_ms)| Reverse((is_open, time_ms)));
         let mut total_count = 0;
-        for (number, is_open, record_count, _) in segments {
+        for (number, is_open, record_count, last_id_time_ms) in segments {
             total_count += record_count;
             if !is_open && total_count > cache_size {
                 let segment = self.segments.remove(&number).expect("the segment was just listed");
                 segment.release_pages(&mut self.pool);
+                self.stored_slice_end = self.stored_slice_end.max(last_id_time_ms / SLICE_MS + 1);
             }
         }
     }
@@ -345,7 +351,7 @@ mod tests {
                 (record, hasher.hash_id(id))
             });
             history.advance_window(now_ms, MAX_BATCH_SIZE);
-            history.insert_records(now_ms / SLICE_MS, records.clone());
+            history.insert_records(records.clone());
             history.capture_changes();
             history.evict_segments(budget);
             let slice = history.get_slice_records(now_ms / SLICE_MS);

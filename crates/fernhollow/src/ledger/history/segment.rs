@@ -1,11 +1,19 @@
-//! Records in memory with a hash index, on pages from shared pools.
+//! Records in memory with hash indexes, on pages from shared pools.
+//!
+//! A busy millisecond of id time has an index to itself, and quiet ones share one. The ids of a batch have
+//! few distinct times, so it touches a few pages that were in use just before, and not one cold page for
+//! each id. `journal/id-index.md` has the figures.
 
 use std::io;
 use std::sync::Arc;
 
+use super::SLICE_MS;
 use super::record::{PAGE_RECORDS, RecordPage, TransferRecord};
 use crate::records::get_id_time_ms;
 use crate::table::{HashIndex, IdHash, IndexPool, OwnedRow, RowPool, prefetch};
+
+/// The latest index accepts further milliseconds while it stays within this, which is one page.
+const SHARED_INDEX_ENTRIES: usize = 256;
 
 /// The pages of a segment. A snapshot shares them once the segment is sealed.
 pub(in crate::ledger) type RecordPages = Arc<Vec<OwnedRow<RecordPage>>>;
@@ -14,6 +22,8 @@ pub(in crate::ledger) type RecordPages = Arc<Vec<OwnedRow<RecordPage>>>;
 pub(super) struct SegmentPool {
     indexes: IndexPool,
     records: RowPool<RecordPage>,
+    /// The indexes of evicted segments. Releasing thousands at once would pause `apply`.
+    evicted_indexes: Vec<Vec<HashIndex>>,
 }
 
 impl SegmentPool {
@@ -22,6 +32,7 @@ impl SegmentPool {
         Ok(Self {
             indexes: IndexPool::new(record_count, record_count / PAGE_RECORDS)?,
             records: RowPool::new(record_count / PAGE_RECORDS)?,
+            evicted_indexes: Vec::new(),
         })
     }
 
@@ -30,27 +41,41 @@ impl SegmentPool {
         self.indexes.reserve_memory(record_count);
         self.records.reserve_memory(record_count / PAGE_RECORDS);
     }
+
+    /// Releases the indexes of one evicted segment.
+    fn release_evicted_indexes(&mut self) {
+        for index in self.evicted_indexes.pop().into_iter().flatten() {
+            index.release_pages(&mut self.indexes);
+        }
+    }
 }
 
 pub(super) struct Segment {
-    index: HashIndex,
+    indexes: Vec<HashIndex>,
+    /// For each id time modulo [`SLICE_MS`], the position of its index, or one beyond all indexes.
+    index_positions: [u8; SLICE_MS as usize],
     pages: RecordPages,
+    record_count: usize,
     last_id_time_ms: u64,
     is_open: bool,
 }
 
 impl Segment {
-    /// Creates a segment whose index holds `expected_record_count` records without growing.
-    pub(super) fn new(pool: &mut SegmentPool, expected_record_count: usize) -> Self {
-        let mut index = HashIndex::new(&mut pool.indexes, expected_record_count);
-        index.reserve_entries(&mut pool.indexes, expected_record_count);
-        Self { index, pages: RecordPages::default(), last_id_time_ms: 0, is_open: true }
+    pub(super) fn new() -> Self {
+        Self {
+            indexes: Vec::new(),
+            index_positions: [u8::MAX; _],
+            pages: RecordPages::default(),
+            record_count: 0,
+            last_id_time_ms: 0,
+            is_open: true,
+        }
     }
 
     /// Returns the memory to `pool`. No snapshot may share the pages any more.
     pub(super) fn release_pages(self, pool: &mut SegmentPool) {
         pool.records.release_rows(Arc::into_inner(self.pages).expect("the snapshot is finished"));
-        self.index.release_pages(&mut pool.indexes);
+        pool.evicted_indexes.push(self.indexes);
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -64,17 +89,25 @@ impl Segment {
     }
 
     pub(super) fn count_records(&self) -> usize {
-        self.index.count_entries()
+        self.record_count
     }
 
     pub(super) fn get_last_id_time_ms(&self) -> u64 {
         self.last_id_time_ms
     }
 
-    /// Starts loading the index bucket of `hash`.
     #[inline(always)]
-    pub(super) fn prefetch_bucket(&self, pool: &SegmentPool, hash: IdHash) {
-        prefetch(self.index.locate_bucket(&pool.indexes, hash));
+    fn find_index(&self, id: u128) -> Option<&HashIndex> {
+        self.indexes
+            .get(usize::from(self.index_positions[(get_id_time_ms(id) % SLICE_MS) as usize]))
+    }
+
+    /// Starts loading the index bucket of `id`.
+    #[inline(always)]
+    pub(super) fn prefetch_bucket(&self, pool: &SegmentPool, id: u128, hash: IdHash) {
+        if let Some(index) = self.find_index(id) {
+            prefetch(index.locate_bucket(&pool.indexes, hash));
+        }
     }
 
     #[inline(always)]
@@ -87,21 +120,46 @@ impl Segment {
         let get_record = |row: u32| {
             self.pages[row as usize / PAGE_RECORDS].get_record(row as usize % PAGE_RECORDS)
         };
-        self.index.find_row(&pool.indexes, hash, |row| get_record(row).id == id).map(get_record)
+        let index = self.find_index(id)?;
+        index.find_row(&pool.indexes, hash, |row| get_record(row).id == id).map(get_record)
     }
 
-    /// Inserts `records`, whose ids are new. Returns the latest of their id times.
+    /// Returns the position of the index for `id_time_ms`, after making room in it for `record_count` more.
+    fn reserve_index(
+        &mut self,
+        pool: &mut SegmentPool,
+        id_time_ms: u64,
+        record_count: usize,
+    ) -> usize {
+        pool.release_evicted_indexes();
+        let position = &mut self.index_positions[(id_time_ms % SLICE_MS) as usize];
+        if *position == u8::MAX {
+            let has_room =
+                |index: &HashIndex| index.count_entries() + record_count <= SHARED_INDEX_ENTRIES;
+            if !self.indexes.last().is_some_and(has_room) {
+                self.indexes.push(HashIndex::new(&mut pool.indexes, record_count));
+            }
+            *position = (self.indexes.len() - 1) as u8;
+        }
+        let index = &mut self.indexes[usize::from(*position)];
+        index.reserve_entries(&mut pool.indexes, index.count_entries() + record_count);
+        usize::from(*position)
+    }
+
+    /// Inserts the next `record_count` of `records`, whose ids are new and have the time `id_time_ms`.
     #[inline]
     pub(super) fn insert_records(
         &mut self,
         pool: &mut SegmentPool,
-        records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
-    ) -> u64 {
-        // A new segment was not probed, and a large batch has evicted what was.
-        records.clone().for_each(|(_, hash)| self.prefetch_bucket(pool, hash));
+        id_time_ms: u64,
+        record_count: usize,
+        records: &mut impl Iterator<Item = (TransferRecord, IdHash)>,
+    ) {
+        let position = self.reserve_index(pool, id_time_ms, record_count);
+        let index = &mut self.indexes[position];
         let pages = Arc::get_mut(&mut self.pages).expect("the segment is not sealed");
-        let mut last_id_time_ms = 0;
-        for (record, hash) in records {
+        for _ in 0..record_count {
+            let (record, hash) = records.next().expect("the caller counted the records");
             if !pages.last().is_some_and(|page| page.can_append(record.op)) {
                 let mut page = pool.records.allocate_row();
                 page.clear_records(record.op);
@@ -109,10 +167,9 @@ impl Segment {
             }
             let page_index = pages.len() - 1;
             let row = page_index * PAGE_RECORDS + pages[page_index].append_record(&record);
-            self.index.insert_row(&mut pool.indexes, hash, row as u32);
-            last_id_time_ms = last_id_time_ms.max(get_id_time_ms(record.id));
+            index.insert_row(&mut pool.indexes, hash, row as u32);
         }
-        self.last_id_time_ms = self.last_id_time_ms.max(last_id_time_ms);
-        last_id_time_ms
+        self.record_count += record_count;
+        self.last_id_time_ms = self.last_id_time_ms.max(id_time_ms);
     }
 }
