@@ -8,6 +8,7 @@ use std::ops::Range;
 use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::id_chunks::{CHUNK_RECORDS, Tier, decode_chunk, encode_chunk};
+use super::key_sorter::KeySorter;
 use super::runs::{Group, select_first_merged_run};
 use crate::ledger::history::{RecordPage, TransferRecord};
 use crate::records::get_id_time_ms;
@@ -94,7 +95,9 @@ struct RunWriter {
     previous_start_ms: u64,
     /// For each record of one millisecond: the rest of its id, the index of its span, and its index.
     sort_keys: Vec<u128>,
-    chunk_records: Vec<TransferRecord>,
+    sorter: KeySorter,
+    /// The records of the run that are not written yet.
+    records: Vec<TransferRecord>,
     bytes: Vec<u8>,
 }
 
@@ -107,8 +110,8 @@ impl RunWriter {
         spans: &[Span<'_>],
     ) -> Result<(), CheckpointError> {
         let group = tier.get_group(spans[0].id_time_ms);
-        let (run, merged_records) = self.take_merged_runs(writer, tier, spans)?;
-        let mut merged_records = merged_records.into_iter().peekable();
+        let run = self.take_merged_runs(writer, tier, spans)?;
+        let is_merge = !self.records.is_empty();
         let mut sort_keys = std::mem::take(&mut self.sort_keys);
         for spans in spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
             sort_keys.clear();
@@ -118,31 +121,38 @@ impl RunWriter {
                 }));
             }
             // The ids within the window are distinct, so their order does not depend on the spans.
-            sort_keys.sort_unstable();
-            for &key in &sort_keys {
-                let record =
-                    spans[(key >> 16) as u32 as usize].page.get_record((key as u16).into());
-                while let Some(earlier) = merged_records.next_if(|other| other.id < record.id) {
-                    self.append_record(writer, group, run, earlier)?;
+            self.sorter.sort_keys(&mut sort_keys);
+            let mut remaining_keys = &sort_keys[..];
+            while !remaining_keys.is_empty() {
+                if !is_merge && self.records.len() == CHUNK_RECORDS {
+                    self.write_chunks(writer, group, run)?;
                 }
-                self.append_record(writer, group, run, record)?;
+                let key_count =
+                    remaining_keys.len().min(CHUNK_RECORDS - self.records.len() % CHUNK_RECORDS);
+                let keys = remaining_keys.split_off(..key_count).expect("that many keys remain");
+                self.records.extend(keys.iter().map(|&key| {
+                    spans[(key >> 16) as u32 as usize].page.get_record((key as u16).into())
+                }));
             }
         }
         self.sort_keys = sort_keys;
-        merged_records.try_for_each(|record| self.append_record(writer, group, run, record))?;
-        self.write_chunk(writer, group, run)
+        if is_merge {
+            // The stable sort merges sorted sequences instead of sorting them again.
+            self.records.sort_by_key(|record| record.id);
+        }
+        self.write_chunks(writer, group, run)
     }
 
-    /// Returns the number of the run for `spans`, and the sorted records of the runs that it replaces.
+    /// Returns the number of the run for `spans`, and loads the records of the runs that it replaces.
     fn take_merged_runs(
-        &self,
+        &mut self,
         writer: &mut CheckpointWriter<'_>,
         tier: Tier,
         spans: &[Span<'_>],
-    ) -> Result<(usize, Vec<TransferRecord>), CheckpointError> {
+    ) -> Result<usize, CheckpointError> {
         let (previous, id_time_ms) = (writer.get_previous(), spans[0].id_time_ms);
         if tier.is_slot_reused(self.previous_start_ms, id_time_ms) {
-            return Ok((0, Vec::new()));
+            return Ok(0);
         }
         let group = tier.get_group(id_time_ms);
         let run_sizes = group.list_run_sizes(previous);
@@ -151,40 +161,26 @@ impl RunWriter {
             let new_size = TYPICAL_DIRECTORY_SIZE + count_records(spans) * TYPICAL_RECORD_SIZE;
             run = select_first_merged_run(&run_sizes, new_size, MAX_MERGE_SIZE);
         }
-        let mut records = Vec::new();
         for (key, _) in previous.iter_chunks(group.get_keys_from(run)) {
-            decode_chunk(key, &previous.read_chunk(key)?, &mut records)?;
+            decode_chunk(key, &previous.read_chunk(key)?, &mut self.records)?;
         }
-        // The stable sort merges sorted sequences instead of sorting them again.
-        records.sort_by_key(|record| record.id);
         group.remove_runs(writer, run);
-        Ok((run, records))
+        Ok(run)
     }
 
-    #[inline(always)]
-    fn append_record(
+    /// Writes and removes all of `records`, which are sorted.
+    fn write_chunks(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
         group: Group,
         run: usize,
-        record: TransferRecord,
     ) -> Result<(), CheckpointError> {
-        if self.chunk_records.len() == CHUNK_RECORDS {
-            self.write_chunk(writer, group, run)?;
+        for records in self.records.chunks(CHUNK_RECORDS) {
+            encode_chunk(records, &mut self.bytes);
+            writer
+                .write_chunk(group.compose_key(run, records[records.len() - 1].id), &self.bytes)?;
         }
-        self.chunk_records.push(record);
+        self.records.clear();
         Ok(())
-    }
-
-    fn write_chunk(
-        &mut self,
-        writer: &mut CheckpointWriter<'_>,
-        group: Group,
-        run: usize,
-    ) -> Result<(), CheckpointError> {
-        let last_id = self.chunk_records.last().expect("a run has a record").id;
-        encode_chunk(&self.chunk_records, &mut self.bytes);
-        self.chunk_records.clear();
-        writer.write_chunk(group.compose_key(run, last_id), &self.bytes)
     }
 }

@@ -11,6 +11,7 @@ mod chunk_cache;
 mod field_chunks;
 mod id_chunks;
 mod id_writer;
+mod key_sorter;
 mod packing;
 mod runs;
 mod total_chunks;

@@ -91,15 +91,22 @@ impl<const N: usize> Layout<N> {
             pending_width %= 8;
         };
         for row in rows {
+            // Narrow columns are appended together. Every row takes the same branches.
+            let (mut bits, mut bit_count) = (0, 0);
             for column in 0..N {
-                let (distance, width) = (row[column] - minimums[column], widths[column].into());
+                let (distance, width) = (row[column] - minimums[column], u32::from(widths[column]));
+                if bit_count + width > MAX_APPEND_WIDTH {
+                    append_bits(std::mem::take(&mut bits), std::mem::take(&mut bit_count));
+                }
                 if width > MAX_APPEND_WIDTH {
-                    append_bits(distance & u64::from(u32::MAX), 32);
-                    append_bits(distance >> 32, width - 32);
+                    append_bits(distance & ((1 << MAX_APPEND_WIDTH) - 1), MAX_APPEND_WIDTH);
+                    (bits, bit_count) = (distance >> MAX_APPEND_WIDTH, width - MAX_APPEND_WIDTH);
                 } else {
-                    append_bits(distance, width);
+                    bits |= distance << bit_count;
+                    bit_count += width;
                 }
             }
+            append_bits(bits, bit_count);
         }
         bytes.truncate(end);
     }
