@@ -1,0 +1,64 @@
+//! The data of the requests: random records, and transfers between unevenly busy accounts.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fernhollow::compose_transfer_id;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::{Distribution, Zipf};
+
+pub(crate) type Record = [u8; 64];
+
+pub(crate) fn create_generator() -> SmallRng {
+    SmallRng::seed_from_u64(1)
+}
+
+pub(crate) fn generate_record(generator: &mut SmallRng) -> Record {
+    let mut record = [0; size_of::<Record>()];
+    generator.fill(&mut record);
+    record
+}
+
+/// Moves one unit, so that the sum of all debits counts the executed transfers.
+pub(crate) struct Payment {
+    pub(crate) id: u128,
+    pub(crate) debit_account_id: u128,
+    pub(crate) credit_account_id: u128,
+}
+
+/// Ids follow TigerBeetle's advice: those of accounts are sequential, and those of transfers start with
+/// the time and ascend.
+pub(crate) struct Payments {
+    /// Drawn in advance, because a Zipf sample costs more than a ledger spends on a transfer.
+    account_pairs: Vec<[u32; 2]>,
+    payment_count: usize,
+}
+
+impl Payments {
+    const PAIR_COUNT: usize = 1 << 22;
+
+    /// The accounts have the ids 1 to `account_count`, and a Zipf popularity with exponent 1.
+    pub(crate) fn new(account_count: u32) -> anyhow::Result<Self> {
+        let (mut generator, ranks) = (create_generator(), Zipf::new(account_count.into(), 1.0)?);
+        let mut ids: Vec<_> = (1..=account_count).collect();
+        rand::seq::SliceRandom::shuffle(&mut ids[..], &mut generator);
+        let mut draw_id = || ids[Distribution::<f64>::sample(&ranks, &mut generator) as usize - 1];
+        let pairs = std::iter::repeat_with(|| [draw_id(), draw_id()]);
+        let pairs = pairs.filter(|[debit, credit]| debit != credit).take(Self::PAIR_COUNT);
+        Ok(Self { account_pairs: pairs.collect(), payment_count: 0 })
+    }
+
+    pub(crate) fn generate_batch(&mut self, batch_size: usize) -> impl Iterator<Item = Payment> {
+        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        let indexes = self.payment_count..self.payment_count + batch_size;
+        self.payment_count = indexes.end;
+        indexes.map(move |index| {
+            let [debit, credit] = self.account_pairs[index % Self::PAIR_COUNT];
+            Payment {
+                id: compose_transfer_id(time_ms as u64, index as u128),
+                debit_account_id: debit.into(),
+                credit_account_id: credit.into(),
+            }
+        })
+    }
+}
