@@ -45,6 +45,10 @@ pub struct ProtocolConfig {
     pub light_load_ops_per_s: u64,
     /// Whether the primary sends new entries to one of two backups in another zone, which passes
     /// them on.
+    ///
+    /// With three zones of two, the primary sends three copies instead of five, and half as many bytes
+    /// cross zones. It is off because it adds up to 0.3 ms of latency (`journal/relaying.md`). Turn it
+    /// on if the primary's link is the limit, or if traffic between zones is expensive.
     pub relays_in_zones: bool,
     /// The largest number of sessions.
     pub max_sessions: usize,

@@ -72,7 +72,7 @@ fn run_workload(path: &Path, workload: &Workload) -> Result<()> {
     let options = StorageOptions { log_retention: 0, ..StorageOptions::default() };
     let Storage { mut writer, mut preparer, .. } =
         Storage::open(disk.clone(), &identity, &options)?;
-    while workload.has_preparer && preparer.run_step()? {}
+    while workload.has_preparer && preparer.run_step()?.is_some() {}
     let is_done = AtomicBool::new(!workload.has_preparer);
     let mut latencies = thread::scope(|scope| {
         scope.spawn(|| {

@@ -132,21 +132,21 @@ impl SegmentPool {
         }
     }
 
-    fn prepare_spare(&self) -> Result<bool, StorageError> {
+    fn prepare_spare(&self) -> Result<Option<usize>, StorageError> {
         let spares = &mut *self.lock_spares();
         if spares.unwritten_blocks.len() < self.spare_count {
             self.add_spare(spares)?;
-            return Ok(true);
+            return Ok(Some(BLOCK_SIZE));
         }
         for (segment, blocks) in (spares.next_segment..).zip(&mut spares.unwritten_blocks) {
             if blocks.start < blocks.end {
                 let end = blocks.end.min(blocks.start + ZERO_WRITE_BLOCK_COUNT);
                 write_zeros(&*self.disk, segment, blocks.start..end)?;
-                blocks.start = end;
-                return Ok(true);
+                let block_count = end - std::mem::replace(&mut blocks.start, end);
+                return Ok(Some(block_count as usize * BLOCK_SIZE));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
 
@@ -160,14 +160,15 @@ impl SegmentPreparer {
         Self { pool }
     }
 
-    /// Adds one spare or writes 256 KiB of zeros, and returns whether it did either.
+    /// Adds one spare or writes 256 KiB of zeros, and returns about how many bytes it wrote, or
+    /// `None` if it did neither.
     ///
     /// A full disk is not an error here; it makes [`LogWriter::has_space`](crate::LogWriter::has_space)
     /// false until a later step succeeds or the log is trimmed.
-    pub fn run_step(&mut self) -> Result<bool, StorageError> {
+    pub fn run_step(&mut self) -> Result<Option<usize>, StorageError> {
         let result = self.pool.prepare_spare();
         let is_disk_full = result.as_ref().is_err_and(StorageError::is_retryable);
         self.pool.is_disk_full.store(is_disk_full, Ordering::Relaxed);
-        if is_disk_full { Ok(false) } else { result }
+        if is_disk_full { Ok(None) } else { result }
     }
 }

@@ -13,11 +13,11 @@ use std::time::Duration;
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 const MAX_NICE: i32 = 19;
 
-/// How urgently a thread needs a core. Each class preempts the later ones. Other threads, including
-/// the kernel's workers that complete a sync, come between the first two.
+/// How urgently a thread needs a core. Each class preempts the later ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadClass {
-    /// Runs for microseconds at a time, and a request waits for it.
+    /// Runs for microseconds at a time. Threads without a class are in this one, including the
+    /// kernel's workers that complete a sync.
     Interactive,
     /// Runs for milliseconds at a time.
     Compute,
@@ -34,10 +34,10 @@ impl ThreadClass {
         }
     }
 
-    /// The kernel's default is 0.7 to 3 ms, depending on the number of cores.
+    /// Zero selects the kernel's default, which is 0.7 to 3 ms, depending on the number of cores.
     fn get_time_slice(self) -> Duration {
         match self {
-            Self::Interactive => Duration::from_micros(100),
+            Self::Interactive => Duration::ZERO,
             Self::Compute => Duration::from_millis(4),
             Self::Background => Duration::from_millis(5),
         }
@@ -77,11 +77,7 @@ mod tests {
     #[test]
     fn class_sets_the_slice_and_the_nice_value_of_one_thread() {
         let initial = read_attributes().unwrap();
-        for (class, nice_increment) in [
-            (ThreadClass::Interactive, 0),
-            (ThreadClass::Compute, 0),
-            (ThreadClass::Background, 10),
-        ] {
+        for (class, nice_increment) in [(ThreadClass::Compute, 0), (ThreadClass::Background, 10)] {
             let assign_class = move || class.set_attributes().and_then(|()| read_attributes());
             let attributes = std::thread::spawn(assign_class).join().unwrap().unwrap();
             assert_eq!(attributes.sched_nice, (initial.sched_nice + nice_increment).min(19));

@@ -22,7 +22,6 @@ use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox, PushOutcome};
 use crate::moderation::WakeModerator;
-use crate::scheduling::ThreadClass;
 
 /// A thread that receives this many small packets per second wakes once per interval.
 const MODERATION_PACKETS_PER_S: u32 = 20_000;
@@ -214,7 +213,6 @@ impl Worker {
         let socket = OwnedFd::from(socket.map_err(TransportError::Thread)?);
         let (shared, callback) = (self.shared.clone(), self.callback.clone());
         let thread = thread::Builder::new().name(name.clone()).spawn(move || {
-            ThreadClass::Interactive.assign_current_thread();
             let lock_state = || shared.state.lock().unwrap_or_else(PoisonError::into_inner);
             *lock_state() = Some(DriverState { driver, timer_deadline: None });
             let run_driver = || shared.run_until_stopped(&socket, &callback);

@@ -47,7 +47,6 @@ impl Network {
             std::thread::Builder::new()
                 .name(format!("emulator-{index}"))
                 .spawn(move || {
-                    vsrlog::ThreadClass::Interactive.assign_current_thread();
                     // The controller learns of the exit from its next request for counters.
                     if let Err(error) = worker.relay_packets() {
                         eprintln!("emulator thread {index} failed: {error}");

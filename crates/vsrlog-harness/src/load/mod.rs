@@ -64,6 +64,10 @@ fn spawn_thread<T: Send + 'static>(
     name: &str,
     run: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
+    let run = || {
+        vsrlog::ThreadClass::Compute.assign_current_thread();
+        run()
+    };
     std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")
 }
 
@@ -163,10 +167,7 @@ impl<D: Driver> OpenLoop<D> {
         let spawn_generator = |(shard, queues): (usize, Vec<_>)| {
             let (load, schedule) =
                 (Arc::clone(self), Schedule::new(&self.scenario, shard, shard_count));
-            spawn_thread("generator", move || {
-                vsrlog::ThreadClass::Compute.assign_current_thread();
-                load.generate_batches(schedule, &queues)
-            })
+            spawn_thread("generator", move || load.generate_batches(schedule, &queues))
         };
         let generators: Vec<_> =
             queues_by_shard.into_iter().enumerate().map(spawn_generator).collect();

@@ -27,10 +27,7 @@ impl ClientThreads {
             let (handle, (stop_sender, stop_signal)) =
                 (runtime.handle().clone(), oneshot::channel());
             let builder = std::thread::Builder::new().name(format!("clients-{index}"));
-            builder.spawn(move || {
-                vsrlog::ThreadClass::Interactive.assign_current_thread();
-                runtime.block_on(stop_signal)
-            })?;
+            builder.spawn(move || runtime.block_on(stop_signal))?;
             Ok((handle, stop_sender))
         };
         Ok(Self { runtimes: (0..thread_count).map(start_thread).collect::<io::Result<_>>()? })

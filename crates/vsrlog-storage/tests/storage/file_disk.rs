@@ -30,7 +30,7 @@ fn write_log(path: &Path) -> EntryRange {
     format_directory(&disk, &create_identity(), DurableState::default()).unwrap();
     drop(disk);
     let mut storage = open_storage(path);
-    while storage.preparer.run_step().unwrap() {}
+    while storage.preparer.run_step().unwrap().is_some() {}
     let entries = create_entries(LogHead::default(), 1, &[30_000; 70]);
     let operation = WriteOperation::Append { entries: entries.clone(), commit: OpNumber(60) };
     write_operation(&mut storage.writer, operation).unwrap();

@@ -59,7 +59,7 @@ fn append_that_does_not_follow_the_log_is_refused() {
 #[test]
 fn largest_entry_fits_a_log_of_small_segments() {
     let mut fixture = Fixture::new(create_options());
-    while fixture.storage.preparer.run_step().unwrap() {}
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
     fixture.append_entries(1, &[10, MAX_PAYLOAD_SIZE, 10]);
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
 }

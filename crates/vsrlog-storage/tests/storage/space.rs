@@ -24,12 +24,12 @@ fn p14_writes_continue_beyond_the_soft_limit() {
 #[test]
 fn full_disk_ends_admission_first_then_writes_and_damages_nothing() {
     let mut fixture = Fixture::new(create_options());
-    while fixture.storage.preparer.run_step().unwrap() {}
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
     fixture.disk.set_capacity(fixture.disk.count_used_bytes());
     assert!(fixture.storage.writer.has_space());
     for _ in 0..32 {
         fixture.append_entries(1, &[10]);
-        assert!(!fixture.storage.preparer.run_step().unwrap());
+        assert!(fixture.storage.preparer.run_step().unwrap().is_none());
         assert!(!fixture.storage.writer.has_space());
     }
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
@@ -66,9 +66,9 @@ fn each_write_of_a_truncation_can_be_retried_after_no_space() {
 fn preparer_never_writes_to_a_segment_that_the_writer_took_unfinished() {
     let mut fixture = Fixture::new(StorageOptions { segment_size: 1 << 20, ..create_options() });
     for _ in 0..3 {
-        assert!(fixture.storage.preparer.run_step().unwrap());
+        assert!(fixture.storage.preparer.run_step().unwrap().is_some());
     }
     fixture.append_entries(1, &[900_000]);
-    while fixture.storage.preparer.run_step().unwrap() {}
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
 }

@@ -60,7 +60,7 @@ fn recycling_bounds_the_disk_use_and_no_clean_restart_reports_a_torn_write() {
         append_records(&mut fixture, 5);
         fixture.append_entries(1, &[10]);
         fixture.save_checkpoint(fixture.log.len()).unwrap();
-        while round % 3 == 0 && fixture.storage.preparer.run_step().unwrap() {}
+        while round % 3 == 0 && fixture.storage.preparer.run_step().unwrap().is_some() {}
         if round % 2 == 0 {
             fixture.run_idle_steps();
         }
@@ -81,7 +81,7 @@ fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
     for _ in 0..2 {
         let disk = ObservedDisk::attach_to(&mut fixture);
         disk.take_writes();
-        while fixture.storage.preparer.run_step().unwrap() {}
+        while fixture.storage.preparer.run_step().unwrap().is_some() {}
         assert_eq!(disk.take_writes(), [1, 1]);
     }
 }
@@ -138,16 +138,19 @@ fn full_disk_gives_up_the_retention_and_continues_in_recycled_segments() {
     append_records(&mut fixture, 20);
     fixture.save_checkpoint(20).unwrap();
     fixture.disk.set_capacity(fixture.disk.count_used_bytes());
-    assert!(!fixture.storage.preparer.run_step().unwrap() && !fixture.storage.writer.has_space());
+    assert!(
+        fixture.storage.preparer.run_step().unwrap().is_none()
+            && !fixture.storage.writer.has_space()
+    );
     fixture.run_idle_steps();
     assert!(fixture.storage.writer.has_space() && get_trimmed_op(&fixture) == 20);
     for _ in 0..10 {
         while fixture.storage.writer.has_space() {
             append_records(&mut fixture, 1);
-            while fixture.storage.preparer.run_step().unwrap() {}
+            while fixture.storage.preparer.run_step().unwrap().is_some() {}
         }
         fixture.save_checkpoint(fixture.log.len()).unwrap();
-        while fixture.storage.preparer.run_step().unwrap() {}
+        while fixture.storage.preparer.run_step().unwrap().is_some() {}
         assert!(fixture.storage.writer.has_space());
     }
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
@@ -159,7 +162,7 @@ fn segments_are_not_recycled_until_the_trim_is_saved() {
     append_records(&mut fixture, 20);
     fixture.disk.schedule_write_fault(0, WriteFault::NoSpace);
     assert!(fixture.save_checkpoint(18).unwrap_err().is_retryable());
-    while fixture.storage.preparer.run_step().unwrap() {}
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
     assert_eq!(get_trimmed_op(&fixture), 0);
     assert!(fixture.disk.get_block_count("wal-0000000001").is_ok());
     fixture.storage.writer.write_batch(&mut VecDeque::new()).unwrap();
@@ -212,7 +215,7 @@ fn read_that_races_with_recycling_is_not_reported_as_damage() {
         *disk.before_read.lock().unwrap() = Some(Box::new(move || {
             fixture.replace_entries(4, 2, &[60_000, 10], 0).unwrap();
             fixture.save_checkpoint(5).unwrap();
-            while fixture.storage.preparer.run_step().unwrap() {}
+            while fixture.storage.preparer.run_step().unwrap().is_some() {}
         }));
         match read_from(&mut reader, op) {
             ReadOutcome::Truncated => assert!(is_op_trimmed),
@@ -260,7 +263,7 @@ fn s6_lost_or_stale_superblock_of_a_trimmed_log_opens_as_empty_and_reuses_the_sp
 fn s2_damage_of_every_block_of_a_recycled_log_keeps_the_head_and_the_checkpoint() {
     let mut original = create_recycled_log();
     original.run_idle_steps();
-    while original.storage.preparer.run_step().unwrap() {}
+    while original.storage.preparer.run_step().unwrap().is_some() {}
     for (name, block) in original.disk.list_used_blocks() {
         let disk = MemoryDisk::clone(&original.disk);
         disk.corrupt_block(&name, block);

@@ -59,7 +59,6 @@ impl ClientRuntime {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::Builder::new().name("vsr-client".to_owned()).spawn(move || {
-            crate::ThreadClass::Interactive.assign_current_thread();
             let _ = runtime.block_on(stop_receiver);
             // Lets the transport tell the replicas that its connections are closed.
             runtime.block_on(tokio::task::yield_now());

@@ -19,9 +19,8 @@ const IDLE_DELAY: Duration = Duration::from_millis(10);
 /// How often the writer of a sealed log checks for rewrites and free space.
 const SEALED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// The base rate of zero-filling, and the size of one step.
+/// The base rate of zero-filling.
 const PREPARER_RATE_MIB_S: u64 = 8;
-const PREPARER_STEP_BYTES: usize = 256 << 10;
 const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const SCRUBBER_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -143,8 +142,8 @@ pub(super) fn run_maintenance(
             }
             scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
         }
-        if preparer.run_step()? {
-            pacer.wait_for_budget(lifecycle, PREPARER_STEP_BYTES);
+        if let Some(bytes) = preparer.run_step()? {
+            pacer.wait_for_budget(lifecycle, bytes);
         } else {
             lifecycle.sleep_while_running(PREPARER_IDLE_INTERVAL);
         }
