@@ -9,6 +9,7 @@ mod fixture;
 mod linked;
 mod reference;
 mod rules;
+mod simulation;
 mod steps;
 mod store;
 mod window;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use vsrlog::storage::{Block, Disk, FileDisk};
+use vsrlog::storage::{Block, CHUNK_FILE_NAME, Disk, FileDisk};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Execution, ReplicaId, ReplicaOptions, Snapshot,
@@ -17,10 +17,15 @@ use crate::fixture::{
     RequestCounter, assert_count, commit_requests, get_count, wait_for_error, wait_until,
 };
 
+/// Only a request of this size causes a checkpoint.
+const CHECKPOINT_INTERVAL_BYTES: usize = 256 << 10;
+
 #[derive(Clone, Copy)]
 enum Fault {
     Error(io::ErrorKind),
     Panic,
+    /// Only the next write of a chunk fails, and the fault then ends.
+    ChunkError(io::ErrorKind),
 }
 
 type FaultSwitch = Arc<Mutex<Option<Fault>>>;
@@ -51,7 +56,11 @@ impl Disk for FaultyDisk {
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let fault = *self.fault.lock().unwrap();
         match fault {
-            None => self.inner.write_blocks(name, first_block, blocks),
+            Some(Fault::ChunkError(kind)) if name == CHUNK_FILE_NAME => {
+                *self.fault.lock().unwrap() = None;
+                Err(io::Error::new(kind, "injected error"))
+            }
+            None | Some(Fault::ChunkError(_)) => self.inner.write_blocks(name, first_block, blocks),
             Some(Fault::Error(kind)) => Err(io::Error::new(kind, "injected error")),
             Some(Fault::Panic) => panic!("injected panic"),
         }
@@ -73,6 +82,7 @@ impl Disk for FaultyDisk {
 /// Starts a cluster whose replica 0 has a faulty disk.
 fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, FaultSwitch) {
     let mut cluster = TestCluster::create(replica_count, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = CHECKPOINT_INTERVAL_BYTES;
     let fault = FaultSwitch::default();
     let inner = FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap();
     let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(&fault) });
@@ -125,6 +135,28 @@ async fn full_disk_withholds_replies_until_space_returns() {
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
     assert_count(&cluster, &client, count + 10).await;
+}
+
+/// The write fails in the background, after the snapshot's call has returned.
+#[tokio::test]
+async fn failed_chunk_write_repeats_the_checkpoint_or_stops_the_replica() {
+    let (mut cluster, fault) = start_with_faulty_disk(1);
+    let client = cluster.connect_client().await.unwrap();
+    *fault.lock().unwrap() = Some(Fault::ChunkError(io::ErrorKind::StorageFull));
+    client.submit(vec![0; CHECKPOINT_INTERVAL_BYTES]).await.unwrap();
+    let replica = cluster.get_replica(ReplicaId(0));
+    wait_until("a checkpoint is saved", || replica.get_status().checkpoint_count == 1).await;
+    assert!(fault.lock().unwrap().is_none());
+
+    *fault.lock().unwrap() = Some(Fault::ChunkError(io::ErrorKind::Other));
+    // The replica may stop before its reply is sent.
+    let _call = client.submit(vec![0; CHECKPOINT_INTERVAL_BYTES]);
+    let message = wait_for_error(&mut cluster, ReplicaId(0)).await.to_string();
+    assert!(message.contains("injected error"), "{message}");
+
+    // The restore needs the chunk whose first write failed.
+    cluster.start_stopped_replicas().unwrap();
+    assert_count(&cluster, &client, 2).await;
 }
 
 #[tokio::test]
