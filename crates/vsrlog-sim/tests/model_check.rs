@@ -184,12 +184,18 @@ fn invalid_options_are_refused() {
 
 fn run_epoch_check(
     voters: &str,
-    (zone_count, max_view): (u8, u8),
+    [zone_count, max_view, max_continuation_count]: [u8; 3],
     removed_rule: Option<EpochRule>,
 ) -> Report {
     let voter_sets = voters.split(',').map(|names| names.parse().unwrap()).collect();
-    let options =
-        EpochOptions { voter_sets, zone_count, max_view, max_request_count: 0, removed_rule };
+    let options = EpochOptions {
+        voter_sets,
+        zone_count,
+        max_view,
+        max_request_count: 0,
+        max_continuation_count,
+        removed_rule,
+    };
     let report = check_epochs(&options, 1, None);
     println!("{voters} without {removed_rule:?}: {report}");
     report
@@ -197,9 +203,13 @@ fn run_epoch_check(
 
 #[test]
 fn membership_changes_are_safe_with_unlimited_faults() {
-    for (voters, bounds) in
-        [("ABC,ABD", (1, 2)), ("ABC,CDE,CDE", (1, 2)), ("A,ABC,C", (1, 3)), ("ABCD,ABCDE", (2, 2))]
-    {
+    for (voters, bounds) in [
+        ("ABC,ABD", [1, 2, 1]),
+        ("ABC,CDE,CDE", [1, 2, 0]),
+        ("A,ABC,C", [1, 3, 0]),
+        ("ABCD,ABCDE", [2, 2, 0]),
+        ("ABCD,ABC,ABCD", [1, 1, 2]),
+    ] {
         assert!(run_epoch_check(voters, bounds, None).is_complete, "{voters}");
     }
 }
@@ -217,7 +227,20 @@ fn every_rule_of_a_membership_change_is_necessary() {
         (EpochRule::VotersAnswerProbes, READS_ARE_CURRENT),
         (EpochRule::RollbackLimit, VIEWS_START_IN_ORDER),
     ] {
-        let counterexample = run_epoch_check("ABC,CDE,CDE", (1, 2), Some(rule)).counterexample;
+        let counterexample = run_epoch_check("ABC,CDE,CDE", [1, 2, 0], Some(rule)).counterexample;
         assert_eq!(counterexample.map(|it| it.property), Some(expected_property), "{rule:?}");
+    }
+}
+
+#[test]
+fn every_rule_of_a_continued_view_is_necessary() {
+    for rule in [
+        EpochRule::ConfirmationQuorum,
+        EpochRule::VerifiedConfirmation,
+        EpochRule::PrimaryLeavesFirst,
+        EpochRule::ProbesWaitForEpoch,
+    ] {
+        let counterexample = run_epoch_check("ABC,ABD", [1, 2, 1], Some(rule)).counterexample;
+        assert_eq!(counterexample.map(|it| it.property), Some(VIEWS_START_IN_ORDER), "{rule:?}");
     }
 }

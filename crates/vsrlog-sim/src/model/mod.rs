@@ -12,6 +12,7 @@ mod coverage;
 mod eager;
 mod epochs;
 mod faults;
+mod identity;
 mod options;
 mod properties;
 mod real;

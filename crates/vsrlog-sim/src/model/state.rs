@@ -6,13 +6,13 @@
 //! names the old boot.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
 use std::mem::offset_of;
 
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::MAX_VOTER_COUNT;
 use zerocopy::{Immutable, IntoBytes};
 
+use super::identity::implement_identity;
 use super::tree::{LogTree, PerView, Viewstamp};
 
 /// The highest view that a state can represent.
@@ -226,17 +226,7 @@ impl State {
     }
 }
 
-impl PartialEq for State {
-    fn eq(&self, other: &Self) -> bool {
-        self.get_identity() == other.get_identity()
-    }
-}
-
-impl Hash for State {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.get_identity().hash(hasher);
-    }
-}
+implement_identity!(State);
 
 impl fmt::Display for State {
     /// Writes each replica's view, log and standing, and the highest commit of each view.

@@ -6,8 +6,10 @@
 //!   only removes choices, so started views are numbered without gaps.
 //! - The primary is no particular replica. It assigns requests and answers probes for ever.
 //! - Any committed entry of an epoch may be its `Reconfigure` entry, and the epoch goes on after it.
+//! - Any view whose log is committed may try to continue into the next epoch (see `continuation`).
 //! - Every replica is a member of every epoch. A removed one is a standby that takes no more steps.
 
+mod continuation;
 mod options;
 mod state;
 mod step;
@@ -26,7 +28,8 @@ use super::properties::{COMMITS_SURVIVE, READS_ARE_CURRENT, do_later_views_hold_
 use super::search::{Report, search_states};
 use super::state::{ReplicaMask, iter_mask};
 
-/// No quorum could start a view in an earlier epoch than a started one, or with a number up to its.
+/// No quorum could start a view in an earlier epoch than a started one, or with a number up to its,
+/// and no view continues beyond the epoch in which the next one started.
 pub const VIEWS_START_IN_ORDER: &str = "views start in order";
 
 /// Visits every state within the bounds of `options`, or as many as `timeout` allows.
@@ -85,11 +88,11 @@ impl EpochModel {
 
     /// Returns the highest epoch that a replica can have entered.
     fn find_last_epoch(&self, state: &State) -> u8 {
-        let defines_epoch = |&view: &u8| {
-            state.tree[view].commit_op != 0 || !self.has_rule(EpochRule::CommittedReconfigure)
+        let epoch = match self.has_rule(EpochRule::CommittedReconfigure) {
+            true => state.tree.iter_commits().map(|(_, entry)| state.get_epoch(entry)).max(),
+            false => (state.get_last_view() > 0).then(|| state.get_started_epoch()),
         };
-        let view = state.tree.iter_started_views().filter(defines_epoch).last();
-        view.map_or(0, |view| state.epochs[view] + 1).min(self.quorums.len() as u8 - 1)
+        epoch.map_or(0, |epoch| epoch + 1).min(self.quorums.len() as u8 - 1)
     }
 
     /// The joint quorum. One more vote never undoes it.
@@ -102,8 +105,8 @@ impl EpochModel {
                 >= self.get_quorums(epoch).get_vote_quorum(unverified_count, rollback_tolerance)
         };
         let has_head_in_epoch = match self.has_rule(EpochRule::HeadInEpoch) {
-            true => state.select_replicas(|it| state.get_epoch(it.log.view) == epoch) & votes != 0,
-            false => state.get_epoch(state.get_last_view()) == epoch,
+            true => state.select_replicas(|it| state.get_epoch(it.log) == epoch) & votes != 0,
+            false => state.get_started_epoch() == epoch,
         };
         if epoch == 0 || has_head_in_epoch || !self.has_rule(EpochRule::PreviousQuorum) {
             return is_quorum_of(epoch, 1);
@@ -130,27 +133,28 @@ impl EpochModel {
         epoch: u8,
         predicate: impl Fn(&ReplicaState) -> bool,
     ) -> bool {
-        let may_vote = |replica: &ReplicaState| {
-            replica.standing != Standing::Empty && state.get_epoch(replica.view) <= epoch
-        };
-        self.is_vote_quorum(state, epoch, state.select_replicas(|it| may_vote(it) && predicate(it)))
+        let votes = state.select_replicas(|it| it.can_vote(epoch) && predicate(it));
+        self.is_vote_quorum(state, epoch, votes)
     }
 
     fn do_views_start_in_order(&self, state: &State) -> bool {
-        let last_view = state.get_last_view();
-        (0..=self.find_last_epoch(state)).all(|epoch| {
-            !self.has_quorum_among(state, epoch, |replica| {
-                let keeps_view =
-                    !self.has_rule(EpochRule::HigherView) && state.get_epoch(replica.view) < epoch;
-                epoch < state.get_epoch(last_view) || replica.view < last_view || keeps_view
+        let (last_view, started_epoch) = (state.get_last_view(), state.get_started_epoch());
+        let follows_previous_view = |view: u8| {
+            state.get_epoch(state.tree.get_head(view - 1)) <= state.epochs[view].first_epoch
+        };
+        (2..=last_view).all(follows_previous_view)
+            && (0..=self.find_last_epoch(state)).all(|epoch| {
+                !self.has_quorum_among(state, epoch, |replica| {
+                    let keeps_view = !self.has_rule(EpochRule::HigherView) && replica.epoch < epoch;
+                    epoch < started_epoch || replica.view < last_view || keeps_view
+                })
             })
-        })
     }
 
     /// Checks the selection of one more view, without exploring it.
     fn would_next_view_hold_commits(&self, state: &State) -> bool {
         let tree = &state.tree;
-        let mut epochs = state.get_epoch(state.get_last_view())..=self.find_last_epoch(state);
+        let mut epochs = state.get_started_epoch()..=self.find_last_epoch(state);
         epochs.all(|epoch| {
             state.replicas.iter().all(|&ReplicaState { log, .. }| {
                 tree.iter_commits().all(|(_, entry)| tree.contains(log, entry))
@@ -161,9 +165,9 @@ impl EpochModel {
 
     fn are_reads_current(&self, state: &State) -> bool {
         let commit_view = state.tree.iter_commits().last().map_or(0, |(view, _)| view);
-        (1..commit_view).all(|view| {
-            let epoch = state.epochs[view];
-            let voters = state.select_replicas(|it| it.can_serve(view)) & self.get_voters(epoch);
+        (1..commit_view).filter(|&view| !state.is_epoch_pending(view)).all(|view| {
+            let epoch = state.get_primary_epoch(view);
+            let voters = state.select_servers(view, epoch) & self.get_voters(epoch);
             (voters.count_ones() as usize) < self.get_quorums(epoch).get_replication_quorum()
         })
     }

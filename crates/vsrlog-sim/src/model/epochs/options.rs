@@ -6,6 +6,9 @@ use clap::{Args, ValueEnum};
 
 use crate::model::state::{MAX_VIEW, ReplicaMask};
 
+/// The most times that a check lets a view continue into the next epoch.
+pub(super) const MAX_CONTINUATION_COUNT: u8 = 2;
+
 /// A safety rule of a membership change. Each description says what happens without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum EpochRule {
@@ -25,6 +28,14 @@ pub enum EpochRule {
     VotersAcknowledge,
     /// Answers of standbys count for recovery.
     VotersAnswerProbes,
+    /// A view continues into the next epoch with one confirmation fewer.
+    ConfirmationQuorum,
+    /// Unverified replicas confirm an epoch.
+    VerifiedConfirmation,
+    /// A confirmation counts although the primary was still answering probes of the previous epoch.
+    PrimaryLeavesFirst,
+    /// The primary answers probes of an epoch that is not confirmed.
+    ProbesWaitForEpoch,
     /// Not a rule but an assumption: two disks may be rolled back at the same time.
     RollbackLimit,
 }
@@ -61,6 +72,10 @@ pub struct EpochOptions {
     #[arg(long = "requests", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=16))]
     pub max_request_count: u8,
+    /// The number of times that a view may continue into the next epoch, in all views together.
+    #[arg(long = "continuations", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_CONTINUATION_COUNT)))]
+    pub max_continuation_count: u8,
     /// Remove this rule from the model.
     #[arg(long = "without")]
     pub removed_rule: Option<EpochRule>,

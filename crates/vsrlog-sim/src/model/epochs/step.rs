@@ -5,7 +5,7 @@ use super::options::EpochRule;
 use super::state::{ReplicaState, Standing, State};
 use crate::model::search::DescribeStep;
 use crate::model::state::{ReplicaMask, iter_mask};
-use crate::model::tree::{ViewLog, Viewstamp};
+use crate::model::tree::{PerView, ViewLog, Viewstamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -15,6 +15,18 @@ pub(super) enum Step {
         voters: ReplicaMask,
     },
     AssignRequest {
+        view: u8,
+    },
+    /// The primary of `view`, whose head is a committed `Reconfigure` entry, enters the next epoch.
+    EndEpoch {
+        view: u8,
+    },
+    /// The replica syncs the pending epoch of `view`, and confirms it.
+    ConfirmEpoch {
+        index: usize,
+        view: u8,
+    },
+    StartEpoch {
         view: u8,
     },
     /// The replica syncs `log`, a prefix of the log of `view`.
@@ -40,6 +52,11 @@ impl DescribeStep for EpochModel {
                 format!("{names} start view {} in epoch {epoch}", after.get_last_view())
             }
             Step::AssignRequest { view } => format!("view {view} assigns a request"),
+            Step::EndEpoch { view } => format!("view {view} ends its epoch"),
+            Step::ConfirmEpoch { index, view } => {
+                format!("{} confirms the epoch of view {view}", get_name(index))
+            }
+            Step::StartEpoch { view } => format!("view {view} starts its next epoch"),
             Step::SyncLog { index, view, log } => {
                 format!("{} syncs log {log} in view {view}", get_name(index))
             }
@@ -55,8 +72,11 @@ impl DescribeStep for EpochModel {
 impl EpochModel {
     pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
         self.list_view_starts(state, steps);
-        if state.tree.count_requests() < self.options.max_request_count {
-            steps.extend(state.tree.iter_commits().map(|(view, _)| Step::AssignRequest { view }));
+        self.list_continuation_steps(state, steps);
+        if state.count_requests() < self.options.max_request_count {
+            let views = state.tree.iter_commits().map(|(view, _)| view);
+            let views = views.filter(|&view| !state.is_epoch_pending(view));
+            steps.extend(views.map(|view| Step::AssignRequest { view }));
         }
         for index in 0..state.replicas.len() {
             list_syncs(state, index, steps);
@@ -72,8 +92,8 @@ impl EpochModel {
         if state.get_last_view() == self.options.max_view {
             return;
         }
-        let available = state.select_replicas(|replica| replica.standing != Standing::Empty);
-        for epoch in state.get_epoch(state.get_last_view())..=self.find_last_epoch(state) {
+        for epoch in state.get_started_epoch()..=self.find_last_epoch(state) {
+            let available = state.select_replicas(|replica| replica.can_vote(epoch));
             let electorate = self.get_voters(epoch) | self.get_voters(epoch.saturating_sub(1));
             let quorums = (1..=electorate).filter(|&voters| {
                 voters & !(available & electorate) == 0 && self.is_vote_quorum(state, epoch, voters)
@@ -98,16 +118,29 @@ impl EpochModel {
                 let logs = iter_mask(voters).map(|index| state.replicas[index].log);
                 let parent = logs.max_by_key(|&log| get_rank(log)).expect("a quorum has a vote");
                 state.tree[view] = ViewLog { parent, head_op: parent.op + 1, commit_op: 0 };
-                state.epochs[view] = epoch;
-                iter_mask(voters).for_each(|index| state.replicas[index].view = view);
+                state.epochs[view].first_epoch = epoch;
+                for index in iter_mask(voters) {
+                    (state.replicas[index].view, state.replicas[index].epoch) = (view, epoch);
+                }
             }
             Step::AssignRequest { view } => state.tree[view].head_op += 1,
+            Step::EndEpoch { view } => state.end_epoch(view),
+            Step::ConfirmEpoch { index, view } => state.confirm_epoch(index, view),
+            Step::StartEpoch { view } => state.start_epoch(view),
             Step::SyncLog { index, view, log } => self.sync_log(&mut state, index, view, log),
             Step::LoseDisk { index, standing } => {
-                let recovery_log = self.find_recovery_log(&state, index);
+                let (recovery_log, awaited_epochs) = self.find_recovery_log(&state, index);
                 let replica = &mut state.replicas[index];
-                let (view, log) = Default::default();
-                *replica = ReplicaState { view, log, standing, recovery_log, ..*replica };
+                let (view, epoch, log) = Default::default();
+                *replica = ReplicaState {
+                    view,
+                    epoch,
+                    log,
+                    standing,
+                    recovery_log,
+                    awaited_epochs,
+                    ..*replica
+                };
             }
         }
         self.sort_replicas(&mut state);
@@ -115,29 +148,39 @@ impl EpochModel {
     }
 
     /// Returns the head of the lowest view whose recovery quorum could answer a probe of `index`
-    /// from now on. Answers are never worth more later, because views and heads only rise. The last
-    /// view, and every future one, is granted without answers; that includes being listed in
-    /// `StartView`.
-    fn find_recovery_log(&self, state: &State, index: usize) -> Viewstamp {
-        let can_answer = |&view: &u8| {
-            let epoch = state.epochs[view];
-            let responders = state.select_replicas(|replica| replica.can_serve(view))
+    /// from now on, and the lower views that could once their pending epoch has started. Answers are
+    /// never worth more later, because views and heads only rise. The last view, and every future one,
+    /// is granted without answers; that includes being listed in `StartView`.
+    fn find_recovery_log(&self, state: &State, index: usize) -> (Viewstamp, PerView<u8>) {
+        let mut awaited_epochs = PerView::default();
+        for view in state.tree.iter_started_views() {
+            let (head, is_last) = (state.tree.get_head(view), view == state.get_last_view());
+            let epoch = match self.has_rule(EpochRule::PrimaryLeavesFirst) {
+                true => state.get_primary_epoch(view),
+                false => state.get_epoch(head),
+            };
+            let responders = state.select_servers(view, epoch)
                 & self.get_counted_replicas(epoch, EpochRule::VotersAnswerProbes)
                 & !(1 << index);
-            view == state.get_last_view()
-                || responders.count_ones() as usize >= self.get_quorums(epoch).get_recovery_quorum()
-        };
-        let view = state.tree.iter_started_views().find(can_answer);
-        view.map_or_else(Viewstamp::default, |view| state.tree.get_head(view))
+            let has_quorum =
+                responders.count_ones() as usize >= self.get_quorums(epoch).get_recovery_quorum();
+            let must_wait =
+                epoch > state.get_epoch(head) && self.has_rule(EpochRule::ProbesWaitForEpoch);
+            if is_last || has_quorum && !must_wait {
+                return (Viewstamp { view, op: head.op + u8::from(must_wait) }, awaited_epochs);
+            }
+            awaited_epochs[view] = has_quorum.into();
+        }
+        Default::default()
     }
 
     fn sync_log(&self, state: &mut State, index: usize, view: u8, log: Viewstamp) {
+        let epoch = state.get_epoch(log).max(state.epochs[view].first_epoch);
         let replica = &mut state.replicas[index];
-        (replica.view, replica.log) = (view, log);
+        (replica.view, replica.epoch, replica.log) = (view, replica.epoch.max(epoch), log);
         if is_verified_by(replica, view, log) {
-            (replica.standing, replica.recovery_log) = Default::default();
+            (replica.standing, replica.recovery_log, replica.awaited_epochs) = Default::default();
         }
-        let epoch = state.epochs[view];
         let is_counted =
             self.get_counted_replicas(epoch, EpochRule::VotersAcknowledge) >> index & 1;
         if replica.standing != Standing::Verified || log.view != view || is_counted == 0 {
@@ -170,7 +213,9 @@ fn is_verified_by(replica: &ReplicaState, view: u8, log: Viewstamp) -> bool {
 /// truncation of a divergent suffix.
 fn list_syncs(state: &State, index: usize, steps: &mut Vec<Step>) {
     let (replica, tree) = (&state.replicas[index], &state.tree);
-    for view in tree.iter_started_views().filter(|&view| view >= replica.view) {
+    let can_follow =
+        |&view: &u8| view >= replica.view && state.get_primary_epoch(view) >= replica.epoch;
+    for view in tree.iter_started_views().filter(can_follow) {
         let target = tree.get_head(view);
         let matched_op = tree.find_matched_op(replica.log, target);
         for op in matched_op + u8::from(matched_op == replica.log.op)..=target.op {
