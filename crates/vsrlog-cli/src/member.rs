@@ -71,9 +71,10 @@ pub struct IdArguments {
 
 #[derive(clap::Args)]
 pub struct CommonArguments {
-    /// Continue although one zone gets a majority of the voters, and its loss would stop the cluster.
-    #[arg(long)]
-    allow_zone_majority: bool,
+    /// Continue although fewer than three voters remain or one zone gets a majority of them, so that
+    /// one failure would stop the cluster.
+    #[arg(long, alias = "allow-zone-majority")]
+    allow_single_point_of_failure: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -203,14 +204,14 @@ impl Operator<'_> {
         promoted: &[ReplicaId],
         demoted: &[ReplicaId],
     ) -> anyhow::Result<()> {
-        let allows_zone_majority = self.arguments.allow_zone_majority;
-        match self.client.change_voters(promoted, demoted, allows_zone_majority).await {
+        let is_allowed = self.arguments.allow_single_point_of_failure;
+        match self.client.change_voters(promoted, demoted, is_allowed).await {
             Err(
                 error @ ClientError::Operator(OperatorError::ChangeRefused(
-                    ChangeRefusal::ZoneMajority,
+                    ChangeRefusal::ZoneMajority | ChangeRefusal::TooFewVoters { .. },
                 )),
             ) => {
-                anyhow::bail!("{error}; pass --allow-zone-majority to accept that")
+                anyhow::bail!("{error}; pass --allow-single-point-of-failure to accept that")
             }
             result => Ok(result.map(drop)?),
         }

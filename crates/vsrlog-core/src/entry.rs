@@ -72,6 +72,8 @@ pub enum EntryKind {
     Checkpoint = 5,
     /// Defines the next epoch. The body is its [`Membership`](crate::quorum::Membership).
     Reconfigure = 6,
+    /// The first entry of an epoch into which a view continues. It has no body.
+    EpochStart = 7,
 }
 
 /// The header of a log entry.

@@ -16,7 +16,7 @@ use crate::types::{Epoch, OpNumber, View};
 pub struct ViewRun {
     /// The op number of the view's `ViewStart` entry.
     pub first_op: OpNumber,
-    /// The epoch of the view.
+    /// The epoch of one of its entries. Later ones may have a higher epoch.
     pub epoch: Epoch,
     /// The view.
     pub view: View,

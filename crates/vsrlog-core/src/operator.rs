@@ -28,8 +28,8 @@ pub struct MembershipChange {
     pub epoch: Epoch,
     /// All voters and standbys. A new member is a standby, and only a standby can be left out.
     pub members: Vec<Member>,
-    /// Whether the voters of one zone may become a majority, so that the cluster stops without it.
-    pub allows_zone_majority: bool,
+    /// Whether the voters may become fewer than three, or those of one zone a majority.
+    pub allows_single_point_of_failure: bool,
 }
 
 /// Why the primary refuses a [`MembershipChange`].
@@ -54,6 +54,11 @@ pub enum ChangeRefusal {
     NoLiveQuorum { voters: Vec<ReplicaId>, live_count: usize, required_count: usize },
     #[error("one zone would hold a majority of the voters, so its loss would stop the cluster")]
     ZoneMajority,
+    #[error(
+        "the voters would be only {:?}, so the failure of one replica would stop the cluster",
+        voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
+    )]
+    TooFewVoters { voters: Vec<ReplicaId> },
 }
 
 /// The result of an accepted [`OperatorCommand`].

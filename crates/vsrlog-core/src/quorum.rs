@@ -58,6 +58,33 @@ pub struct Member {
     pub address: Option<String>,
 }
 
+/// How the first view of an epoch is chosen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FirstView {
+    /// A view change to the next view.
+    #[default]
+    Next,
+    /// A view change to the next view of this voter.
+    LedBy(ReplicaId),
+    /// The view that proposed the epoch continues in it.
+    Continued {
+        /// That view.
+        view: View,
+        /// Its primary.
+        primary: ReplicaId,
+    },
+}
+
+impl FirstView {
+    fn find_primary(self) -> Option<ReplicaId> {
+        match self {
+            Self::Next => None,
+            Self::LedBy(primary) | Self::Continued { primary, .. } => Some(primary),
+        }
+    }
+}
+
 /// The encoded content of a [`Membership`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MembershipRecord {
@@ -69,8 +96,8 @@ pub struct MembershipRecord {
     pub members: Vec<Member>,
     /// The voters of the epoch before, if there is one.
     pub previous_voters: ReplicaSet,
-    /// The voter that leads the first view of the epoch, or `None` for the next in order.
-    pub first_primary: Option<ReplicaId>,
+    /// The first view of the epoch.
+    pub first_view: FirstView,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -123,7 +150,8 @@ impl TryFrom<MembershipRecord> for Membership {
         if let Some(id) = record.previous_voters.iter().find(|&id| !replicas.contains(id)) {
             return Err(InvalidMembership::RemovedVoter(id));
         }
-        if let Some(id) = record.first_primary.filter(|&id| voters.iter().all(|it| it.id != id)) {
+        let first_primary = record.first_view.find_primary();
+        if let Some(id) = first_primary.filter(|&id| voters.iter().all(|it| it.id != id)) {
             return Err(InvalidMembership::FirstPrimary(id));
         }
 
@@ -171,9 +199,9 @@ impl Membership {
 
     /// Creates the membership of a new cluster with `members`.
     pub fn from_members(epoch: Epoch, members: Vec<Member>) -> Result<Self, InvalidMembership> {
-        let (previous_voters, first_primary) = Default::default();
+        let (previous_voters, first_view) = Default::default();
         let version = INITIAL_VERSION;
-        MembershipRecord { epoch, version, members, previous_voters, first_primary }.try_into()
+        MembershipRecord { epoch, version, members, previous_voters, first_view }.try_into()
     }
 
     /// Returns the encoding on disk and on the wire.
@@ -242,6 +270,11 @@ impl Membership {
         replicas.into_iter().filter(|&replica| self.is_voter(replica)).count()
     }
 
+    /// Returns the voters of the epoch before.
+    pub fn get_previous_voters(&self) -> ReplicaSet {
+        self.0.record.previous_voters
+    }
+
     /// Returns the replicas that take part in a view change: the voters and the previous voters.
     pub fn get_electorate(&self) -> ReplicaSet {
         ReplicaSet(self.0.voters.0 | self.0.record.previous_voters.0)
@@ -255,7 +288,18 @@ impl Membership {
     /// Returns the primary of `view`. View 1 has the first voter of the lowest zone.
     pub fn get_primary(&self, view: View) -> ReplicaId {
         let voter_count = self.get_voter_count();
-        self.0.primary_order[(view.0 as usize + voter_count - 1) % voter_count]
+        match self.0.record.first_view {
+            FirstView::Continued { view: continued, primary } if view == continued => primary,
+            _ => self.0.primary_order[(view.0 as usize + voter_count - 1) % voter_count],
+        }
+    }
+
+    /// Returns the view of the previous epoch that continues in this one, if one does.
+    pub fn find_continued_view(&self) -> Option<View> {
+        match self.0.record.first_view {
+            FirstView::Continued { view, .. } => Some(view),
+            FirstView::Next | FirstView::LedBy(_) => None,
+        }
     }
 
     /// Returns the first view after `view` whose primary is `replica`, or `view` for a standby.
@@ -266,9 +310,10 @@ impl Membership {
             .unwrap_or(view)
     }
 
-    /// Returns the view with which a replica in `view` enters this epoch.
+    /// Returns the view with which a replica in `view` enters this epoch by a view change.
     pub fn find_first_view(&self, view: View) -> View {
-        self.0.record.first_primary.map_or(view + 1, |primary| self.find_next_view(view, primary))
+        (self.0.record.first_view.find_primary())
+            .map_or(view + 1, |primary| self.find_next_view(view, primary))
     }
 
     /// Returns R, the number of synced copies that commit an entry.
@@ -319,6 +364,15 @@ impl Membership {
             }
             _ => count_among(self.0.voters, self.0.replication_quorum),
         }
+    }
+
+    /// Returns how many of `replicas` are previous voters, and how many of those must confirm that a
+    /// view continues into this epoch. All of them are verified, so that is their V.
+    pub fn count_confirmations(&self, replicas: ReplicaSet) -> (usize, usize) {
+        let voters = self.get_previous_voters();
+        let quorum =
+            compute_vote_quorum(voters.count_replicas(), self.0.previous_replication_quorum, 0);
+        (replicas.iter().filter(|&replica| voters.contains(replica)).count(), quorum)
     }
 
     /// Returns the number of other verified voters that a restarted replica must hear from.

@@ -80,3 +80,18 @@ fn id_beyond_every_set_is_no_member() {
         (9..=u8::MAX).map(ReplicaId).all(|id| !membership.contains(id) && !membership.is_voter(id))
     );
 }
+
+/// Disk format 1 was released with an optional replica id in place of `FirstView`.
+#[test]
+fn released_encodings_of_the_first_view_are_decoded() {
+    // Epoch 1, version 1, the voters 0 and 1 in zone 0 without addresses, and the previous voter 0.
+    let prefix = [1, 1, 2, 0, 0, 0, 0, 1, 0, 0, 0, 1];
+    for (suffix, expected_view) in [(&[0][..], View(5)), (&[1, 1], View(6))] {
+        let bytes = [&prefix, suffix].concat();
+        let membership = Membership::decode(&bytes).unwrap();
+        assert_eq!(
+            (membership.find_first_view(View(4)), membership.encode()),
+            (expected_view, bytes)
+        );
+    }
+}

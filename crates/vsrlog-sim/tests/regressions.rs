@@ -438,6 +438,34 @@ fn copies_that_agreed_before_a_member_was_added_do_not_outvote_it() {
 }
 
 #[test]
+fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
+    let options = ClusterOptions { spare_zones: vec![2], ..create_retaining_options(vec![0, 1]) };
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client();
+    let op = cluster.commit_request(client).op;
+    cluster.wait_for_convergence();
+    let image = cluster.copy_disk(B);
+    cluster.set_nondeterminism(A, Some(Nondeterminism::Replies));
+    cluster.commit_checkpoint(client, &[A, B]);
+    cluster.erase_disk(B);
+    // Without this entry, B and C have to copy the wrong state.
+    cluster.corrupt_entry(A, op);
+    cluster.restart_replica(B);
+    cluster.wait_for_convergence();
+    cluster.commit_membership(&[A, B], &[C]);
+    cluster.wait_for_convergence();
+    cluster.run_for(cluster.get_suspicion_timeout());
+    assert_eq!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint), 2);
+
+    cluster.restore_disk(B, &image);
+    cluster.restart_replica(B);
+    cluster.wait_until(|cluster| cluster.get_status(B).commit == cluster.get_commit());
+    cluster.run_for(cluster.get_suspicion_timeout());
+
+    assert!(cluster.get_status(B).divergence.is_some());
+}
+
+#[test]
 fn session_does_not_expire_while_its_entry_waits_for_a_commit() {
     let mut cluster =
         start_three_replicas(ProtocolConfig { session_timeout_ms: 300, ..Default::default() });

@@ -332,8 +332,8 @@ impl LogWriter {
         } else if let Some(entries) = self.reader.read_entry(op)? {
             Some(entries.get_head())
         } else {
-            // Only the timestamp of a damaged parent is unknown. Its child's is an upper bound,
-            // which keeps later timestamps monotonic.
+            // The timestamp of a damaged parent is unknown. Its child's is an upper bound, which keeps
+            // later timestamps monotonic. The run's epoch is a lower bound, which only enlarges quorums.
             let run = anchor.history.get_runs().iter().rfind(|run| run.first_op <= op);
             let (checksum, timestamp) = (header.parent_checksum, header.timestamp);
             run.map(|run| LogHead { checksum, op, timestamp, epoch: run.epoch, view: run.view })

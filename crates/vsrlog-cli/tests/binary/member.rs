@@ -76,7 +76,8 @@ fn standby_is_added_promoted_and_removed_and_unsafe_changes_are_refused() {
         ("member replace 7 127.0.0.1:9", "replica 7 is not a member"),
         ("member remove 7", "replica 7 is not a member"),
         ("member demote 0 1 2", "1 to 9 voters, not 0"),
-        ("member remove 0 1", "pass --allow-zone-majority"),
+        ("member remove 0 1", "pass --allow-single-point-of-failure"),
+        ("member demote 2", "the voters would be only [0, 1]"),
     ] {
         expect_error(&mut cluster.build_client_command(arguments), expected);
         assert_eq!(

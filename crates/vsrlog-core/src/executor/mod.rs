@@ -257,7 +257,7 @@ impl<S: StateMachine> Executor<S> {
                 self.state.sessions.expire_session(header.session);
                 self.routes.remove_route(header.session);
             }
-            EntryKind::Checkpoint => {}
+            EntryKind::Checkpoint | EntryKind::EpochStart => {}
             EntryKind::Reconfigure => {
                 let membership =
                     Membership::decode(entry.get_body()).expect("the primary wrote a membership");

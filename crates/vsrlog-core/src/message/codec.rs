@@ -227,6 +227,8 @@ define_commands! {
         RequestChunk = 16,
         ChunkUnavailable = 18,
         RequestMembership = 40,
+        ConfirmEpoch = 42,
+        ConfirmEpochOk = 43,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,

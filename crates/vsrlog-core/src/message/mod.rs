@@ -63,6 +63,8 @@ pub enum Payload {
     ChunkUnavailable(ChunkRequest),
     RequestMembership(NoFields),
     Membership(NoFields, Body),
+    ConfirmEpoch(NoFields),
+    ConfirmEpochOk(NoFields),
     Relay(Relay, Body),
     // From a client.
     Register(Register),
@@ -132,6 +134,8 @@ impl Payload {
             | Self::ChunkUnavailable(_)
             | Self::RequestMembership(_)
             | Self::Membership(..)
+            | Self::ConfirmEpoch(_)
+            | Self::ConfirmEpochOk(_)
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)

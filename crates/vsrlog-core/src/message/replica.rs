@@ -97,6 +97,9 @@ define_wire_struct! {
         pinned_manifest: ChunkId,
         /// The sender's latest mark, and its latest periodic one.
         reply_marks: [ReplyMark; 2],
+        /// The sender's state counts as independent only for ops after this one. Up to it, all members
+        /// agreed, but they may have copied one state.
+        unanimous_op: OpNumber,
         /// The view of the entry at `head_op`.
         head_view: View,
         /// The epoch of that entry.
@@ -313,6 +316,7 @@ define_wire_struct! {
 
 define_wire_struct! {
     /// Asks a replica for its membership (`RequestMembership`), or carries the sender's as the body,
-    /// to a replica (`Membership`) or to a client (`MembershipNotice`).
+    /// to a replica (`Membership`) or to a client (`MembershipNotice`). Also asks a previous voter to
+    /// confirm that it has synced the epoch (`ConfirmEpoch`), or confirms that (`ConfirmEpochOk`).
     NoFields {}
 }

@@ -118,6 +118,10 @@ define_trace_events! {
     Joined,
     /// The replica entered a higher epoch.
     EnteredEpoch,
+    /// The primary continued its view into the next epoch.
+    ContinuedView,
+    /// A later membership contained the replica again, after one without it.
+    RejoinedAfterRemoval,
     /// The primary proposed to demote unreachable voters.
     DemotedVoter,
     /// The primary proposed to promote demoted voters.

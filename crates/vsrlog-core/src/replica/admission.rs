@@ -7,8 +7,8 @@
 //! log never contains it twice. A client that resends its requests meanwhile gets the replies to those
 //! in the backlog as they are applied.
 //!
-//! The executor reports the state machine's version together with the table. Admission ends with a
-//! `Reconfigure` entry, so every admitted request is applied in that version. Requests are validated
+//! The executor reports the state machine's version together with the table. Admission pauses from a
+//! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -108,9 +108,11 @@ pub(super) struct Admission {
     last_checkpoint_op: OpNumber,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
-    /// Whether this view ends with its epoch. Submissions then wait, so that the view change into the
-    /// next epoch finds equal logs.
+    /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
+    /// commits by the quorum of the next epoch.
     is_reconfiguring: bool,
+    /// Whether the `EpochStart` entry may be appended.
+    is_epoch_confirmed: bool,
 }
 
 impl Admission {
@@ -121,6 +123,11 @@ impl Admission {
 
     pub(super) fn queue_membership(&mut self, membership: Membership) {
         (self.next_membership, self.is_reconfiguring) = (Some(membership), true);
+    }
+
+    /// Returns whether the entry was not queued already.
+    pub(super) fn queue_epoch_start(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_epoch_confirmed, true)
     }
 
     /// Returns whether a request that arrives now would wait behind others.
@@ -225,18 +232,21 @@ impl Replica {
             last_checkpoint_op,
             next_membership,
             is_reconfiguring,
+            is_epoch_confirmed,
             ..
         } = admission
         else {
             return;
         };
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
-        let is_checkpoint_due =
-            self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
+        let is_checkpoint_due = !*is_reconfiguring
+            && self.apply_feed.get_sent_op() >= *last_checkpoint_op
+            && self.is_checkpoint_due();
         if queue.is_empty()
             && idle_sessions.len() == 0
             && !is_checkpoint_due
             && next_membership.is_none()
+            && !*is_epoch_confirmed
         {
             return;
         }
@@ -254,6 +264,12 @@ impl Replica {
         if let Some(membership) = next_membership.take() {
             let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
             self.push_entry(&mut batch, content, pipeline);
+        }
+        if std::mem::take(is_epoch_confirmed) {
+            let content = EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new()));
+            self.push_entry(&mut batch, content, pipeline);
+            sessions.active_version = sessions.active_version.max(self.membership.get_version());
+            *is_reconfiguring = false;
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while !*is_reconfiguring

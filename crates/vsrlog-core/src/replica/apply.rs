@@ -114,7 +114,7 @@ impl Replica {
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission.forget_session_request();
         }
-        self.determinism.record_restore(checkpoint.manifest);
+        self.determinism.record_restore(checkpoint);
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 

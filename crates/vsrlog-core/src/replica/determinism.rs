@@ -8,6 +8,8 @@
 //! counts towards a majority only after its checkpoint has equalled those of an independent
 //! majority, or of all replicas. Otherwise a wrong replica and its copies would stop the correct one.
 //! A new member may have the only correct state, so its addition requires that confirmation again.
+//! So may a member whose disk is rolled back: an agreement of all replicas proves nothing about the
+//! ops before it, and does not count against a replica that has computed those ops again.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::action::{Action, FatalError, TraceEvent};
-use crate::checkpoint::ChunkId;
+use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::message::{Heartbeat, ReplyMark};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{OpNumber, ReplicaId};
@@ -46,8 +48,11 @@ pub enum Divergence {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Verdict {
-    /// An independent majority, or every replica, has the same value.
-    Agreed,
+    /// An independent majority, or every replica, has the same value. That confirms the ops after
+    /// `unanimous_op`.
+    Agreed {
+        unanimous_op: OpNumber,
+    },
     Outvoted,
     Split,
 }
@@ -56,6 +61,7 @@ enum Verdict {
 struct Report<T> {
     value: T,
     is_independent: bool,
+    unanimous_op: OpNumber,
 }
 
 /// The values that replicas reported for recent ops.
@@ -66,11 +72,12 @@ struct Comparison<T> {
 
 impl<T: Copy + Eq> Comparison<T> {
     /// Records a report, and returns what the reports for `op` say about `own_id`, if that is new.
+    /// Its own state was restored at, or has been agreed up to, `base_op`.
     fn record_report(
         &mut self,
         replica: ReplicaId,
         (op, report): (OpNumber, Report<T>),
-        own_id: ReplicaId,
+        (own_id, base_op): (ReplicaId, OpNumber),
         membership: &Membership,
     ) -> Option<Verdict> {
         if op == OpNumber(0) {
@@ -88,20 +95,27 @@ impl<T: Copy + Eq> Comparison<T> {
         let majority = member_count / 2 + 1;
         let iter_reports =
             || membership.iter_replicas().filter_map(|id| reports[id.to_index()].as_ref());
-        let has_majority = |report: &&Report<T>| {
-            report.is_independent
-                && iter_reports().filter(|other| other == report).count() >= majority
+        let iter_supporters = |value: T| {
+            iter_reports().filter(move |it| {
+                it.value == value
+                    && it.is_independent
+                    && (value == own_value || it.unanimous_op <= base_op)
+            })
         };
+        let has_majority = |report: &&Report<T>| iter_supporters(report.value).count() >= majority;
         let report_count = iter_reports().count();
         // The voters may answer clients although most members, being standbys, are down.
         let reporters = membership.iter_replicas().filter(|id| reports[id.to_index()].is_some());
         let has_quorum = membership.count_voters(reporters) >= membership.get_view_change_quorum();
         match iter_reports().find(has_majority) {
-            Some(report) if report.value == own_value => Some(Verdict::Agreed),
+            Some(report) if report.value == own_value => {
+                let unanimous_op = iter_supporters(own_value).map(|it| it.unanimous_op).max()?;
+                Some(Verdict::Agreed { unanimous_op })
+            }
             Some(_) => Some(Verdict::Outvoted),
             None if report_count < majority && !has_quorum => None,
             None if iter_reports().any(|report| report.value != own_value) => Some(Verdict::Split),
-            None => (report_count == member_count).then_some(Verdict::Agreed),
+            None => (report_count == member_count).then_some(Verdict::Agreed { unanimous_op: op }),
         }
     }
 }
@@ -124,8 +138,11 @@ pub(super) struct Determinism {
     checkpoints: Agreement,
     /// The checkpoint that was last restored.
     restored_manifest: Option<ChunkId>,
+    restored_op: OpNumber,
     /// `restored_manifest`, until the state is confirmed.
     unconfirmed_manifest: Option<ChunkId>,
+    /// The op of the agreement of all members on which the confirmation rests, or zero.
+    unanimous_op: OpNumber,
 }
 
 impl Determinism {
@@ -133,9 +150,10 @@ impl Determinism {
         self.own_marks = [latest, periodic];
     }
 
-    pub(super) fn record_restore(&mut self, manifest: ChunkId) {
+    pub(super) fn record_restore(&mut self, checkpoint: CheckpointDescriptor) {
+        let manifest = checkpoint.manifest;
         (self.own_marks, self.unconfirmed_manifest) = (Default::default(), Some(manifest));
-        self.restored_manifest = Some(manifest);
+        (self.restored_manifest, self.restored_op) = (Some(manifest), checkpoint.head.op);
     }
 
     /// Discards the confirmation and the reports, in which the new member had no part.
@@ -146,6 +164,10 @@ impl Determinism {
 
     pub(super) fn is_independent(&self) -> bool {
         self.unconfirmed_manifest.is_none()
+    }
+
+    pub(super) fn get_unanimous_op(&self) -> OpNumber {
+        self.unanimous_op
     }
 
     pub(super) fn get_own_marks(&self) -> [ReplyMark; 2] {
@@ -168,14 +190,17 @@ impl Determinism {
 impl Replica {
     /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
     pub(super) fn compare_results(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
-        let (own_id, membership) = (self.id, &self.membership);
+        let base_op = self.determinism.restored_op.max(self.determinism.checkpoints.agreed_op);
+        let (own, membership, unanimous_op) =
+            ((self.id, base_op), &self.membership, heartbeat.unanimous_op);
         let Determinism { marks, manifests, replies, checkpoints, unconfirmed_manifest, .. } =
             &mut self.determinism;
         let mut divergence = None;
         for (comparison, ReplyMark { op, checksum }) in marks.iter_mut().zip(heartbeat.reply_marks)
         {
-            let report = Report { value: checksum, is_independent: heartbeat.is_state_independent };
-            let verdict = comparison.record_report(sender, (op, report), own_id, membership);
+            let is_independent = heartbeat.is_state_independent;
+            let report = Report { value: checksum, is_independent, unanimous_op };
+            let verdict = comparison.record_report(sender, (op, report), own, membership);
             let first_op = replies.record_verdict(op, verdict);
             divergence = divergence
                 .or(first_op.map(|first_op| Divergence::Replies { first_op, last_op: op }));
@@ -183,15 +208,19 @@ impl Replica {
         let op = heartbeat.checkpoint.head.op;
         // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
         let is_independent = heartbeat.is_state_independent && heartbeat.is_checkpoint_captured;
-        let report = Report { value: heartbeat.checkpoint.manifest, is_independent };
-        let verdict = manifests.record_report(sender, (op, report), own_id, membership);
+        let report = Report { value: heartbeat.checkpoint.manifest, is_independent, unanimous_op };
+        let verdict = manifests.record_report(sender, (op, report), own, membership);
         let saved = self.log.get_checkpoint();
         let is_own_state = *unconfirmed_manifest == Some(saved.manifest)
             || self.checkpoints.captured == Some(*saved);
-        if verdict == Some(Verdict::Agreed) && heartbeat.checkpoint == *saved && is_own_state {
-            *unconfirmed_manifest = None;
-        }
         let first_op = checkpoints.record_verdict(op, verdict);
+        if let Some(Verdict::Agreed { unanimous_op }) = verdict
+            && heartbeat.checkpoint == *saved
+            && is_own_state
+            && unconfirmed_manifest.take().is_some()
+        {
+            self.determinism.unanimous_op = unanimous_op;
+        }
         if let Some(divergence) =
             divergence.or(first_op.map(|first_op| Divergence::Checkpoint { first_op, last_op: op }))
         {
@@ -206,7 +235,7 @@ impl Agreement {
     fn record_verdict(&mut self, op: OpNumber, verdict: Option<Verdict>) -> Option<OpNumber> {
         match verdict? {
             Verdict::Outvoted => return Some(op.min(self.agreed_op + 1)),
-            Verdict::Agreed => self.agreed_op = self.agreed_op.max(op),
+            Verdict::Agreed { .. } => self.agreed_op = self.agreed_op.max(op),
             Verdict::Split => self.split_op = self.split_op.or(Some(op)),
         }
         self.split_op = self.split_op.filter(|&split_op| split_op > self.agreed_op);

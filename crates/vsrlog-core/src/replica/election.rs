@@ -122,7 +122,10 @@ impl Replica {
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
                     && self.count_supporters(&start) < self.membership.get_replication_quorum();
-                self.update_damage(started_at) || lacks_support || self.find_offer().is_some()
+                self.update_damage(started_at)
+                    || lacks_support
+                    || self.find_offer().is_some()
+                    || self.is_confirmation_overdue()
             }
             Phase::Backup(backup) => {
                 let is_silent = now - backup.primary_heard_at >= timeout;

@@ -1,9 +1,10 @@
 //! How a replica learns its membership and enters a new epoch (section 7 of the 2012 paper).
 //!
 //! A membership is defined by a committed entry, so it is a fact that may come from anywhere: from
-//! the executor, or from a peer. Entering its epoch is entering a higher view. The view change that
-//! follows needs the previous voters too (see [`Membership::count_votes`]), so to the old epoch it
-//! is a view change like any other, and the restart rules hold across the boundary unchanged.
+//! the executor, or from a peer. A replica enters its epoch in the view that proposed it, if that view
+//! continues (see `continuation`) and the replica has not left it. Otherwise it enters a higher view.
+//! The view change that follows needs the previous voters too (see [`Membership::count_votes`]), so to
+//! the old epoch it is a view change like any other, and the restart rules hold across the boundary.
 
 use super::action::{Action, FatalError, TraceEvent};
 use super::{Replica, ReplicaOptions};
@@ -12,7 +13,11 @@ use crate::message::{CLIENT, Message, NoFields, Payload};
 use crate::quorum::Membership;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::StoredState;
-use crate::types::{ConnectionId, Epoch, ReplicaId, View};
+use crate::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
+
+/// A replica stops this many suspicion timeouts after it has learned of its removal. Its own log or a
+/// lagging peer may show the removal before any peer shows a later epoch that adds it again.
+const REMOVAL_TIMEOUTS: u32 = 32;
 
 #[derive(Clone, Debug)]
 pub(super) struct Epochs {
@@ -21,6 +26,8 @@ pub(super) struct Epochs {
     pub(super) is_joining: bool,
     /// The membership of the last `Reconfigure` entry that the executor has applied.
     applied: Option<Membership>,
+    /// The last known epoch without this replica, and when it stops.
+    removal: Option<(Epoch, Instant)>,
     address: Option<String>,
     pub(super) supported_version: u32,
 }
@@ -29,7 +36,8 @@ impl Epochs {
     pub(super) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         let (address, epoch) = (options.address.clone(), options.membership.get_epoch());
         let supported_version = options.state_machine_version;
-        let mut epochs = Self { is_joining: false, applied: None, address, supported_version };
+        let mut epochs =
+            Self { is_joining: false, applied: None, removal: None, address, supported_version };
         // An empty directory gets epoch 0 from a configuration file, which may list other replicas.
         epochs.is_joining = stored.durable_state.is_empty && epoch == Epoch(0)
             || stored.head.epoch > epoch
@@ -77,6 +85,10 @@ impl Replica {
         if let Some(membership) = self.epochs.applied.take_if(|_| !self.epochs.is_joining) {
             self.learn_membership(membership, View(0));
         }
+        let now = self.get_now();
+        if let Some((epoch, _)) = self.epochs.removal.take_if(|(_, deadline)| now >= *deadline) {
+            self.actions.push_back(Action::Stop(FatalError::Removed { epoch }));
+        }
     }
 
     /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
@@ -92,7 +104,12 @@ impl Replica {
             return;
         }
         if !self.epochs.is_member(self.id, &membership) {
-            return self.actions.push_back(Action::Stop(FatalError::Removed { epoch }));
+            let deadline = self.get_now() + self.peers.get_timeout() * REMOVAL_TIMEOUTS;
+            let (removal_epoch, _) = self.epochs.removal.get_or_insert((epoch, deadline));
+            return *removal_epoch = epoch.max(*removal_epoch);
+        }
+        if self.epochs.removal.take_if(|(removal_epoch, _)| *removal_epoch < epoch).is_some() {
+            self.trace_event(TraceEvent::RejoinedAfterRemoval);
         }
         if !self.require_version(&membership) {
             return;
@@ -108,11 +125,15 @@ impl Replica {
         }
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
         self.log.stage_membership(self.membership.clone());
+        let continued_view = self.membership.find_continued_view();
+        let view = view.max(continued_view.unwrap_or_default());
         if view > self.view {
             self.enter_view(view);
         } else if is_joining {
             // It stays an observer, as after a restart in this view.
             self.save_state();
+        } else if continued_view == Some(self.view) {
+            self.continue_view();
         } else {
             // Its own view number may have started in the old epoch.
             self.enter_view(self.membership.find_first_view(self.view));

@@ -46,6 +46,7 @@ impl Replica {
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: self.state_transfer.get_pinned_manifest(),
             reply_marks: self.determinism.get_own_marks(),
+            unanimous_op: self.determinism.get_unanimous_op(),
             head_view: head.view,
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,

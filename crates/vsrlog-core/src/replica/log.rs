@@ -231,6 +231,11 @@ impl Log {
         self.issue_write(operation, pending, actions);
     }
 
+    /// Returns whether every [`Log::save_state`] so far is synced.
+    pub(super) fn is_state_synced(&self) -> bool {
+        !self.pending_writes.iter().any(|(_, write)| matches!(write, PendingWrite::State { .. }))
+    }
+
     /// Makes the next [`Log::save_state`] save `membership` too.
     pub(super) fn stage_membership(&mut self, membership: Membership) {
         self.unsaved_membership = Some(membership);

@@ -11,7 +11,7 @@
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
-//! | `reconfiguration`, `epoch` | Proposing a membership, and entering its epoch |
+//! | `reconfiguration`, `epoch`, `continuation` | Proposing a membership, and entering its epoch with or without a view change |
 //! | `recovery` | How a restarted replica becomes verified |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
@@ -28,6 +28,7 @@ mod candidate;
 mod checkpoints;
 mod chunks;
 mod clock;
+mod continuation;
 mod determinism;
 mod election;
 mod epoch;
@@ -66,6 +67,7 @@ use self::apply::ApplyFeed;
 use self::checkpoints::Checkpoints;
 use self::chunks::ChunkFetcher;
 use self::clock::Clock;
+use self::continuation::Continuation;
 use self::determinism::Determinism;
 use self::election::Election;
 use self::epoch::Epochs;
@@ -134,6 +136,7 @@ pub struct Replica {
     boot_id: BootId,
     membership: Membership,
     epochs: Epochs,
+    continuation: Continuation,
     member_health: MemberHealth,
     config: ProtocolConfig,
     request_validator: Option<RequestValidator>,
@@ -219,6 +222,7 @@ impl Replica {
             has_new_events: true,
             actions: Actions::new(),
             member_health: MemberHealth::default(),
+            continuation: Continuation::default(),
             membership,
             epochs,
             config,
@@ -304,6 +308,8 @@ impl Replica {
                 self.handle_confirm_vote_ok(sender, confirmation)
             }
             Payload::StartView(start, history) => self.handle_start_view(*start, history),
+            Payload::ConfirmEpoch(_) => self.handle_confirm_epoch(),
+            Payload::ConfirmEpochOk(_) => self.handle_confirm_epoch_ok(sender),
             Payload::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
             Payload::ConfirmView(confirmation) => self.handle_confirm_view(sender, confirmation),
             Payload::ConfirmViewOk(confirmation) => {
@@ -401,6 +407,7 @@ impl Replica {
             self.advance_normal_operation();
             self.advance_apply_feed();
             self.advance_reconfiguration();
+            self.advance_continuation();
             self.advance_admission();
             self.advance_reads();
             self.advance_local_reads();

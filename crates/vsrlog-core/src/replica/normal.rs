@@ -104,6 +104,8 @@ impl Replica {
             target.queue_entries(entries, prepare.commit, &self.config, &mut self.actions);
             // Moving the entries on at once leaves the queue's space to those that are out of order.
             self.advance_log();
+        } else if prepare.transfer_id == 0 {
+            self.keep_late_entries(entries, prepare.commit);
         }
     }
 

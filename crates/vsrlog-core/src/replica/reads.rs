@@ -149,7 +149,7 @@ impl Replica {
         }
     }
 
-    /// Refuses every read that has not reached the executor, because its view has ended or the
+    /// Refuses every read that has not reached the executor, because its view or epoch has ended or the
     /// state is being replaced.
     pub(super) fn reject_reads(&mut self) {
         let Reads { waiting, round, confirmed, confirmations, .. } = &mut self.reads;
@@ -199,7 +199,9 @@ impl Replica {
             let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
             (replica, held_op.min(head_op))
         });
-        self.membership.find_replicated_value(held_ops).max(primary.start.view_start_op)
+        // The present voters need not hold what earlier views and epochs have committed.
+        let min_op = primary.start.view_start_op.max(self.continuation.reconfigure_op);
+        self.membership.find_replicated_value(held_ops).max(min_op)
     }
 
     fn begin_round(&mut self) {
@@ -207,6 +209,7 @@ impl Replica {
             && !self.reads.waiting.is_empty()
             && self.standing == Standing::Verified
             && self.find_view_start().is_some()
+            && !self.is_epoch_pending()
         {
             // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
             // that this primary does not yet know to be committed. None of them is beyond its head.

@@ -1,7 +1,7 @@
 //! The primary's part of a membership change: it checks the change, and appends its entry.
 //!
-//! Any committed membership is safe (see `epoch`). The checks protect availability: the view change
-//! into the new epoch needs both the old and the new voters, and there is no way back from it.
+//! Any committed membership is safe (see `epoch`). The checks protect availability: the new epoch
+//! needs both the old and the new voters to start, and there is no way back from it.
 //!
 //! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
 //! when they are stable again, and activates a state machine version that every replica supports.
@@ -13,11 +13,16 @@ use super::{Phase, Replica};
 use crate::message::{Heartbeat, Standing};
 use crate::operator::OperatorResult;
 use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
-use crate::quorum::{MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord};
+use crate::quorum::{
+    FirstView, MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord,
+};
 use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
 /// Automatic demotion leaves at least this many voters, which survive one more failure.
 const MIN_VOTERS_AFTER_DEMOTION: usize = 4;
+
+/// Fewer voters than this stop with the first failure.
+const MIN_FAULT_TOLERANT_VOTERS: usize = 3;
 
 /// When each member was last seen in two states. Every replica tracks this, so that a view change
 /// does not restart the delays.
@@ -40,7 +45,8 @@ impl Replica {
             return Err(ChangeRefusal::Busy.into());
         }
         let version = self.membership.get_version();
-        let next = self.check_change(change.members, version, change.allows_zone_majority)?;
+        let next =
+            self.check_change(change.members, version, change.allows_single_point_of_failure)?;
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
@@ -75,12 +81,17 @@ impl Replica {
         &self,
         members: Vec<Member>,
         version: u32,
-        allows_zone_majority: bool,
+        allows_single_point_of_failure: bool,
     ) -> Result<Membership, ChangeRefusal> {
         let current = &self.membership;
         let (epoch, previous_voters) = (Epoch(current.get_epoch().0 + 1), current.get_voters());
-        let record =
-            MembershipRecord { epoch, version, members, previous_voters, first_primary: None };
+        let record = MembershipRecord {
+            epoch,
+            version,
+            members,
+            previous_voters,
+            first_view: FirstView::Next,
+        };
         let next = Membership::try_from(record.clone())?;
         let ready = self.find_ready_replicas();
         for member in next.get_members() {
@@ -106,13 +117,17 @@ impl Replica {
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
             }
         }
-        if next.has_zone_majority() && !current.has_zone_majority() && !allows_zone_majority {
-            return Err(ChangeRefusal::ZoneMajority);
+        if !allows_single_point_of_failure {
+            check_fault_tolerance(current, &next)?;
         }
-        // This primary stays if it may, because its clients are connected and its log is complete.
-        let first_primary = (verified.iter().filter(|&replica| next.is_voter(replica)))
-            .min_by_key(|&it| (it != self.id, !ready.contains(it), !self.is_in_own_zone(it)));
-        Ok(MembershipRecord { first_primary, ..record }.try_into()?)
+        let first_view = if next.is_voter(self.id) {
+            FirstView::Continued { view: self.view, primary: self.id }
+        } else {
+            (verified.iter().filter(|&replica| next.is_voter(replica)))
+                .min_by_key(|&it| (!ready.contains(it), !self.is_in_own_zone(it)))
+                .map_or(FirstView::Next, FirstView::LedBy)
+        };
+        Ok(MembershipRecord { first_view, ..record }.try_into()?)
     }
 
     pub(super) fn advance_reconfiguration(&mut self) {
@@ -210,5 +225,16 @@ impl Replica {
             members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
         (version > self.membership.get_version())
             .then(|| self.check_change(members.to_vec(), version, false).ok())?
+    }
+}
+
+/// Refuses a change that makes one replica or one zone a single point of failure.
+fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), ChangeRefusal> {
+    if next.get_voter_count() < current.get_voter_count().min(MIN_FAULT_TOLERANT_VOTERS) {
+        Err(ChangeRefusal::TooFewVoters { voters: next.get_voters().iter().collect() })
+    } else if next.has_zone_majority() && !current.has_zone_majority() {
+        Err(ChangeRefusal::ZoneMajority)
+    } else {
+        Ok(())
     }
 }

@@ -35,7 +35,7 @@ pub(super) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Stand
 
 impl Replica {
     pub(super) fn handle_recovery(&mut self, sender: ReplicaId, recovery: Recovery) {
-        if self.standing == Standing::Verified && self.is_voter() {
+        if self.standing == Standing::Verified && self.is_voter() && !self.is_epoch_pending() {
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };

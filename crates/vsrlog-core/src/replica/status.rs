@@ -115,6 +115,11 @@ pub enum WaitReason {
     StateTransfer,
     #[error("view {view} is being started by replica {primary}")]
     ViewChange { view: View, primary: ReplicaId },
+    #[error(
+        "the new membership needs confirmations from {required_count} verified previous voters, and \
+         has {confirmed_count}"
+    )]
+    EpochConfirmations { confirmed_count: usize, required_count: usize },
     #[error("the new primary is fetching the log up to op {op}, which may have committed")]
     SelectedLog { op: OpNumber },
     #[error(
@@ -206,6 +211,10 @@ impl Replica {
         }
         if self.find_view_start().is_none() {
             return Some(WaitReason::ViewChange { view: self.view, primary: self.get_primary() });
+        }
+        if self.is_epoch_pending() {
+            let (confirmed_count, required_count) = self.count_epoch_confirmations();
+            return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }
         if self.standing == Standing::Verified {
             return (!self.has_space).then_some(WaitReason::LogSpace);

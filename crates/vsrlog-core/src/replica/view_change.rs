@@ -33,7 +33,9 @@ impl Replica {
         self.view = view;
         self.save_state();
         let is_in_electorate = self.membership.get_electorate().contains(self.id);
-        self.phase = if self.standing == Standing::Empty || !is_in_electorate {
+        // A continued view has started in the previous epoch.
+        let has_started = Some(view) <= self.membership.find_continued_view();
+        self.phase = if self.standing == Standing::Empty || !is_in_electorate || has_started {
             Phase::Observer
         } else {
             let candidate = (self.get_primary() == self.id).then(Box::default);
@@ -44,8 +46,13 @@ impl Replica {
             })
         };
         self.acknowledgements = Acknowledgements::default();
-        self.recovery = RecoveryProgress::default();
         self.election.record_new_view(self.get_now());
+        self.discard_rounds();
+    }
+
+    /// Ends the exchanges that are valid for only one view and one set of voters.
+    pub(super) fn discard_rounds(&mut self) {
+        self.recovery = RecoveryProgress::default();
         self.repair.abandon_extension();
         self.reject_reads();
         self.is_heartbeat_due = true;

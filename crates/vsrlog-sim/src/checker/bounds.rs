@@ -109,7 +109,13 @@ impl QueueSizes {
 }
 
 pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
-    matches!(kind, EntryKind::ViewStart | EntryKind::Checkpoint | EntryKind::Reconfigure)
+    matches!(
+        kind,
+        EntryKind::ViewStart
+            | EntryKind::Checkpoint
+            | EntryKind::Reconfigure
+            | EntryKind::EpochStart
+    )
 }
 
 fn count_limited_bytes(command: &WriteCommand) -> usize {

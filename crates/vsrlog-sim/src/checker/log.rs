@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View};
+use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View};
 
 use super::epochs::{EpochChecker, Quorums};
 use crate::network::Node;
@@ -31,9 +31,15 @@ struct Branch {
     acknowledged_ops: [OpNumber; MAX_REPLICA_COUNT],
     /// The highest op that a replication quorum has acknowledged in this view, or zero.
     commit: OpNumber,
+    /// The op of the `ViewStart` entry, or of the last `EpochStart` entry.
+    epoch_start_op: OpNumber,
 }
 
 impl Branch {
+    fn get_epoch(&self) -> Epoch {
+        self.entries.last().expect("a branch is not empty").header.epoch
+    }
+
     fn get_start_op(&self) -> OpNumber {
         self.entries[0].header.op
     }
@@ -113,6 +119,10 @@ impl LogChecker {
             return false;
         }
         check_parent(&branch.entries.last().expect("a branch is not empty").header, &header);
+        if header.kind == EntryKind::EpochStart {
+            assert!(branch.commit + 1 == op, "epoch {} starts after uncommitted ops", header.epoch);
+            branch.epoch_start_op = op;
+        }
         branch.entries.push(record);
         true
     }
@@ -132,7 +142,8 @@ impl LogChecker {
             parent_view = parent.view;
         }
         let (acknowledged_ops, commit) = Default::default();
-        let branch = Branch { parent_view, entries: vec![record], acknowledged_ops, commit };
+        let (entries, epoch_start_op) = (vec![record], header.op);
+        let branch = Branch { parent_view, entries, acknowledged_ops, commit, epoch_start_op };
         self.branches.insert(view, branch);
         for &earlier_view in self.branches.range(..view).map(|(view, _)| view) {
             self.check_commit_survives(earlier_view, view);
@@ -152,9 +163,14 @@ impl LogChecker {
     pub(crate) fn record_synced(&mut self, replica: ReplicaId, head: &LogHead) {
         let known =
             self.find_header(head.view, head.op).map(EntryHeader::to_head).unwrap_or_default();
-        // Storage knows only an upper bound of the timestamp of a damaged head.
+        // Storage knows only bounds of the timestamp and the epoch of a damaged head.
         let timestamp = known.timestamp.max(head.timestamp);
-        assert!(LogHead { timestamp, ..known } == *head, "no primary created the head {head:?}");
+        let first_epoch = self.branches.get(&head.view).map(|it| it.entries[0].header.epoch);
+        let epoch = head.epoch.clamp(first_epoch.unwrap_or_default(), known.epoch);
+        assert!(
+            LogHead { timestamp, epoch, ..known } == *head,
+            "no primary created the head {head:?}"
+        );
         let (mut view, mut op) = (head.view, head.op);
         while let Some(branch) = self.branches.get_mut(&view) {
             let start_op = branch.get_start_op();
@@ -183,11 +199,8 @@ impl LogChecker {
             synced_head.view,
             synced_head.op
         );
-        let quorums = self.get_quorums(view);
-        assert!(
-            quorums.voters.contains(replica),
-            "{name} acknowledges as a standby of view {view}"
-        );
+        // The voters of an epoch count only for its own entries.
+        let quorums = self.epochs.get_quorums(self.branches[&view].get_epoch());
         let branch = self.branches.get_mut(&view).expect("checked above");
         let acknowledged_op = &mut branch.acknowledged_ops[replica.to_index()];
         if op <= *acknowledged_op {
@@ -195,14 +208,14 @@ impl LogChecker {
         }
         *acknowledged_op = op;
         let (ops, lowest_op) =
-            (branch.acknowledged_ops, branch.get_start_op().max(branch.commit + 1));
+            (branch.acknowledged_ops, branch.epoch_start_op.max(branch.commit + 1));
         let find_holders =
             |op| (0..).zip(ops).filter(move |&(_, other)| other >= op).map(|(id, _)| ReplicaId(id));
         let candidates = ops.into_iter().filter(|&op| op >= lowest_op);
         if let Some(op) =
             candidates.filter(|&op| quorums.is_replication_quorum(find_holders(op).collect())).max()
         {
-            self.commit_entries(view, op);
+            self.commit_entries(view, op, quorums);
         }
     }
 
@@ -220,7 +233,7 @@ impl LogChecker {
         }
     }
 
-    fn commit_entries(&mut self, view: View, commit: OpNumber) {
+    fn commit_entries(&mut self, view: View, commit: OpNumber, quorums: Quorums) {
         self.branches.get_mut(&view).expect("the view has started").commit = commit;
         for &later_view in self.branches.range(view + 1..).map(|(view, _)| view) {
             self.check_commit_survives(view, later_view);
@@ -228,7 +241,7 @@ impl LogChecker {
         for op in (self.get_commit().0 + 1..=commit.0).map(OpNumber) {
             let record = self.find_record(view, op).expect("an acknowledged entry is known");
             let (header, synced_on) = (record.header, record.synced_on);
-            let is_replicated = self.get_quorums(view).is_replication_quorum(synced_on);
+            let is_replicated = quorums.is_replication_quorum(synced_on);
             assert!(is_replicated, "op {op} committed without a quorum of disks");
             if let Some(membership) = record.membership.clone() {
                 self.epochs.record_commit(header.epoch, &membership);
@@ -245,10 +258,6 @@ impl LogChecker {
             }
             self.committed.push(header);
         }
-    }
-
-    fn get_quorums(&self, view: View) -> Quorums {
-        self.epochs.get_quorums(self.branches[&view].entries[0].header.epoch)
     }
 
     /// Returns the highest op that has committed in `view` or an earlier one. The log of `view` may
@@ -295,8 +304,11 @@ fn check_parent(parent: &EntryHeader, child: &EntryHeader) {
     let (view, op) = (child.view, child.op);
     let is_chained = child.parent_checksum == parent.checksum && op == parent.op + 1;
     assert!(is_chained, "entry {view}.{op} does not follow the last entry of its view");
-    let is_in_epoch = child.epoch == parent.epoch
-        || child.kind == EntryKind::ViewStart && child.epoch.0 == parent.epoch.0 + 1;
+    let is_in_epoch = match child.kind {
+        EntryKind::ViewStart => (parent.epoch.0..=parent.epoch.0 + 1).contains(&child.epoch.0),
+        EntryKind::EpochStart => child.epoch.0 == parent.epoch.0 + 1,
+        _ => child.epoch == parent.epoch,
+    };
     assert!(is_in_epoch, "entry {view}.{op} has epoch {} after {}", child.epoch, parent.epoch);
     assert!(child.timestamp >= parent.timestamp, "the timestamp decreases at entry {view}.{op}");
 }

@@ -297,10 +297,10 @@ impl ProtocolChecker {
         let (name, view) = (Node::from(status.id), message.view);
         match &message.payload {
             Payload::Heartbeat(heartbeat) if heartbeat.acknowledged_op > OpNumber(0) => {
-                self.check_acknowledgement(status, view, heartbeat.acknowledged_op);
+                self.check_acknowledgement(status, message, heartbeat.acknowledged_op);
             }
             Payload::PrepareOk(prepare_ok) => {
-                self.check_acknowledgement(status, view, prepare_ok.op)
+                self.check_acknowledgement(status, message, prepare_ok.op)
             }
             Payload::Prepare(prepare, entries) => {
                 self.observe_entries(now, status, entries);
@@ -345,6 +345,7 @@ impl ProtocolChecker {
                 self.require_voter(message, "a probe");
                 self.restarts.record_probe_answer(status.id, response.boot_id);
             }
+            Payload::ConfirmEpochOk(_) => require_verified(status, "a ConfirmEpoch"),
             Payload::ConfirmViewOk(_) => {
                 require_verified(status, "a round of reads");
                 self.require_voter(message, "a round of reads");
@@ -358,8 +359,11 @@ impl ProtocolChecker {
         assert!(is_voter, "{} answers {subject} as a standby", Node::from(message.sender));
     }
 
-    fn check_acknowledgement(&mut self, status: &ReplicaStatus, view: View, op: OpNumber) {
+    fn check_acknowledgement(&mut self, status: &ReplicaStatus, message: &Message, op: OpNumber) {
+        let Message { epoch, view, .. } = *message;
         require_verified(status, "a Prepare");
+        let is_voter = self.log.epochs.get_quorums(epoch).voters.contains(status.id);
+        assert!(is_voter, "{} acknowledges as a standby of epoch {epoch}", Node::from(status.id));
         let record = &self.replicas[status.id.to_index()];
         assert!(
             view >= record.view,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use vsrlog_core::entry::{Entry, EntryKind};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId, View};
+use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
 
 use super::epochs::EpochChecker;
@@ -24,23 +24,33 @@ struct ReplicaRecord {
     max_supported_version: u32,
     /// The remaining fields describe the current boot.
     has_placeholder: bool,
-    /// The highest view that had started before it.
+    /// The highest epoch and view that had started before it.
+    prior_epoch: Epoch,
     prior_view: View,
     /// The epoch and view at the last step at which it knew its membership.
     position: Option<(Epoch, View)>,
 }
 
+/// A started view.
+struct ViewRecord {
+    first_epoch: Epoch,
+    last_epoch: Epoch,
+    /// Whether its last entry is a `Reconfigure` entry.
+    is_ending: bool,
+}
+
 pub(crate) struct ReconfigurationChecker {
     is_demotion_enabled: bool,
     replicas: [ReplicaRecord; MAX_REPLICA_COUNT],
-    /// The epoch of each started view, and whether the view has a `Reconfigure` entry.
-    views: BTreeMap<View, (Epoch, bool)>,
+    views: BTreeMap<View, ViewRecord>,
+    /// The replicas that have confirmed each continued epoch.
+    confirmations: BTreeMap<Epoch, ReplicaSet>,
 }
 
 impl ReconfigurationChecker {
     pub(super) fn new(config: &ProtocolConfig) -> Self {
-        let (replicas, views) = Default::default();
-        Self { is_demotion_enabled: config.demotion_timeout_ms > 0, replicas, views }
+        let (replicas, views, confirmations) = Default::default();
+        Self { is_demotion_enabled: config.demotion_timeout_ms > 0, replicas, views, confirmations }
     }
 
     /// Checks a boot that found `epoch`. Only a disk that `may_have_lost_data` can have an older one
@@ -62,6 +72,7 @@ impl ReconfigurationChecker {
         *record = ReplicaRecord {
             synced_epoch: epoch,
             has_placeholder: is_empty && epoch == Epoch(0),
+            prior_epoch: self.views.values().map(|it| it.last_epoch).max().unwrap_or_default(),
             prior_view: self.views.keys().next_back().copied().unwrap_or_default(),
             position: None,
             ..*record
@@ -76,7 +87,7 @@ impl ReconfigurationChecker {
         self.replicas[replica.to_index()].synced_epoch = epoch;
     }
 
-    pub(super) fn check_message(&self, message: &Message, epochs: &EpochChecker) {
+    pub(super) fn check_message(&mut self, message: &Message, epochs: &EpochChecker) {
         let Message { sender, epoch, .. } = *message;
         let (name, record) = (Node::from(sender), &self.replicas[sender.to_index()]);
         assert!(
@@ -84,7 +95,24 @@ impl ReconfigurationChecker {
             "{name} sends {:?} before it knows the membership",
             message.payload
         );
+        if matches!(message.payload, Payload::ConfirmEpochOk(_)) {
+            assert!(
+                record.synced_epoch >= epoch,
+                "{name} confirms epoch {epoch} before syncing it"
+            );
+            self.confirmations.entry(epoch).or_default().insert(sender);
+        }
+        if matches!(message.payload, Payload::RecoveryResponse(response) if response.head_op.0 > 0)
+        {
+            let has_started = self.views[&message.view].last_epoch >= epoch;
+            assert!(has_started, "{name} answers a probe before epoch {epoch} has started");
+        }
         if matches!(message.payload, Payload::DoViewChange(..)) {
+            assert!(
+                Some(message.view) > epochs.get_membership(epoch).find_continued_view(),
+                "{name} votes in view {}, which started before epoch {epoch}",
+                message.view
+            );
             assert!(
                 record.synced_epoch >= epoch,
                 "{name} votes in epoch {epoch} before syncing it"
@@ -105,8 +133,9 @@ impl ReconfigurationChecker {
         }
         let (epoch, view) = (status.membership.get_epoch(), status.view);
         if let Some((old_epoch, old_view)) = record.position.replace((epoch, view)) {
+            let may_keep_view = status.membership.find_continued_view() == Some(old_view);
             assert!(
-                epoch == old_epoch || epoch > old_epoch && view > old_view,
+                epoch == old_epoch || epoch > old_epoch && (view > old_view || may_keep_view),
                 "{name} moves from epoch {old_epoch} view {old_view} to epoch {epoch} view {view}"
             );
         }
@@ -116,10 +145,11 @@ impl ReconfigurationChecker {
         );
         if status.standing == Standing::Verified {
             record.has_been_verified = true;
-            // View numbers order the epochs, so this also excludes a return to an ended epoch.
             assert!(
-                view >= record.prior_view,
-                "{name} is verified in view {view}, although view {} had started before its boot",
+                view >= record.prior_view && epoch >= record.prior_epoch,
+                "{name} is verified in epoch {epoch} view {view}, although epoch {} and view {} had \
+                 started before its boot",
+                record.prior_epoch,
                 record.prior_view
             );
         }
@@ -130,21 +160,41 @@ impl ReconfigurationChecker {
         let header = entry.get_header();
         let (epoch, view) = (header.epoch, header.view);
         if header.kind == EntryKind::ViewStart {
-            self.views.insert(view, (epoch, false));
-            let is_ordered = self.views.values().map(|&(epoch, _)| epoch).is_sorted();
-            assert!(is_ordered, "view {view} of epoch {epoch} is out of order with other epochs");
+            let record = ViewRecord { first_epoch: epoch, last_epoch: epoch, is_ending: false };
+            self.views.insert(view, record);
         }
-        let (_, is_ending) = self.views.get_mut(&view).expect("a view begins with ViewStart");
+        let record = self.views.get_mut(&view).expect("a view begins with ViewStart");
         assert!(
-            !*is_ending || header.kind == EntryKind::Checkpoint,
-            "view {view} appends {:?} after its Reconfigure entry",
+            record.is_ending == (header.kind == EntryKind::EpochStart),
+            "view {view} appends {:?}, and EpochStart must be exactly the entry after Reconfigure",
             header.kind
         );
-        if header.kind == EntryKind::Reconfigure {
-            *is_ending = true;
-            let next = Membership::decode(entry.get_body()).expect("the body is a membership");
-            self.check_proposal(primary, epochs.get_membership(epoch), &next);
+        (record.last_epoch, record.is_ending) = (epoch, header.kind == EntryKind::Reconfigure);
+        match header.kind {
+            EntryKind::Reconfigure => {
+                let next = Membership::decode(entry.get_body()).expect("the body is a membership");
+                return self.check_proposal(primary, epochs.get_membership(epoch), &next);
+            }
+            EntryKind::EpochStart => self.check_continuation(primary, epoch, epochs),
+            EntryKind::ViewStart => {}
+            _ => return,
         }
+        let is_ordered =
+            self.views.values().flat_map(|it| [it.first_epoch, it.last_epoch]).is_sorted();
+        assert!(is_ordered, "view {view} of epoch {epoch} is out of order with other epochs");
+    }
+
+    /// Checks that a majority of the previous voters has left its epoch.
+    fn check_continuation(&self, primary: ReplicaId, epoch: Epoch, epochs: &EpochChecker) {
+        let mut confirmed = self.confirmations.get(&epoch).copied().unwrap_or_default();
+        if self.replicas[primary.to_index()].synced_epoch >= epoch {
+            confirmed.insert(primary);
+        }
+        let previous = epochs.get_quorums(Epoch(epoch.0 - 1));
+        assert!(
+            2 * previous.count_voters(confirmed) > previous.voters.count_replicas(),
+            "epoch {epoch} starts with only the confirmations {confirmed:?}"
+        );
     }
 
     fn check_proposal(&self, primary: ReplicaId, current: &Membership, next: &Membership) {

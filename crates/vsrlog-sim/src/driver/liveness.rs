@@ -8,7 +8,7 @@ use std::time::Duration;
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
-use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_core::{TraceEvent, WaitReason};
 
 use super::expectation::Expectation;
 use super::faults::FaultEnd;
@@ -32,8 +32,10 @@ const DEFAULT_HEARTBEAT_COUNT: u64 = 12;
 const LOSS_PROBABILITY: f64 = 0.3;
 const LOSS_TIMEOUT_COUNT: u32 = 20;
 /// This many views may start meanwhile, and as many again for each handover, whose view change may
-/// time out. The primary may still yield because of the earlier faults, or for its distance.
+/// time out.
 const MAX_VIEW_COUNT_UNDER_LOSS: u64 = 2;
+/// The handovers that raise that limit: one because of the earlier faults, and one for distance.
+const MAX_EXCUSED_YIELD_COUNT: u64 = 2;
 
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
 /// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
@@ -180,13 +182,6 @@ impl Driver {
             if self.require_progress(group, clients).is_ok() {
                 return expectation;
             }
-            // A member that was removed and added again with its old disk stops each time that it
-            // learns of an epoch between, from a peer or its own log. An operator has to erase it.
-            for &replica in group {
-                if let Some(FatalError::Removed { .. }) = self.cluster.find_fatal_error(replica) {
-                    self.cluster.erase_disk(replica);
-                }
-            }
         }
     }
 
@@ -285,10 +280,13 @@ impl Driver {
         }
         self.cluster.get_network_options_mut().loss_probability = old_probability;
         let new_view_count = (self.cluster.count_started_views() - view_count) as u64;
-        let max_count = MAX_VIEW_COUNT_UNDER_LOSS * (1 + count_yields(&self.cluster) - yield_count);
+        let new_yield_count = count_yields(&self.cluster) - yield_count;
+        let max_count =
+            MAX_VIEW_COUNT_UNDER_LOSS * (1 + new_yield_count.min(MAX_EXCUSED_YIELD_COUNT));
         assert!(
             result.is_err() || new_view_count <= max_count,
-            "{new_view_count} views started during the loss of messages\n{}",
+            "{new_view_count} views started during the loss of messages, after {new_yield_count} \
+             yields\n{}",
             self.cluster
         );
         result

@@ -29,9 +29,12 @@ impl Driver {
             let zone = self.cluster.get_zone(id);
             members.extend(role.map(|role| Member { id, zone, role, address: None }));
         }
-        let allows_zone_majority = self.rng.draw_chance(0.8);
-        let change =
-            MembershipChange { epoch: membership.get_epoch(), members, allows_zone_majority };
+        let allows_single_point_of_failure = self.rng.draw_chance(0.8);
+        let change = MembershipChange {
+            epoch: membership.get_epoch(),
+            members,
+            allows_single_point_of_failure,
+        };
         self.cluster.request_membership_change(ClientId(0), receiver, change);
     }
 

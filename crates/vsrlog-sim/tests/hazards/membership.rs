@@ -60,12 +60,17 @@ fn every_voter_is_replaced_under_load_without_a_timeout() {
         {
             let (change, view_count) =
                 (cluster.create_change(voters, standbys), cluster.count_started_views());
-            cluster.request_membership_change(client, cluster.find_primary().unwrap(), change);
+            let primary = cluster.find_primary().unwrap();
+            cluster.request_membership_change(client, primary, change);
             let max_latency = run_load(&mut cluster, client, Duration::from_millis(30));
             assert!(max_latency < Duration::from_millis(10), "{max_latency:?}");
-            assert_eq!(cluster.count_started_views(), view_count + 1);
+            assert_eq!(
+                cluster.count_started_views(),
+                view_count + usize::from(!voters.contains(&primary))
+            );
             cluster.wait_for_convergence();
         }
+        cluster.wait_until(|cluster| !cluster.is_running(old));
         assert!(matches!(cluster.find_fatal_error(old), Some(FatalError::Removed { .. })));
     }
     assert_eq!((list_voters(&cluster), cluster.get_membership().get_epoch()), (voters, Epoch(18)));
@@ -123,8 +128,12 @@ fn unsafe_changes_are_refused_with_the_reason() {
         (create(&[A, C], &[B]), no_quorum),
         (moved, ChangeRefusal::MovedMember { replica: D }),
         (
-            MembershipChange { allows_zone_majority: false, ..create(&[A, B, D], &[C]) },
+            MembershipChange { allows_single_point_of_failure: false, ..create(&[A, B, D], &[C]) },
             ChangeRefusal::ZoneMajority,
+        ),
+        (
+            MembershipChange { allows_single_point_of_failure: false, ..create(&[A, B], &[C]) },
+            ChangeRefusal::TooFewVoters { voters: vec![A, B] },
         ),
         (
             MembershipChange { epoch: Epoch(0), ..create(&[A, B, C], &[]) },
@@ -239,6 +248,96 @@ fn lost_zone_is_demoted_so_that_the_primary_may_fail_too_and_is_promoted_again()
     [A, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
     cluster.wait_until(|cluster| list_voters(cluster).len() == 6);
     assert_eq!(cluster.get_membership().get_epoch(), Epoch(2));
+}
+
+#[test]
+fn default_demotion_and_promotion_of_a_zone_start_no_view() {
+    let (mut cluster, client) = start_with_protocol(ProtocolConfig::default());
+    let view_count = cluster.count_started_views();
+    [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    let max_latency = run_load(&mut cluster, client, Duration::from_secs(11));
+    assert_eq!(list_voters(&cluster), [A, B, C, D]);
+
+    [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    let max_latency = max_latency.max(run_load(&mut cluster, client, Duration::from_secs(1)));
+
+    assert_eq!((list_voters(&cluster), cluster.count_started_views()), (ALL.to_vec(), view_count));
+    assert!(max_latency < Duration::from_millis(10), "{max_latency:?}");
+}
+
+#[test]
+fn view_does_not_continue_into_an_epoch_that_the_previous_voters_have_not_entered() {
+    let (mut cluster, client) = start_with_standbys();
+    let answer = cluster.commit_request(client);
+    cluster.commit_membership(&[A, E, F], &[B, C, D]);
+    let commits = cluster.drop_packets(|packet| {
+        [B, C].into_iter().any(|replica| packet.destination == replica)
+            && packet.message.epoch == Epoch(2)
+    });
+    let (call, read) = (cluster.submit_request(client), cluster.start_read(client, A));
+    cluster.run_for_timeouts(1);
+
+    let expected = WaitReason::EpochConfirmations { confirmed_count: 1, required_count: 2 };
+    assert_eq!(cluster.get_status(A).wait_reason, Some(expected));
+    assert_eq!([call, read].map(|call| cluster.get_result(call)), [None, None]);
+    cluster.remove_rule(commits);
+    assert!(cluster.wait_for_answer(call).op > answer.op);
+}
+
+#[test]
+fn epoch_starts_by_a_view_change_if_the_voters_that_could_confirm_it_restart() {
+    let (mut cluster, client) = start_with_standbys();
+    let confirmations = cluster.drop_packets(match_packets!(Payload::ConfirmEpochOk(_)));
+    cluster.commit_membership(&[A, B, C, D], &[E, F]);
+    cluster.wait_until(|cluster| cluster.get_status(A).membership.get_epoch() == Epoch(2));
+    let view_count = cluster.count_started_views();
+    [B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.remove_rule(confirmations);
+
+    cluster.commit_request(client);
+
+    assert_eq!(cluster.count_started_views(), view_count + 1);
+}
+
+/// The request commits on A and B, and the other new voters that confirm the read do not hold it.
+#[test]
+fn read_in_a_continued_view_covers_the_commits_of_the_previous_voters() {
+    let (mut cluster, client) = start_with_standbys();
+    let entries = cluster.drop_packets(match_packets!(Payload::Prepare(..), |packet| {
+        [D, E, F].into_iter().any(|replica| packet.destination == replica)
+    }));
+    let answer = cluster.commit_request(client);
+    cluster.commit_membership(&[A, E, F], &[B, C, D]);
+    cluster.wait_until(|cluster| cluster.get_status(A).head.epoch == Epoch(2));
+
+    let read = cluster.start_read(client, D);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.remove_rule(entries);
+
+    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+}
+
+/// E, which lags, tells F of its removal before any peer tells it of the epoch that adds it again.
+#[test]
+fn replica_that_is_added_again_keeps_its_old_disk() {
+    let (mut cluster, client) = start_with_standbys();
+    cluster.commit_membership(&[A, B, C], &[D, E]);
+    cluster.wait_until(|cluster| !cluster.is_running(F));
+    let image = cluster.copy_disk(E);
+    cluster.commit_membership(&[A, B, C], &[D, E, F]);
+    cluster.wait_until(|cluster| cluster.get_status(A).head.epoch == Epoch(3));
+    let answer = cluster.commit_request(client);
+    cluster.partition_replicas(&[&[A, B, C, D], &[E, F]]);
+    cluster.restore_disk(E, &image);
+    [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for_timeouts(4);
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(100);
+
+    assert_eq!(cluster.count_event(TraceEvent::RejoinedAfterRemoval), 1);
+    let read = cluster.start_read(client, F);
+    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
 }
 
 #[test]

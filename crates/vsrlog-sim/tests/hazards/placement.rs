@@ -1,5 +1,6 @@
 //! Which replica is the primary, and planned changes of it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
@@ -18,6 +19,45 @@ fn start_with_round_trips(round_trips_ms: [u64; 3]) -> (Cluster, ClientId) {
         Duration::from_millis(round_trips_ms[usize::from(first + second - 1)])
     });
     start_with_options(options)
+}
+
+/// Returns the longest time without a reply after `action`, under a request every 500 µs, in round trips.
+fn measure_reply_gap(action: impl FnOnce(&mut Cluster, ClientId)) -> f64 {
+    // So long that writes hardly count.
+    const ROUND_TRIP_MS: u64 = 10;
+    let (mut cluster, client) = start_with_round_trips([ROUND_TRIP_MS; 3]);
+    let (mut calls, mut action) = (VecDeque::new(), Some(action));
+    let (mut reply_time, mut max_gap) = (cluster.get_time(), Duration::ZERO);
+    for step in 0..600 {
+        if let Some(action) = action.take_if(|_| step == 300) {
+            max_gap = Duration::ZERO;
+            action(&mut cluster, client);
+        }
+        calls.push_back(cluster.submit_request(client));
+        cluster.run_for(Duration::from_micros(500));
+        max_gap = max_gap.max(cluster.get_time() - reply_time);
+        while calls.pop_front_if(|call| cluster.get_result(*call).is_some()).is_some() {
+            reply_time = cluster.get_time();
+        }
+    }
+    max_gap.div_duration_f64(Duration::from_millis(ROUND_TRIP_MS))
+}
+
+/// Half a round trip for the votes, and one each for their confirmation and for `ViewStart`.
+#[test]
+fn handover_under_load_fetches_no_entries() {
+    let round_trips = measure_reply_gap(|cluster, _| cluster.shut_down_replica(A));
+    assert!((2.0..3.0).contains(&round_trips), "{round_trips}");
+}
+
+/// One round trip for the confirmations, and one for the next request.
+#[test]
+fn epoch_change_under_load_takes_two_round_trips() {
+    let round_trips = measure_reply_gap(|cluster, client| {
+        let change = cluster.create_change(&[A, B, C, D, E], &[F]);
+        cluster.request_membership_change(client, A, change);
+    });
+    assert!((1.5..2.5).contains(&round_trips), "{round_trips}");
 }
 
 fn request_handover(

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use vsrlog_core::WaitReason;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::operator::OperatorError;
 use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_core::types::{Epoch, ReplicaId, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
@@ -36,6 +37,15 @@ pub enum ClientError {
     /// A handover left the cluster in `view` for the whole `timeout`.
     #[error("no view after view {view} started within {timeout:?}")]
     NoNewView { view: View, timeout: Duration },
+    /// The cluster was not serving for the whole `timeout`. `replica` gave the last status.
+    #[error(
+        "the cluster has had no working primary for {timeout:?}; replica {replica} is in view {view}{}",
+        reason.map_or(String::new(), |reason| format!(", and reports: {reason}"))
+    )]
+    NoPrimary { replica: ReplicaId, view: View, reason: Option<WaitReason>, timeout: Duration },
+    /// The primary accepted a membership change, but the cluster was in `epoch` for the whole `timeout`.
+    #[error("the change was accepted, but the cluster is still in epoch {epoch} after {timeout:?}")]
+    NoNewEpoch { epoch: Epoch, timeout: Duration },
     /// A handover to `expected` ended with `actual` as the primary.
     #[error("replica {actual} became the primary instead of replica {expected}")]
     OtherPrimary { expected: ReplicaId, actual: ReplicaId },

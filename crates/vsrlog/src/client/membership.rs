@@ -9,7 +9,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::CallError;
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
 use vsrlog_core::quorum::{Member, MemberRole, Membership};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_core::types::ReplicaId;
 
 use super::{Client, ClientError};
 
@@ -49,15 +49,15 @@ impl Client {
     /// Makes voters of `promoted` and standbys of `demoted`, in one step.
     ///
     /// It is refused if a promoted replica has not [caught up](Client::wait_until_caught_up), or if the
-    /// old or the new voters lack a live quorum. Unless it `allows_zone_majority`, it is also refused
-    /// if one zone would come to hold a majority of the voters.
+    /// old or the new voters lack a live quorum. Unless it `allows_single_point_of_failure`, it is also
+    /// refused if the voters would become fewer than three, or those of one zone a majority.
     pub async fn change_voters(
         &self,
         promoted: &[ReplicaId],
         demoted: &[ReplicaId],
-        allows_zone_majority: bool,
+        allows_single_point_of_failure: bool,
     ) -> Result<Membership, ClientError> {
-        self.change_members(allows_zone_majority, |members| {
+        self.change_members(allows_single_point_of_failure, |members| {
             for (ids, role) in [(demoted, MemberRole::Standby), (promoted, MemberRole::Voter)] {
                 for &id in ids {
                     members.iter_mut().find(|member| member.id == id).ok_or(id)?.role = role;
@@ -106,36 +106,26 @@ impl Client {
         }
     }
 
-    /// Returns the status of a replica in a started view of the last epoch that this client knows.
-    async fn find_current_status(&self) -> Result<ReplicaStatus, ClientError> {
-        let mut status = self.wait_for_view_after(View(0)).await?;
-        while status.membership.get_epoch() < self.owner.driver.get_membership().get_epoch() {
-            status = self.wait_for_view_after(status.view).await?;
-        }
-        Ok(status)
-    }
-
     /// Proposes the result of `edit` until it changes nothing. `edit` fails with an id that is not a
     /// member. A refusal that a view change or a short lag can cause is final only at the timeout.
     async fn change_members(
         &self,
-        allows_zone_majority: bool,
+        allows_single_point_of_failure: bool,
         edit: impl Fn(&mut Vec<Member>) -> Result<(), ReplicaId>,
     ) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            let ReplicaStatus { membership, primary, view, .. } =
-                self.find_current_status().await?;
+            let ReplicaStatus { membership, primary, .. } = self.find_current_status().await?;
             let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
             edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
             if members == membership.get_members() {
                 return Ok(membership);
             }
-            let change = MembershipChange { epoch, members, allows_zone_majority };
+            let change = MembershipChange { epoch, members, allows_single_point_of_failure };
             let (client, command) =
                 (self.with_timeout(STATUS_TIMEOUT), OperatorCommand::ChangeMembership(change));
             let error = match client.send_operator_command(primary, &command).await {
-                Ok(_) => ClientError::NoNewView { view, timeout: self.timeout },
+                Ok(_) => ClientError::NoNewEpoch { epoch, timeout: self.timeout },
                 Err(error) if is_temporary(&error) => error,
                 Err(error) => return Err(error),
             };

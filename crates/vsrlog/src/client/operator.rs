@@ -7,7 +7,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::message::Role;
 use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_core::operator::{decode_result, encode_command};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_core::types::ReplicaId;
 
 use super::driver::CallKind;
 use super::{Client, ClientError};
@@ -25,7 +25,7 @@ impl Client {
         &self,
         successor: Option<ReplicaId>,
     ) -> Result<ReplicaId, ClientError> {
-        let ReplicaStatus { view, primary, .. } = self.wait_for_view_after(View(0)).await?;
+        let ReplicaStatus { view, primary, .. } = self.find_current_status().await?;
         let command = OperatorCommand::Handover { view, successor };
         match self.send_operator_command(primary, &command).await {
             Ok(OperatorReply::Handover { successor }) if successor == primary => {
@@ -35,7 +35,13 @@ impl Client {
             Ok(_) | Err(ClientError::Operator(OperatorError::NotPrimary { .. })) => {}
             Err(error) => return Err(error),
         }
-        let actual = self.wait_for_view_after(view).await?.primary;
+        let actual = match self.poll_status(|it| it.view > view && is_serving(it)).await? {
+            Ok(status) => status.primary,
+            Err(status) if is_serving(&status) => {
+                return Err(ClientError::NoNewView { view, timeout: VIEW_TIMEOUT });
+            }
+            Err(status) => return Err(describe_outage(&status)),
+        };
         match successor {
             Some(expected) if expected != actual => {
                 Err(ClientError::OtherPrimary { expected, actual })
@@ -53,20 +59,42 @@ impl Client {
         Ok(decode_result(&reply.body)?)
     }
 
-    /// Returns the status of a replica that has seen a view after `view` start.
-    pub(super) async fn wait_for_view_after(
+    /// Returns the status of a replica that is serving the last epoch that this client knows.
+    pub(super) async fn find_current_status(&self) -> Result<ReplicaStatus, ClientError> {
+        let is_current = |status: &ReplicaStatus| {
+            status.membership.get_epoch() >= self.owner.driver.get_membership().get_epoch()
+                && is_serving(status)
+        };
+        self.poll_status(is_current).await?.map_err(|status| describe_outage(&status))
+    }
+
+    /// Returns the first status of the believed primary that satisfies `predicate`. At the timeout, the
+    /// last status is the inner error.
+    async fn poll_status(
         &self,
-        view: View,
-    ) -> Result<ReplicaStatus, ClientError> {
+        predicate: impl Fn(&ReplicaStatus) -> bool,
+    ) -> Result<Result<ReplicaStatus, ReplicaStatus>, ClientError> {
         let deadline = Instant::now() + VIEW_TIMEOUT;
-        while Instant::now() < deadline {
+        loop {
             let reply = self.start_call(CallKind::PrimaryStatus, Bytes::new()).await?;
             let status: ReplicaStatus =
                 serde_json::from_slice(&reply.body).map_err(|_| OperatorError::InvalidEncoding)?;
-            if status.view > view && matches!(status.role, Role::Primary | Role::Backup) {
-                return Ok(status);
+            if predicate(&status) {
+                return Ok(Ok(status));
+            } else if Instant::now() >= deadline {
+                return Ok(Err(status));
             }
         }
-        Err(ClientError::NoNewView { view, timeout: VIEW_TIMEOUT })
     }
+}
+
+/// Returns whether the replica has seen its view and its epoch start.
+fn is_serving(status: &ReplicaStatus) -> bool {
+    matches!(status.role, Role::Primary | Role::Backup)
+        && status.head.epoch == status.membership.get_epoch()
+}
+
+fn describe_outage(status: &ReplicaStatus) -> ClientError {
+    let &ReplicaStatus { id, view, wait_reason, .. } = status;
+    ClientError::NoPrimary { replica: id, view, reason: wait_reason, timeout: VIEW_TIMEOUT }
 }

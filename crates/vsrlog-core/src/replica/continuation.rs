@@ -1,0 +1,108 @@
+//! How a view continues into the next epoch when its primary stays a voter.
+//!
+//! The `Reconfigure` entry is the last of its epoch in that view, and it is committed, so there is no
+//! log to select. What remains of a view change is the proof that the previous epoch starts no more
+//! views: a view-change quorum of the previous voters confirms that it has synced the new epoch. The
+//! primary then appends `EpochStart`, and admits requests again.
+//!
+//! One round suffices because the primary answers no probe meanwhile. A voter that confirms and then
+//! loses its disk cannot recover into the previous epoch, and a voter that has helped to start a later
+//! view there cannot recover into this one and confirm.
+
+use super::action::TraceEvent;
+use super::{Phase, Replica, ResendTimer};
+use crate::message::{NoFields, Payload, Standing};
+use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
+
+/// The primary offers to resign if its epoch is not confirmed within this many suspicion timeouts.
+/// Restarted voters cannot confirm it, but they can vote.
+const CONFIRMATION_TIMEOUTS: u32 = 2;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Continuation {
+    entered_at: Instant,
+    /// At the primary: the op of the `Reconfigure` entry.
+    pub(super) reconfigure_op: OpNumber,
+    confirmed: ReplicaSet,
+    resend_timer: ResendTimer,
+    /// The epoch and view of the primary's unanswered `ConfirmEpoch`.
+    question: Option<(Epoch, View)>,
+}
+
+impl Replica {
+    /// Stays in the current view, which the membership that was just adopted continues.
+    pub(super) fn continue_view(&mut self) {
+        let is_primary = matches!(self.phase, Phase::Primary(_));
+        let reconfigure_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
+        let entered_at = self.get_now();
+        self.continuation = Continuation { entered_at, reconfigure_op, ..Continuation::default() };
+        if matches!(self.phase, Phase::Voter(_)) {
+            self.phase = Phase::Observer;
+        }
+        self.save_state();
+        self.discard_rounds();
+    }
+
+    /// Returns whether this replica is a primary whose epoch has no entry yet.
+    pub(super) fn is_epoch_pending(&self) -> bool {
+        matches!(self.phase, Phase::Primary(_))
+            && self.log.get_head().epoch < self.membership.get_epoch()
+    }
+
+    pub(super) fn is_confirmation_overdue(&self) -> bool {
+        let timeout = self.peers.get_timeout() * CONFIRMATION_TIMEOUTS;
+        self.is_epoch_pending() && self.get_now() - self.continuation.entered_at >= timeout
+    }
+
+    /// Returns the number of previous voters that have confirmed the epoch, and the required one.
+    pub(super) fn count_epoch_confirmations(&self) -> (usize, usize) {
+        self.membership.count_confirmations(self.continuation.confirmed)
+    }
+
+    pub(super) fn handle_confirm_epoch(&mut self) {
+        self.continuation.question = Some((self.membership.get_epoch(), self.view));
+    }
+
+    /// It needs no nonce: only one boot leads a view, and it asks only after it has entered the epoch.
+    pub(super) fn handle_confirm_epoch_ok(&mut self, sender: ReplicaId) {
+        self.continuation.confirmed.insert(sender);
+    }
+
+    /// An unverified replica may have forgotten a vote in a later view of the previous epoch.
+    fn can_confirm_epoch(&self) -> bool {
+        self.standing == Standing::Verified && self.log.is_state_synced()
+    }
+
+    pub(super) fn advance_continuation(&mut self) {
+        let position = (self.membership.get_epoch(), self.view);
+        if self.continuation.question == Some(position) && self.can_confirm_epoch() {
+            self.continuation.question = None;
+            self.send_to_replica(self.get_primary(), Payload::ConfirmEpochOk(NoFields {}));
+        }
+        if self.is_epoch_pending() {
+            self.collect_confirmations();
+        }
+    }
+
+    fn collect_confirmations(&mut self) {
+        if self.can_confirm_epoch() {
+            self.continuation.confirmed.insert(self.id);
+        }
+        let (confirmed_count, required_count) = self.count_epoch_confirmations();
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        if confirmed_count >= required_count {
+            if let Phase::Primary(primary) = &mut self.phase
+                && primary.admission.queue_epoch_start()
+            {
+                self.trace_event(TraceEvent::ContinuedView);
+            }
+        } else if self.continuation.resend_timer.poll_due(now, interval) {
+            let (voters, confirmed) =
+                (self.membership.get_previous_voters(), self.continuation.confirmed);
+            let is_awaited = |&it: &ReplicaId| voters.contains(it) && !confirmed.contains(it);
+            for replica in self.iter_other_replicas().filter(is_awaited) {
+                self.send_to_replica(replica, Payload::ConfirmEpoch(NoFields {}));
+            }
+        }
+    }
+}
