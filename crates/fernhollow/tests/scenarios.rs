@@ -218,6 +218,13 @@ fn answers_survive_a_primary_crash_after_the_loss_of_a_zone() {
 }
 
 #[test]
+fn backup_under_load_restores_the_balances_and_recognizes_repeated_ids() {
+    assert!(
+        get_count(&run_scaled_scenario("backup_restore", 5, 2), "/repeated_ids_after_restore") > 0
+    );
+}
+
+#[test]
 fn answers_survive_a_burst_of_load() {
     assert!(get_count(&run_scaled_scenario("overload", 5, 1), "/coverage/transfers") > 60_000);
 }

@@ -312,6 +312,19 @@ impl<D> ClientHistory<D> {
         self.reads.push(read);
     }
 
+    /// Returns a history of only those writes that were acknowledged at ops up to `last_op`.
+    pub(crate) fn copy_writes_through(&self, last_op: u64) -> Self
+    where
+        D: Clone,
+    {
+        let writes = self.writes.iter().filter(|write| match write.outcome {
+            Outcome::Acknowledged { acknowledgement, .. } => acknowledgement.op <= last_op,
+            Outcome::Unknown | Outcome::NotExecuted => false,
+        });
+        let (writes, result_codes) = (writes.cloned().collect(), self.result_codes.clone());
+        Self { writes, result_codes, reads: Vec::new() }
+    }
+
     fn set_outcome(&mut self, index: usize, outcome: Outcome) {
         let previous = std::mem::replace(&mut self.writes[index].outcome, outcome);
         assert!(matches!(previous, Outcome::Unknown), "write {index} already has {previous:?}");

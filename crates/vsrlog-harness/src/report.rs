@@ -43,6 +43,8 @@ pub struct Figures {
     pub checkpoints_during_transfer: Option<u64>,
     /// Checkpoint transfers begun.
     pub checkpoint_transfers: Option<u64>,
+    /// Repeated transfer ids that a cluster restored from the backup recognized.
+    pub repeated_ids_after_restore: Option<u64>,
     /// The peak resident memory of any replica.
     pub rss_gib: Option<f64>,
     /// The peak size of any data directory.
@@ -308,7 +310,7 @@ mod tests {
         let keys = "verified transfers_per_s throughput_ratio p50_ms p99_ms p999_ms max_ms \
             commit_gap_ms median_commit_gap_ms view_changes catch_up_s uncommitted_ops_at_kill \
             lag_ops_at_restart dropped_ops checkpoints checkpoints_during_transfer \
-            checkpoint_transfers final_voters rss_gib disk_gib";
+            checkpoint_transfers final_voters repeated_ids_after_restore rss_gib disk_gib";
         for key in keys.split_whitespace() {
             assert!(json.get(key).is_some(), "{key}");
         }

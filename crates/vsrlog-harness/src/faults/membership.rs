@@ -57,10 +57,4 @@ impl Occurrence<'_> {
         self.check_load_is_running();
         Ok(())
     }
-
-    fn check_load_is_running(&mut self) {
-        if self.injector.origin.elapsed() > self.injector.scenario.get_load_duration() {
-            self.record.deviation = Some("it ended after the load".to_owned());
-        }
-    }
 }

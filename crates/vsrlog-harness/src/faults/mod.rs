@@ -4,6 +4,7 @@
 //! A fault that is still active when the load has ended is undone then, because verification needs
 //! all replicas. That does not count toward `catch_up_s`.
 
+mod backup;
 mod data_directory;
 mod disk;
 mod effects;
@@ -95,6 +96,9 @@ pub(crate) struct Injector {
     pub(crate) processes: Arc<ReplicaProcesses>,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) data_directories: Vec<PathBuf>,
+    pub(crate) backup_directory: PathBuf,
+    /// Held by the active `backup`, because a repository has one writer.
+    pub(crate) backup_lock: Mutex<()>,
     /// Has the replicas' own addresses, and the operator's certificate.
     pub(crate) operator_config: vsrlog::Config,
     /// The start of the warm-up.
@@ -193,6 +197,7 @@ impl Injector {
             }
             FaultKind::Upgrade => occurrence.upgrade_replicas().await.map(|()| false)?,
             FaultKind::Replace => occurrence.replace_replicas().await.map(|()| false)?,
+            FaultKind::Backup => occurrence.back_up_replica().await.map(|()| false)?,
             // The load's schedule already contains it.
             FaultKind::Load => occurrence.wait_for_end().await,
         };
@@ -254,6 +259,12 @@ impl Occurrence<'_> {
             "at {time_s:.1} s: {kind}{} {step}",
             target.unwrap_or_default()
         ));
+    }
+
+    fn check_load_is_running(&mut self) {
+        if self.injector.origin.elapsed() > self.injector.scenario.get_load_duration() {
+            self.record.deviation = Some("it ended after the load".to_owned());
+        }
     }
 
     fn map_replicas(&self, create_effect: impl Fn(usize) -> Effect) -> Vec<Effect> {

@@ -5,8 +5,8 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
@@ -14,6 +14,7 @@ use vsrlog::{
     Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster,
 };
 
+use super::restoration::Restoration;
 use crate::emulator::{Emulator, EmulatorConfig, Node};
 use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};
 use crate::launcher::{
@@ -40,6 +41,9 @@ pub(super) struct Cluster {
     pub(super) direct_config: Config,
     /// The configuration of the clients of each zone.
     pub(super) client_configs: Vec<Config>,
+    pub(super) backup_directory: PathBuf,
+    /// Present if the scenario takes a backup.
+    restoration: Mutex<Option<Restoration>>,
     peak_disk_bytes: AtomicU64,
     _emulator_group: ProcessGroup,
     _directory: TemporaryDirectory,
@@ -58,7 +62,7 @@ impl Cluster {
         let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
         check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
 
-        let has_spares = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Replace);
+        let has_spares = has_fault(scenario, FaultKind::Replace);
         let replica_count = REPLICA_COUNT * if has_spares { 2 } else { 1 };
         let addresses = (0..replica_count).map(|_| vsrlog::testing::find_free_address());
         let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
@@ -100,7 +104,16 @@ impl Cluster {
         let processes =
             Arc::new(ReplicaProcesses::start_all(replica_commands, directory.get_path())?);
         let effects = EffectTable::new(scenario.network.clone(), emulator, Arc::clone(&processes));
+        let [backup_directory, restored_directory] =
+            ["backup", "restored"].map(|name| directory.get_path().join(name));
+        let restoration = has_fault(scenario, FaultKind::Backup).then(|| Restoration {
+            backup_directory: backup_directory.clone(),
+            command: commands.create_replica_command(&restored_directory, 0),
+            directory: restored_directory,
+        });
         Ok(Self {
+            backup_directory,
+            restoration: Mutex::new(restoration),
             processes,
             effects: Arc::new(effects),
             direct_config: config,
@@ -109,6 +122,10 @@ impl Cluster {
             _emulator_group: emulator_group,
             _directory: directory,
         })
+    }
+
+    pub(super) fn take_restoration(&self) -> Option<Restoration> {
+        self.restoration.lock().expect("no holder panics").take()
     }
 
     pub(super) fn list_data_directories(&self) -> Vec<PathBuf> {
@@ -129,6 +146,10 @@ impl Drop for Cluster {
         self.processes.shut_down();
         self.effects.stop_emulator();
     }
+}
+
+fn has_fault(scenario: &Scenario, kind: FaultKind) -> bool {
+    scenario.faults.iter().any(|fault| fault.kind == kind)
 }
 
 /// Assigns each key of a scenario's `[cluster]` to the table of the configuration that has it.
@@ -189,7 +210,9 @@ fn estimate_resources(
         .flat_map(|fault| fault.get_start_times_s())
         .map(|at_s| (scenario.duration_s - at_s) * scenario.load.transfers_per_s)
         .map(|later_transfers| get_directory_size(transfers - later_transfers));
-    let disk = REPLICA_COUNT as f64 * get_directory_size(transfers) + replacements.sum::<f64>();
+    // A backup needs a repository and a restored directory.
+    let directory_count = REPLICA_COUNT + 2 * usize::from(has_fault(scenario, FaultKind::Backup));
+    let disk = directory_count as f64 * get_directory_size(transfers) + replacements.sum::<f64>();
     (memory as u64, disk as u64)
 }
 

@@ -52,6 +52,8 @@ impl<D: Driver> Run<D> {
             processes: Arc::clone(&cluster.processes),
             monitor: Arc::clone(monitor),
             data_directories: cluster.list_data_directories(),
+            backup_directory: cluster.backup_directory.clone(),
+            backup_lock: Default::default(),
             operator_config: self.config.to_operator_config(),
             origin: load.origin,
             is_over,

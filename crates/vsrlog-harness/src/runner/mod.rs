@@ -12,12 +12,14 @@ mod extension;
 mod figures;
 mod loading;
 mod progress;
+mod restoration;
 mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use tokio::runtime::Builder;
 use vsrlog::{Client, Config};
 
@@ -229,6 +231,11 @@ impl<D: Driver> Run<D> {
         }
         self.local.iter().try_for_each(|cluster| cluster.processes.check_for_exit())?;
 
+        if let Some(restoration) = self.local.as_ref().and_then(Cluster::take_restoration) {
+            let count = self.verify_backup(restoration, &recording.histories).await;
+            report.figures.repeated_ids_after_restore =
+                Some(count.context("cannot verify the backup")?);
+        }
         self.progress.print_line("verifying every answer against a reference ledger");
         let verification = Verification {
             workload: Arc::clone(&self.workload),

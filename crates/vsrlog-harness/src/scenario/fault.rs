@@ -30,6 +30,8 @@ pub enum FaultKind {
     Upgrade,
     /// Replaces each replica in turn by a new one.
     Replace,
+    /// Adds the data directory of a running replica to a backup, which is restored after the run.
+    Backup,
 }
 
 /// A set of nodes, resolved when the fault starts.
@@ -117,7 +119,7 @@ impl FaultKind {
         match self {
             Self::Kill => (&["target"], &["until_lag_ops", "disk", "copy_at_s"]),
             Self::KillWithBacklog => (&["target", "uncommitted_ops"], &[]),
-            Self::Pause => (&["target"], &[]),
+            Self::Pause | Self::Backup => (&["target"], &[]),
             Self::Drop => (&["target"], &["peers", "probability", "one_way", "mean_burst_packets"]),
             Self::Flap => (&["target", "down_ms", "up_ms"], &["peers"]),
             Self::Corrupt => (&["target", "probability"], &[]),
@@ -130,6 +132,7 @@ impl FaultKind {
     fn accepts_target(self, target: Target) -> bool {
         match self {
             Self::KillWithBacklog => target == Target::Primary,
+            Self::Backup => matches!(target, Target::Primary | Target::Backup),
             Self::Kill | Self::Pause | Self::SlowDisk => target != Target::Clients,
             Self::Drop | Self::Flap | Self::Corrupt | Self::Load => true,
             Self::Upgrade | Self::Replace => false,
@@ -158,7 +161,10 @@ impl Fault {
 
     /// Returns whether the fault's own keys, and not only the end of the load, can end it.
     pub fn has_end(&self) -> bool {
-        self.for_s.is_some() || self.until_lag_ops.is_some() || self.kind.is_rolling()
+        self.for_s.is_some()
+            || self.until_lag_ops.is_some()
+            || self.kind.is_rolling()
+            || self.kind == FaultKind::Backup
     }
 
     pub(super) fn validate(&self, table: &str, duration_s: f64) -> Result<(), ScenarioError> {
@@ -218,6 +224,9 @@ impl Fault {
         }
         if self.kind.is_rolling() && (self.for_s.is_some() || self.count.is_some()) {
             return reject_key(&key("for_s"), format!("and `count` do not apply to {}", self.kind));
+        }
+        if self.kind == FaultKind::Backup && self.for_s.is_some() {
+            return reject_key(&key("for_s"), "does not apply to backup");
         }
         if self.every_s.is_some() != self.count.is_some() {
             return reject_key(&key("every_s"), "and `count` must be given together");
