@@ -33,3 +33,10 @@ second attempt. It keeps the uncommitted suffix, as a view change does: the reco
 
 A flag such as `--force` gets pasted from a runbook. The confirmation is the last op that is kept, which only a run without it
 prints, and it is not asked for when the directories meet every replication quorum.
+
+## Checking a backup under load
+
+Comparing the restored cluster with the live one needs a live state at exactly the backup's op, and trusts the same
+code twice. `backup_restore.toml` instead gives the benchmark's verifier the run's history up to that op, followed by 500
+of the run's batches that the restored cluster gets again. Batches from before the op must be recognized, later ones
+must execute, and the digest of all balances must equal the reference ledger's afterwards.

@@ -8,7 +8,7 @@ repository.
 **Result.** No wrong answer and no lost write in 66 million transfers at 21a06af and fb9df60, nor in 51 million at
 6d2705d, which adds exports, handovers and reconfiguration. Availability did not pass. After an overload, one
 total power loss stopped commits for 21 s, and repeated faults stopped replies for 52 s. One further run lost its
-quorum for good after a demotion had left two voters. Both findings are open; see
+quorum for good after a demotion had left two voters. The first finding is open; see
 [the second audit](#the-second-audit). The first audit had one gap over its limit; see [its findings](#findings).
 
 ## Promises and checks
@@ -180,11 +180,12 @@ final state was not compared with the replay.
    The probable cause, which was not profiled, is the cost that [ledger.md](../docs/ledger.md) states for an id that is not above
    the stored ones after a restart: two rounds of disk reads, here for each small op in turn. Queues in the clients
    reorder id times during an overload, and the apply threads were mostly waiting. Without the bursts, in run G, replies resumed 2 s after a total power loss.
-6. **Open: `member demote` can leave two voters without a warning.** In a first attempt at run F, two voters had been demoted
+6. **`member demote` could leave two voters without a warning.** In a first attempt at run F, two voters had been demoted
    automatically 2 to 3 s before the command demoted two more. The primary's disk was then erased. As documented for two
    replicas, the cluster stopped for good, although the five other members held the log. That history has no final reads, so it could not be
    checked, and it is not counted above. The schedule had left the fault model; runs F and G demote only while four voters remain.
-   Commands reported "no view after view 0 started" meanwhile, in view 412.
+   Commands reported "no view after view 0 started" meanwhile, in view 412. Such a change now needs a flag, and the error gives the
+   replica's view and what it waits for.
 7. **Exports lag under overload.** The two exports of run E failed 50 times with `Trimmed`, and the subscription never did.
 8. **A consumer can be slow to find a reachable replica.** With two zones unreachable for the clients, an export and the
    subscription waited 6 s in run D, while writes had no gap of 0.5 s. One of the two reachable replicas was down for most of that time.

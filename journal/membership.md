@@ -33,7 +33,8 @@ epoch raises the view.
 
 Its price is that a change needs V of the old voters and not only R, and that every change, even a new
 standby, is a view change. In the simulator with default delays, no request takes 10 ms during any of the
-18 changes that replace six voters, and each change starts exactly one view.
+18 changes that replace six voters, and each change starts exactly one view. A primary that stays a voter was later
+allowed to keep its view; see [continued-views.md](continued-views.md).
 
 ## Smaller decisions
 

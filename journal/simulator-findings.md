@@ -348,10 +348,14 @@ of all members, so C counted as independent. B was added again with its old disk
 outvoted. The agreement of all members says nothing about a replica that was not one of them.
 
 Fix: the addition of a member, or a skipped epoch, discards the confirmation of a restored state and all reports. The
-three then report a divergence. The same can still happen to a member that took part in the agreement and whose disk is
-then rolled back to before the error.
+three then report a divergence. The same happened to a member that took part in the agreement and whose disk was then
+rolled back to before the error. So heartbeats now carry the op of the agreement of all members on which a confirmation
+rests, and it does not count against a replica whose state starts before that op. One case is left: that replica
+reports the divergence, takes a checkpoint after the op and restarts. It then stops, because no disk records where a
+state came from.
 
-Test: `copies_that_agreed_before_a_member_was_added_do_not_outvote_it`.
+Tests: `copies_that_agreed_before_a_member_was_added_do_not_outvote_it` and
+`copies_that_agreed_with_a_member_do_not_outvote_its_old_disk`.
 
 ## 26. Sessions expired before their registration committed
 
@@ -394,8 +398,8 @@ A delay of one timeout before each restart fixed these seeds. But in another, th
 its own log before any peer answered, and the check restarted it without end.
 
 Fix: if the replica stops that way after the check has started it, the check erases it, as `docs/membership.md` tells an
-operator to do with a removed replica. The conditions and the deadline are unchanged. The product is not changed: a
-replica that is added again with its old disk can stop at every start, until it is erased.
+operator to do with a removed replica. The conditions and the deadline are unchanged. The product was changed
+later, and the check no longer erases it; see [continued-views.md](continued-views.md#smaller-decisions).
 
 ## 29. Open: a chunk that is damaged on every replica that holds it
 

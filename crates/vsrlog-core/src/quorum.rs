@@ -265,6 +265,11 @@ impl Membership {
         self.0.voters.contains(replica)
     }
 
+    /// Returns whether `replica` is a demoted voter, which counts as down until it is promoted.
+    pub fn is_demoted(&self, replica: ReplicaId) -> bool {
+        self.find_member(replica).is_some_and(|member| member.role == MemberRole::Demoted)
+    }
+
     /// Returns the number of voters among `replicas`.
     pub fn count_voters(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> usize {
         replicas.into_iter().filter(|&replica| self.is_voter(replica)).count()

@@ -21,6 +21,8 @@ impl ReadinessTracker {
         let (_, required_op) = *self.required_op.get_or_insert((status.boot_id, status.commit));
         if status.applied_op < required_op {
             return Err(format!("it has applied op {} of {required_op}", status.applied_op));
+        } else if status.membership.is_demoted(status.id) {
+            return Err("it was demoted, and has not been promoted yet".to_owned());
         }
         Ok(())
     }

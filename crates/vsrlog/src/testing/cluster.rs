@@ -173,6 +173,7 @@ impl<S> TestCluster<S> {
             if let Some(primary) = statuses.iter().find(|status| status.role == Role::Primary)
                 && (statuses.iter())
                     .all(|it| it.view == primary.view && it.standing == Standing::Verified)
+                && !statuses.iter().any(|it| primary.membership.is_demoted(it.id))
             {
                 return Ok(primary.id);
             }

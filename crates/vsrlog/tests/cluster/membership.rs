@@ -136,6 +136,8 @@ async fn cluster_grows_from_one_voter_to_five_and_shrinks_to_another() {
     let removal = get_refusal(operator.remove_standby(ids[0]).await);
     assert_eq!(removal, InvalidMembership::RemovedVoter(ids[0]).into());
     let demotion = get_refusal(operator.change_voters(&[], &ids[..4], false).await);
+    assert_eq!(demotion, ChangeRefusal::TooFewVoters { voters: vec![ids[4]] });
+    let demotion = get_refusal(operator.change_voters(&[], &ids[1..3], false).await);
     assert_eq!(demotion, ChangeRefusal::ZoneMajority);
     let client = cluster.connect_client().await.unwrap();
     let error = client.change_voters(&[], &ids[..1], false).await.unwrap_err();
