@@ -180,6 +180,42 @@ fn replicas_agree_on_a_large_state() {
     compare_replicas(LedgerLimits::default(), &log, [(0, 1), (100_000, 2)]);
 }
 
+/// Replicas compare their manifests, so a build that encodes a checkpoint differently would stop during a
+/// rolling upgrade. The hash is that of release 0.1.0.
+#[test]
+fn checkpoint_has_the_bytes_of_the_released_format() {
+    let mut counter = 0_u128;
+    // The output of `SmallRng` may change between versions and platforms.
+    let mut draw_bits = || {
+        counter += 1;
+        u128::from_le_bytes(*ChunkId::compute(&counter.to_le_bytes()).hash.first_chunk().unwrap())
+    };
+    let mut ledger = TestLedger::new();
+    create_numbered_accounts(&mut ledger, 300_000);
+    let mut root = ChunkId::default();
+    for round in 0..80_u64 {
+        ledger.now_ms += 100;
+        // Random and sequential ids, with one time or many, in both tiers.
+        let time_span_ms = [1, 3, 500, 10 * PERIOD_MS, 1][round as usize % 5];
+        let build_item = |index: u64| {
+            let bits = draw_bits();
+            let suffix = if round % 5 == 4 { (index * index).into() } else { draw_bits() };
+            Transfer {
+                debit_account_id: (bits >> 64) % 300_000,
+                credit_account_id: (bits >> 96) % 300_000,
+                amount: bits as u64 >> (round % 4 * 16),
+                code: index as u16 % 5,
+                ..build_transfer(ledger.now_ms - index % time_span_ms, suffix)
+            }
+        };
+        ledger.create_transfers(&(0..5_000).map(build_item).collect::<Vec<_>>());
+        if round % 8 == 7 {
+            root = ledger.take_checkpoint();
+        }
+    }
+    assert_eq!(root.to_string(), "24adf6711cd213b3");
+}
+
 #[test]
 fn repeated_id_has_one_answer_from_a_millisecond_to_20_hours() {
     use TransferResult::{
@@ -268,6 +304,35 @@ fn old_id_of_a_dense_history_costs_one_directory_and_one_block() {
         ledger.create_transfer(transfer);
         let read_bytes = ledger.store.take_counters().read_bytes;
         assert!((1..8_192).contains(&read_bytes), "{read_bytes} bytes");
+    }
+}
+
+#[test]
+fn small_requests_with_late_ids_read_each_chunk_a_few_times() {
+    let rng = &mut SmallRng::seed_from_u64(7);
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let mut stored = Vec::new();
+    for _ in 0..10 {
+        ledger.now_ms += 1_000;
+        let batch: Vec<_> =
+            (0..MAX_BATCH_SIZE).map(|_| build_transfer(ledger.now_ms, rng.random())).collect();
+        ledger.create_transfers(&batch);
+        stored.extend(batch);
+    }
+    // The ids are evicted at first, and then precede a restore. The later checkpoints merge runs.
+    for round in 0..6 {
+        ledger.take_checkpoint();
+        if round == 1 {
+            ledger.restore_checkpoint();
+        }
+        ledger.store.take_counters();
+        for _ in 0..1_000 {
+            let late = build_transfer(ledger.now_ms - rng.random_range(0..9_000), rng.random());
+            let results = ledger.create_transfers(&[late, *stored.choose(rng).unwrap()]);
+            assert_eq!(results, [TransferResult::Ok, TransferResult::Exists]);
+        }
+        let read_call_count = ledger.store.take_counters().read_call_count;
+        assert!((1..100).contains(&read_call_count), "{read_call_count} calls in round {round}");
     }
 }
 
