@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_core::entry::{
+    Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead,
+};
 use vsrlog_core::history::ViewHistory;
 use vsrlog_core::message::*;
 use vsrlog_core::types::*;
@@ -13,6 +15,7 @@ const CLUSTER: ClusterId = ClusterId([7; 16]);
 const BODY_SIZE_OFFSET: usize = 48;
 const VERSION_OFFSET: usize = 60;
 const COMMAND_OFFSET: usize = 62;
+const PACKED_PREPARE: u8 = 26;
 
 fn create_entries(body_sizes: &[usize]) -> EntryRange {
     let mut head = LogHead::default();
@@ -173,7 +176,8 @@ fn every_message_round_trips_under_its_own_command() {
     for message in &samples {
         assert_eq!(Message::decode(message.encode(CLUSTER), CLUSTER).as_ref(), Ok(message));
     }
-    for command in (0..=u8::MAX).filter(|command| !commands.contains(command)) {
+    let is_unused = |command: &u8| !commands.contains(command) && *command != PACKED_PREPARE;
+    for command in (0..=u8::MAX).filter(is_unused) {
         let result = decode_resealed(&samples[2], |bytes| bytes[COMMAND_OFFSET] = command);
         assert_eq!(result, Err(DecodeError::UnknownCommand(command)), "a command has no sample");
     }
@@ -182,20 +186,21 @@ fn every_message_round_trips_under_its_own_command() {
 #[test]
 fn every_bit_flip_and_truncation_is_rejected() {
     for message in create_samples() {
-        let bytes = message.encode(CLUSTER);
-        for bit_index in 0..bytes.len() * 8 {
-            let mut damaged = bytes.to_vec();
-            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert!(
-                Message::decode(damaged.into(), CLUSTER).is_err(),
-                "{message:?}, bit {bit_index}"
-            );
-        }
-        for size in 0..bytes.len() {
-            assert!(
-                Message::decode(bytes.slice(..size), CLUSTER).is_err(),
-                "{message:?}, {size} bytes"
-            );
+        for bytes in BTreeSet::from([message.encode(CLUSTER), encode_packed(&message)]) {
+            for bit_index in 0..bytes.len() * 8 {
+                let mut damaged = bytes.to_vec();
+                damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert!(
+                    Message::decode(damaged.into(), CLUSTER).is_err(),
+                    "{message:?}, bit {bit_index}"
+                );
+            }
+            for size in 0..bytes.len() {
+                assert!(
+                    Message::decode(bytes.slice(..size), CLUSTER).is_err(),
+                    "{message:?}, {size} bytes"
+                );
+            }
         }
     }
 }
@@ -250,4 +255,55 @@ fn large_body_is_shared_instead_of_copied() {
     assert_eq!(chunks.len(), 3);
     assert_eq!(chunks[1].as_ptr(), entries[1].get_body().as_ptr());
     assert_eq!(Message::decode(chunks.concat().into(), CLUSTER), Ok(message));
+}
+
+fn encode_packed(message: &Message) -> Bytes {
+    let mut encoded = EncodedMessages::new(true);
+    encoded.push_message(message, CLUSTER);
+    encoded.take_chunks().concat().into()
+}
+
+/// Returns a `Prepare` of one entry with a body of 71 bytes for each of `views`.
+fn create_varied_prepare(views: &[u32]) -> Message {
+    let mut head = LogHead { op: OpNumber(20_000_000), ..LogHead::default() };
+    let entries = views.iter().zip(0..).map(|(&view, index)| {
+        let content = EntryContent {
+            kind: if index == 1 { EntryKind::Expire } else { EntryKind::Request },
+            session: SessionId(5_000 + index),
+            request_number: RequestNumber(100_000 - index),
+            unacknowledged_count: index as u16,
+            body: Body::new(vec![index as u8; 71]),
+        };
+        let entry = Entry::new(&head, Epoch(2), View(view), Timestamp(1 << 60 | index), content);
+        head = entry.get_header().to_head();
+        entry
+    });
+    let entries = EntryRange::new(entries.collect()).unwrap();
+    wrap_payload(Payload::Prepare(Prepare { commit: OpNumber(7), transfer_id: 8 }, entries))
+}
+
+#[test]
+fn packed_entries_round_trip_with_headers_of_nine_bytes() {
+    let message = create_varied_prepare(&[3; 100]);
+    let bytes = encode_packed(&message);
+    assert_eq!(bytes.len(), HEADER_SIZE + size_of::<LogHead>() + 100 * (9 + 71));
+    assert_eq!(Message::decode(bytes, CLUSTER), Ok(message));
+}
+
+#[test]
+fn entries_of_two_views_or_with_a_large_body_are_not_packed() {
+    let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+    let large = wrap_payload(Payload::Prepare(prepare, create_entries(&[10, 4096])));
+    for message in [create_varied_prepare(&[3, 4]), large] {
+        assert_eq!(encode_packed(&message), message.encode(CLUSTER));
+    }
+}
+
+#[test]
+fn packed_entries_that_exceed_the_largest_body_when_unpacked_are_rejected() {
+    let entries = create_entries(&vec![0; MAX_BODY_SIZE / ENTRY_HEADER_SIZE + 1]);
+    let size = entries.compute_encoded_size();
+    let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+    let bytes = encode_packed(&wrap_payload(Payload::Prepare(prepare, entries)));
+    assert_eq!(Message::decode(bytes, CLUSTER), Err(DecodeError::BodyTooLarge(size)));
 }

@@ -4,6 +4,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::header::{DecodeError, FIELDS_SIZE, HEADER_SIZE, Header, PROTOCOL_VERSION};
+use super::packed::{pack_entries, unpack_entries};
 use super::{Message, Payload};
 use crate::entry::{Body, EntryRange};
 use crate::history::ViewHistory;
@@ -12,19 +13,37 @@ use crate::types::{Checksum, ClusterId};
 /// A body of at least this many bytes is shared with the output instead of copied into it.
 const MIN_SHARED_BODY_SIZE: usize = 4096;
 
+/// The command of a `Prepare` whose entries are packed.
+const PACKED_PREPARE_COMMAND: u8 = 26;
+
 /// The encoding of consecutive messages, as a list of buffers for a vectored write.
 #[derive(Debug, Default)]
 pub struct EncodedMessages {
     chunks: Vec<Bytes>,
     tail: BytesMut,
+    is_packing: bool,
 }
 
 impl EncodedMessages {
+    /// Creates an empty list. If `is_packing`, it packs the small entries of each `Prepare`, which
+    /// version 0.1.0 cannot decode.
+    pub fn new(is_packing: bool) -> Self {
+        Self { is_packing, ..Self::default() }
+    }
+
     /// Appends the encoding of `message`.
     pub fn push_message(&mut self, message: &Message, cluster_id: ClusterId) {
-        let (command, fields, body) = split_payload(&message.payload);
+        let (mut command, fields, mut body) = split_payload(&message.payload);
+        if self.is_packing
+            && let Payload::Prepare(_, entries) = &message.payload
+            && let Some(bytes) = pack_entries(entries, MIN_SHARED_BODY_SIZE - 1)
+        {
+            command = PACKED_PREPARE_COMMAND;
+            body = BodySource::Packed(entries.get_head().checksum, bytes);
+        }
         let (body_checksum, body_size) = match &body {
             BodySource::Owned(body) => (body.get_checksum(), body.get_bytes().len()),
+            BodySource::Packed(checksum, bytes) => (*checksum, bytes.len()),
             BodySource::Entries(entries) => {
                 (entries.get_head().checksum, entries.compute_encoded_size())
             }
@@ -48,6 +67,7 @@ impl EncodedMessages {
         self.tail.extend_from_slice(header.as_bytes());
         match body {
             BodySource::Owned(body) => self.push_body(body.get_bytes()),
+            BodySource::Packed(_, bytes) => self.push_body(&bytes),
             BodySource::Entries(entries) => {
                 for entry in entries.iter() {
                     self.tail.extend_from_slice(entry.get_header().as_bytes());
@@ -146,6 +166,13 @@ impl Header {
 enum BodySource<'a> {
     Owned(Body),
     Entries(&'a EntryRange),
+    Packed(Checksum, Bytes),
+}
+
+/// Verifies the checksum of the last entry, whose hash chain covers the whole body.
+fn verify_head(header: &Header, entries: EntryRange) -> Result<EntryRange, DecodeError> {
+    let is_intact = entries.get_head().checksum == header.body_checksum;
+    is_intact.then_some(entries).ok_or(DecodeError::BodyChecksum)
 }
 
 /// Generates both directions of the conversion from one table of command numbers.
@@ -185,12 +212,13 @@ macro_rules! define_commands {
 
         fn join_payload(header: &Header, body: Bytes) -> Result<Payload, DecodeError> {
             $(if header.command == $range_command {
-                let entries = EntryRange::decode(body)?;
-                if entries.get_head().checksum != header.body_checksum {
-                    return Err(DecodeError::BodyChecksum);
-                }
+                let entries = verify_head(header, EntryRange::decode(body)?)?;
                 return Ok(Payload::$range(decode_fields(header)?, entries));
             })*
+            if header.command == PACKED_PREPARE_COMMAND {
+                let entries = verify_head(header, unpack_entries(body)?)?;
+                return Ok(Payload::Prepare(decode_fields(header)?, entries));
+            }
             let body = Body::verify(body, header.body_checksum)?;
             let bytes = body.get_bytes();
             match header.command {

@@ -7,6 +7,7 @@
 mod client;
 mod codec;
 mod header;
+mod packed;
 mod replica;
 
 pub use client::*;

@@ -55,8 +55,9 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
-    pub(super) fn new(lane: Lane) -> Self {
-        let (encoder, chunks, sent_bodies) = Default::default();
+    pub(super) fn new(lane: Lane, is_packing: bool) -> Self {
+        let (chunks, sent_bodies) = Default::default();
+        let encoder = EncodedMessages::new(is_packing);
         Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0, sent_bodies }
     }
 
