@@ -397,16 +397,43 @@ Fix: if the replica stops that way after the check has started it, the check era
 operator to do with a removed replica. The conditions and the deadline are unchanged. The product is not changed: a
 replica that is added again with its old disk can stop at every start, until it is erased.
 
-## 29. Open: a chunk that is damaged on every replica that holds it
+## 29. The only holder of an entry did not know of its commit
 
-Seeds 582,300 and 906,906 at commit `5741971`, the only failures among seeds 0 to 999,999. Both have one or two voters
-after a reconfiguration. No answer is wrong, and `status` names the damaged chunk, but the cluster waits although the data
-exists in another form.
+Seed 906,906 at commit `5741971`; no progress. The first reading, from the final state, was that a transfer had to be
+abandoned for the log. The trace shows otherwise: the log is fetched beside a transfer, but the new primary never sent a
+`RequestRange`.
 
-- In 582,300 both voters restart from a checkpoint with a chunk that no peer can serve. Two standbys have the whole state
-  in memory, but only the primary can append the `Checkpoint` entry that would make them write it again.
-- In 906,906 the only voter has begun a transfer of such a checkpoint. A standby still has the whole log, from which the
-  voter could continue instead.
+It needed op 20, which preceded the view history of the selected log, and the checkpoint at that op had lost a chunk
+everywhere. One replica held the entry, with commit number 19. Such an entry is accepted only from a sender that knows of
+its commit, and a replica advanced its commit number only within a started view.
 
-The first needs a checkpoint that a replica with a blocked executor can trigger. The second needs a transfer that is
-abandoned for the log. Both come from reading the final states, not the whole traces.
+Options: the primary could authenticate the entry backwards from the checkpoint's head, as `salvage.rs` does, at one op
+per timeout. The choice: a replica without a target log commits what it shares with a peer's committed log or checkpoint.
+Both follow from one viewstamp in a heartbeat.
+
+Not covered: a holder that is linked only to the new primary.
+
+Test: `new_primary_fetches_entries_whose_only_holder_has_missed_their_commit`.
+
+## 30. Chunks were damaged while their save was stalled
+
+Seed 582,300 at commit `5741971`; no progress. The first reading was that a blocked primary should trigger a new
+checkpoint. That would not have helped: a new checkpoint keeps the unchanged chunks, and one of those was lost too.
+
+One replica had written its chunks, and its superblock write then waited 1.2 s behind a stalled log. Meanwhile three chunks
+were damaged on every replica. It alone could still compute them, but it saved the checkpoint unchecked, and with that
+gave up its previous one.
+
+| Option | Why not |
+|---|---|
+| Let the checker count a pending save as saved | The data existed, and the replica discarded it |
+| Replay the log from op 1 | Needs a state machine in its initial state, and helps only before the first trim |
+| Read every checkpoint back after its save | Doubles the I/O of every checkpoint |
+
+The choice: the checkpointer keeps the snapshot until the save has ended. If that took four suspicion timeouts, it writes
+the snapshot again, which replaces each damaged chunk (finding 11). A normal checkpoint costs one more message to that
+thread and back.
+
+Not covered: damage to every copy during a shorter save, or to a chunk that the snapshot does not write.
+
+Test: `chunks_that_are_damaged_during_a_stalled_save_are_written_again`.

@@ -42,14 +42,15 @@ impl fmt::Debug for CheckpointJob {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CheckpointerEvent {
     pub(crate) job_id: u64,
-    pub(crate) result: Result<(CheckpointDescriptor, Arc<Manifest>), CheckpointError>,
+    /// `None` reports the end of [`Checkpointer::finish_job`].
+    pub(crate) result: Option<Result<(CheckpointDescriptor, Arc<Manifest>), CheckpointError>>,
 }
 
 /// Writes one checkpoint at a time.
 #[derive(Debug, Default)]
 pub struct Checkpointer {
-    /// The job whose last attempt failed.
-    blocked_job: Option<CheckpointJob>,
+    /// The last job, until it is finished or replaced.
+    job: Option<CheckpointJob>,
 }
 
 impl Checkpointer {
@@ -61,12 +62,24 @@ impl Checkpointer {
             (CheckpointDescriptor { manifest, ..job.descriptor }, checkpoint.manifest)
         });
         let job_id = job.id;
-        self.blocked_job = result.is_err().then_some(job);
-        CheckpointerEvent { job_id, result }
+        self.job = Some(job);
+        CheckpointerEvent { job_id, result: Some(result) }
     }
 
     /// Performs [`Action::ResumeCheckpointer`](crate::Action): attempts the failed job again.
     pub fn resume_job(&mut self) -> Option<CheckpointerEvent> {
-        self.blocked_job.take().map(|job| self.handle_job(job))
+        self.job.take().map(|job| self.handle_job(job))
+    }
+
+    /// Performs [`Action::FinishCheckpointJob`](crate::Action): drops the snapshot of job `job_id`.
+    ///
+    /// If `must_rewrite`, it first writes the snapshot again, which replaces its damaged chunks. That
+    /// attempt may fail, because the checkpoint is saved already.
+    pub fn finish_job(&mut self, job_id: u64, must_rewrite: bool) -> Option<CheckpointerEvent> {
+        let job = self.job.take_if(|job| job.id == job_id)?;
+        if must_rewrite {
+            Self::default().handle_job(job);
+        }
+        Some(CheckpointerEvent { job_id, result: None })
     }
 }

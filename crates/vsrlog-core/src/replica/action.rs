@@ -30,6 +30,13 @@ pub enum Action {
     Chunk(ChunkCommand),
     /// Call [`Checkpointer::resume_job`](crate::checkpoint::Checkpointer::resume_job).
     ResumeCheckpointer,
+    /// Call [`Checkpointer::finish_job`](crate::checkpoint::Checkpointer::finish_job).
+    FinishCheckpointJob {
+        /// The job whose snapshot is no longer needed.
+        job_id: u64,
+        /// Whether its chunks have waited so long for the superblock that they are checked first.
+        must_rewrite: bool,
+    },
     /// Stop the replica, and perform no later action.
     Stop(FatalError),
     /// An infrequent branch was taken. For logs and coverage reports; it needs no handling.
@@ -158,6 +165,8 @@ define_trace_events! {
     AbandonedCheckpoint,
     /// A checkpoint was attempted again after a repair or a full disk.
     ResumedCheckpoint,
+    /// A checkpoint was written again, because its save had stalled.
+    RewroteCheckpoint,
     /// The executor had to wait for a chunk.
     ExecutorBlocked,
     /// A read found a damaged chunk.

@@ -15,14 +15,22 @@ use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
 use crate::types::Instant;
 
+/// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
+/// damaged meanwhile, and only the snapshot can still replace them, so it is written again.
+const STALLED_SAVE_TIMEOUTS: u32 = 4;
+
 #[derive(Clone, Debug, Default)]
 enum Stage {
     #[default]
     Idle,
     /// The executor captures the state and the checkpointer writes it.
     Writing { blocker: Option<Blocker> },
-    /// The superblock is being updated. A transferred checkpoint has no `manifest` in memory.
-    Saving { manifest: Option<Arc<Manifest>> },
+    /// The superblock is being updated with the written checkpoint.
+    Saving { manifest: Arc<Manifest>, started_at: Instant },
+    /// The checkpointer drops the snapshot.
+    Finishing { manifest: Arc<Manifest> },
+    /// A stored or transferred checkpoint is restored once the superblock names it.
+    Installing,
     /// The executor switches to the saved checkpoint, or restores it.
     Adopting,
     /// The chunks of earlier checkpoints are garbage.
@@ -42,6 +50,8 @@ enum Blocker {
 pub(super) struct Checkpoints {
     stage: Stage,
     job_id: u64,
+    /// The job whose snapshot the checkpointer keeps after an attempt.
+    retained_job_id: Option<u64>,
     executor_blocker: Option<Blocker>,
     is_collecting: bool,
     /// The manifest that was the saved one when the last collection began.
@@ -66,18 +76,28 @@ impl Replica {
     /// Handles the result of an attempt to write a checkpoint.
     pub fn handle_checkpointer_event(&mut self, event: CheckpointerEvent) {
         self.has_new_events = true;
-        if !matches!(self.checkpoints.stage, Stage::Writing { .. })
-            || event.job_id != self.checkpoints.job_id
-        {
-            return self.trace_event(TraceEvent::AbandonedCheckpoint);
-        }
-        self.checkpoints.stage = match event.result {
-            Ok((descriptor, manifest)) => {
+        let CheckpointerEvent { job_id, result } = event;
+        self.checkpoints.retained_job_id = result.is_some().then_some(job_id);
+        let stage = (job_id == self.checkpoints.job_id).then_some(&self.checkpoints.stage);
+        self.checkpoints.stage = match (stage, result) {
+            (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
                 self.checkpoints.captured = Some(descriptor);
                 self.log.save_checkpoint(descriptor, &mut self.actions);
-                Stage::Saving { manifest: Some(manifest) }
+                Stage::Saving { manifest, started_at: self.get_now() }
             }
-            Err(error) => Stage::Writing { blocker: self.find_blocker(error) },
+            (Some(Stage::Writing { .. }), Some(Err(error))) => {
+                Stage::Writing { blocker: self.find_blocker(error) }
+            }
+            (Some(Stage::Finishing { manifest }), None) => {
+                let command = ExecutorCommand::FinishCheckpoint(Arc::clone(manifest));
+                self.actions.push_back(Action::Execute(command));
+                Stage::Adopting
+            }
+            (_, Some(_)) => {
+                self.finish_checkpoint_job(false);
+                return self.trace_event(TraceEvent::AbandonedCheckpoint);
+            }
+            (_, None) => return,
         };
     }
 
@@ -113,7 +133,7 @@ impl Replica {
         if !self.log.is_complete() {
             self.checkpoints.await_transfer();
         } else if self.log.get_checkpoint().find_manifest().is_some() {
-            self.checkpoints.stage = Stage::Saving { manifest: None };
+            self.checkpoints.stage = Stage::Installing;
         }
     }
 
@@ -152,7 +172,7 @@ impl Replica {
     /// Saves and restores a checkpoint whose chunks have been fetched and synced.
     pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
         self.log.save_checkpoint(descriptor, &mut self.actions);
-        self.checkpoints.stage = Stage::Saving { manifest: None };
+        self.checkpoints.stage = Stage::Installing;
     }
 
     pub(super) fn handle_checkpoint_adopted(&mut self) {
@@ -203,16 +223,19 @@ impl Replica {
                 self.trace_event(TraceEvent::ResumedCheckpoint);
                 self.actions.push_back(Action::ResumeCheckpointer);
             }
-            Stage::Saving { manifest } if !self.log.is_saving_checkpoint() => {
-                if let Some(manifest) = manifest.clone() {
-                    self.checkpoints.completed_count += 1;
-                    self.actions
-                        .push_back(Action::Execute(ExecutorCommand::FinishCheckpoint(manifest)));
-                } else {
-                    self.checkpoints.executor_blocker = None;
-                    self.chunk_repair = Default::default();
-                    self.restore_executor(*self.log.get_checkpoint());
-                }
+            Stage::Saving { manifest, started_at } if !self.log.is_saving_checkpoint() => {
+                let timeout = Duration::from_millis(self.config.suspicion_timeout_ms);
+                let must_rewrite = self.get_now() - *started_at >= timeout * STALLED_SAVE_TIMEOUTS;
+                self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
+                self.checkpoints.completed_count += 1;
+                self.finish_checkpoint_job(must_rewrite);
+                self.is_heartbeat_due = true;
+            }
+            Stage::Installing if !self.log.is_saving_checkpoint() => {
+                self.finish_checkpoint_job(false);
+                self.checkpoints.executor_blocker = None;
+                self.chunk_repair = Default::default();
+                self.restore_executor(*self.log.get_checkpoint());
                 self.checkpoints.stage = Stage::Adopting;
                 self.is_heartbeat_due = true;
             }
@@ -223,6 +246,15 @@ impl Replica {
                     if is_collected { Stage::Idle } else { Stage::Uncollected };
             }
             _ => {}
+        }
+    }
+
+    fn finish_checkpoint_job(&mut self, must_rewrite: bool) {
+        if must_rewrite {
+            self.trace_event(TraceEvent::RewroteCheckpoint);
+        }
+        if let Some(job_id) = self.checkpoints.retained_job_id.take() {
+            self.actions.push_back(Action::FinishCheckpointJob { job_id, must_rewrite });
         }
     }
 

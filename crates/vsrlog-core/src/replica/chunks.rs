@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::action::{Action, TraceEvent};
+use super::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
 use super::{Replica, ResendTimer};
 use crate::checkpoint::{ChunkCommand, ChunkId};
 use crate::entry::Body;
@@ -17,6 +18,8 @@ const MAX_REQUEST_COUNT: usize = 32;
 const MAX_SERVED_COUNT: usize = 4 * MAX_REQUEST_COUNT;
 /// A source that sends no chunk for this many suspicion timeouts has lost the request.
 const REQUEST_TIMEOUTS: u32 = 4;
+/// That time doubles at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A source in another zone is used when those in this zone have this many more requests.
 const OTHER_ZONE_PENALTY: usize = 2;
 
@@ -59,6 +62,11 @@ pub(super) struct ChunkFetcher {
     queue: VecDeque<ChunkId>,
     requests: BTreeMap<ChunkId, Request>,
     progress_at: Instant,
+    /// Whether a source has lacked a chunk, or a chunk could not be stored, since `progress_at`.
+    is_refused: bool,
+    /// Rises when a chunk arrives after its timeout. The link is then too slow for the window, and
+    /// each repeated request would slow it further.
+    backoff_exponent: u32,
     /// The chunk that was last read again from the local disk, and whether that read is in flight.
     reread_chunk: ChunkId,
     is_rereading: bool,
@@ -84,13 +92,26 @@ impl ChunkFetcher {
     }
 
     pub(super) fn restart_idle_time(&mut self, now: Instant) {
-        self.progress_at = now;
+        (self.progress_at, self.is_refused) = (now, false);
+    }
+
+    /// Returns whether the missing chunks are unlikely to arrive, given the suspicion `timeout`.
+    pub(super) fn has_failed(&self, now: Instant, timeout: Duration) -> bool {
+        let count = match self.is_refused {
+            true => STALL_TIMEOUTS << self.backoff_exponent,
+            false => SILENCE_TIMEOUTS,
+        };
+        self.get_idle_time(now) >= timeout * count
+    }
+
+    fn compute_deadline(&self, now: Instant, timeout: Duration) -> Instant {
+        now + timeout * (REQUEST_TIMEOUTS << self.backoff_exponent)
     }
 
     /// Adds `id`, and returns whether it is new.
     pub(super) fn add_chunk(&mut self, id: ChunkId, now: Instant) -> bool {
         if self.missing.is_empty() {
-            self.progress_at = now;
+            (self.progress_at, self.backoff_exponent) = (now, 0);
         }
         let is_new = self.missing.insert(id);
         if is_new {
@@ -101,7 +122,17 @@ impl ChunkFetcher {
     }
 
     /// Records that `source` sent chunk `id`, and returns whether it should be stored.
-    fn record_arrival(&mut self, source: ReplicaId, id: ChunkId, deadline: Instant) -> bool {
+    fn record_arrival(
+        &mut self,
+        source: ReplicaId,
+        id: ChunkId,
+        now: Instant,
+        timeout: Duration,
+    ) -> bool {
+        if self.requests.get(&id).is_some_and(|request| !request.is_sent_to(source)) {
+            self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+        }
+        let deadline = self.compute_deadline(now, timeout);
         // A source answers in order, so its other answers are still on their way.
         for request in self.requests.values_mut().filter(|request| request.is_sent_to(source)) {
             request.state = RequestState::Sent { source, deadline };
@@ -120,6 +151,7 @@ impl ChunkFetcher {
             self.remove_chunk(id, now);
         } else {
             request.fail_source(source, retry_at);
+            self.is_refused = true;
         }
     }
 
@@ -129,7 +161,7 @@ impl ChunkFetcher {
                 self.queue.retain(|&other| other != id);
             }
             self.missing_bytes -= id.size;
-            self.progress_at = now;
+            self.restart_idle_time(now);
         }
     }
 
@@ -198,8 +230,8 @@ impl Replica {
             if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
                 if let Some(source) = self.choose_chunk_source(fetcher, request.failed_sources, op)
                 {
-                    request.state =
-                        RequestState::Sent { source, deadline: self.get_chunk_deadline() };
+                    let deadline = fetcher.compute_deadline(now, self.peers.get_timeout());
+                    request.state = RequestState::Sent { source, deadline };
                     self.send_to_replica(source, Payload::RequestChunk(ChunkRequest { id }));
                 } else if request.failed_sources != ReplicaSet::default() {
                     request = Request {
@@ -241,21 +273,17 @@ impl Replica {
         source.map(|(replica, _)| replica)
     }
 
-    fn get_chunk_deadline(&self) -> Instant {
-        self.get_now() + self.peers.get_timeout() * REQUEST_TIMEOUTS
-    }
-
     fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
         [&mut self.chunk_repair].into_iter().chain(self.state_transfer.find_fetcher())
     }
 
     pub(super) fn handle_chunk(&mut self, sender: ReplicaId, id: ChunkId, body: &Body) {
-        let deadline = self.get_chunk_deadline();
-        let is_repair = self.chunk_repair.record_arrival(sender, id, deadline);
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let is_repair = self.chunk_repair.record_arrival(sender, id, now, timeout);
         let is_transfer = self
             .state_transfer
             .find_fetcher()
-            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, deadline));
+            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, now, timeout));
         if is_repair || is_transfer {
             self.actions.push_back(Action::Chunk(ChunkCommand::Store {
                 id,
@@ -272,12 +300,14 @@ impl Replica {
                 fetcher.requests.get_mut(&id).filter(|request| request.is_sent_to(sender))
             {
                 request.fail_source(sender, now);
+                fetcher.is_refused = true;
             }
         }
     }
 
     pub(super) fn handle_chunk_stored(&mut self, id: ChunkId, is_stored: bool) {
-        let (now, retry_at) = (self.get_now(), self.get_chunk_deadline());
+        let now = self.get_now();
+        let retry_at = now + self.peers.get_timeout() * REQUEST_TIMEOUTS;
         if is_stored && self.chunk_repair.is_fetching(id) {
             self.trace_event(TraceEvent::RepairedChunk);
         }

@@ -87,7 +87,7 @@ impl Replica {
     ) {
         self.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
-            self.repair.received_range_count += 1;
+            self.repair.record_range(prepare.transfer_id);
         } else if view == self.view {
             self.record_primary_heard(sender);
         }

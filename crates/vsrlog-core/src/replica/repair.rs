@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::action::TraceEvent;
-use super::state_transfer::STALL_TIMEOUTS;
+use super::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
 use super::{Phase, Replica, ResendTimer};
 use crate::message::{Payload, RangeUnavailable, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -36,11 +36,16 @@ struct Fetch {
     /// Sources that are tried again only after all others.
     failed_sources: ReplicaSet,
     timeout_count: u32,
+    /// The lowest backoff exponent. It rises when entries arrive after their timeout: a repeated
+    /// request would only add a second copy of the window to a link that is slow already.
+    min_backoff_exponent: u32,
     not_before: Instant,
     /// The first op that is needed, and for how long linked peers have not supplied it.
     waiting: (OpNumber, Duration),
     /// When `waiting` was last updated, unless the op has been unneeded since.
     waited_until: Option<Instant>,
+    /// Whether a source has answered that it lacks an entry, since `waiting` began.
+    is_refused: bool,
     is_stalled: bool,
 }
 
@@ -72,6 +77,18 @@ impl Repair {
             random: fastrand::Rng::with_seed(boot_id.0),
             sent_request_count: 0,
             received_range_count: 0,
+        }
+    }
+
+    /// Records the arrival of entries that answer the request with `transfer_id`.
+    pub(super) fn record_range(&mut self, transfer_id: u64) {
+        self.received_range_count += 1;
+        let fetch = &mut self.fetches[transfer_id as usize % TRANSFER_SLOT_COUNT];
+        if fetch.timeout_count > 0
+            && fetch.transfer.is_none_or(|transfer| transfer.request.transfer_id != transfer_id)
+        {
+            let exponent = fetch.min_backoff_exponent.max(fetch.timeout_count) + 1;
+            fetch.min_backoff_exponent = exponent.min(MAX_BACKOFF_EXPONENT);
         }
     }
 
@@ -112,11 +129,33 @@ struct Demand {
 
 impl Replica {
     pub(super) fn advance_repair(&mut self) {
+        self.commit_common_prefix();
         let demand = self.find_extension_demand();
         self.advance_fetch(EXTENSION_SLOT, demand);
         let demand = self.find_damage_demand();
         self.advance_fetch(DAMAGE_SLOT, demand);
         self.request_overlapping_entry();
+    }
+
+    /// Without a target log, advances the commit number over the entries that a peer's heartbeat shows
+    /// to be both in the local log and committed. A new primary accepts an entry that precedes its view
+    /// history only from a replica that knows of the commit, and this one may have the only copy.
+    fn commit_common_prefix(&mut self) {
+        if self.find_view_start().is_some() || self.phase.find_target().is_some() {
+            return;
+        }
+        let (history, head_op) = (self.log.get_history(), self.log.get_head().op);
+        let committed_ops = self.peers.iter_linked().flat_map(|(_, heartbeat)| {
+            let common_op = history.find_last_op(heartbeat.head_view, head_op);
+            let checkpoint = &heartbeat.checkpoint.head;
+            [
+                common_op.map(|op| op.min(heartbeat.commit)),
+                self.log.contains_entry(checkpoint).then_some(checkpoint.op),
+            ]
+        });
+        if let Some(op) = committed_ops.flatten().max() {
+            self.log.advance_commit(op);
+        }
     }
 
     /// The local log may hold the op at which the extension is stalled, unmatched. A peer's first
@@ -176,6 +215,7 @@ impl Replica {
             return;
         };
         fetch.failed_sources.insert(transfer.source);
+        fetch.is_refused = true;
         // The entries before the unavailable one may still be on their way.
         transfer.request.last_op = transfer.request.last_op.min(failure.op - 1);
         self.trace_event(TraceEvent::AbandonedTransfer);
@@ -241,13 +281,17 @@ impl Replica {
         let fetch = &mut self.repair.fetches[slot];
         let waited_until = fetch.waited_until.replace(now).unwrap_or(now);
         if fetch.waiting.0 != first_op || is_disk_busy {
-            fetch.waiting = (first_op, Duration::ZERO);
+            (fetch.waiting, fetch.is_refused) = ((first_op, Duration::ZERO), false);
         } else if self.peers.get_linked() != ReplicaSet::default() {
             fetch.waiting.1 += now - waited_until;
         }
         let has_source = demand.sources.iter().any(|&(_, op)| op >= first_op);
-        fetch.is_stalled = fetch.waiting.1
-            >= self.peers.get_timeout() * if has_source { STALL_TIMEOUTS } else { 1 };
+        let stall_timeouts = match has_source {
+            false => 1,
+            true if self.state_transfer.is_active() && !fetch.is_refused => SILENCE_TIMEOUTS,
+            true => STALL_TIMEOUTS,
+        };
+        fetch.is_stalled = fetch.waiting.1 >= self.peers.get_timeout() * stall_timeouts;
         if let Some(transfer) = &mut fetch.transfer {
             if !(transfer.request.first_op..=transfer.request.last_op).contains(&first_op) {
                 fetch.transfer = None;
@@ -309,7 +353,8 @@ impl Replica {
 
     /// The jitter keeps retries from resonating with periodic loss.
     fn draw_transfer_timeout(&mut self, slot: usize) -> Duration {
-        let backoff = 1 << self.repair.fetches[slot].timeout_count.min(MAX_BACKOFF_EXPONENT);
+        let Fetch { timeout_count, min_backoff_exponent, .. } = self.repair.fetches[slot];
+        let backoff = 1 << timeout_count.max(min_backoff_exponent).min(MAX_BACKOFF_EXPONENT);
         self.peers.get_timeout() * backoff * self.repair.random.u32(50..100) / 100
     }
 

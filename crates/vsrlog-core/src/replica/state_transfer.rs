@@ -25,6 +25,9 @@ use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// A fetch has failed when it has made no progress for this many suspicion timeouts.
 pub(super) const STALL_TIMEOUTS: u32 = 16;
+/// The same during a state transfer, if no source has refused the data. A pause of a disk or a link
+/// says nothing against the pinned checkpoint, and another one would have to be fetched anew.
+pub(super) const SILENCE_TIMEOUTS: u32 = 128;
 
 /// The progress of a state transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +110,7 @@ impl Replica {
         }
         let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
         let (now, manifest) = (self.get_now(), transfer.checkpoint.manifest);
-        if transfer.fetcher.get_idle_time(now) >= self.get_stall_timeout() {
+        if transfer.fetcher.has_failed(now, self.peers.get_timeout()) {
             // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
             self.state_transfer.abandoned = Some(transfer.checkpoint);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);

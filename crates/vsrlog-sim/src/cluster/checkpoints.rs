@@ -21,11 +21,17 @@ use crate::state_machine::Nondeterminism;
 /// replica's own.
 const MAX_CHUNK_COMMANDS_PER_REPLICA: usize = 128;
 
+/// A call of the checkpointer.
+pub(super) enum CheckpointerCommand {
+    Write(CheckpointJob),
+    Resume,
+    Finish { job_id: u64, must_rewrite: bool },
+}
+
 /// The two threads of one boot that use the chunk store besides the executor.
 pub(super) struct Workers {
     checkpointer: Checkpointer,
-    /// `None` resumes the last job.
-    pub(super) jobs: VecDeque<Option<CheckpointJob>>,
+    pub(super) jobs: VecDeque<CheckpointerCommand>,
     chunk_worker: ChunkWorker,
     pub(super) chunk_commands: VecDeque<ChunkCommand>,
 }
@@ -122,7 +128,7 @@ impl Cluster {
         host.disk.open_copy(&host.identity, &self.options.storage)
     }
 
-    pub(super) fn queue_job(&mut self, replica: ReplicaId, job: Option<CheckpointJob>) {
+    pub(super) fn queue_job(&mut self, replica: ReplicaId, job: CheckpointerCommand) {
         let jobs = &mut self.get_process(replica).workers.jobs;
         jobs.push_back(job);
         if jobs.len() == 1 {
@@ -144,8 +150,11 @@ impl Cluster {
     pub(super) fn write_checkpoint(&mut self, replica: ReplicaId) -> Option<Input> {
         let Workers { checkpointer, jobs, .. } = &mut self.get_process(replica).workers;
         let event = match jobs.pop_front()? {
-            Some(job) => Some(checkpointer.handle_job(job)),
-            None => checkpointer.resume_job(),
+            CheckpointerCommand::Write(job) => Some(checkpointer.handle_job(job)),
+            CheckpointerCommand::Resume => checkpointer.resume_job(),
+            CheckpointerCommand::Finish { job_id, must_rewrite } => {
+                checkpointer.finish_job(job_id, must_rewrite)
+            }
         };
         if !jobs.is_empty() {
             self.schedule_work(replica, Stage::Checkpoint, Task::WriteCheckpoint);

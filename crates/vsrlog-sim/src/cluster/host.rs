@@ -20,7 +20,7 @@ use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutp
 use vsrlog_core::{FatalError, Replica, ReplicaStatus, TraceEvent};
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
 
-use super::checkpoints::Workers;
+use super::checkpoints::{CheckpointerCommand, Workers};
 use super::control::Stage;
 use super::local_reads::POLL_CONNECTION;
 use super::{Cluster, Event, describe_status};
@@ -386,7 +386,10 @@ impl Cluster {
                 self.schedule_work(replica, Stage::Read, Task::Read(command));
             }
             Action::Chunk(command) => self.queue_chunk_command(replica, command),
-            Action::ResumeCheckpointer => self.queue_job(replica, None),
+            Action::ResumeCheckpointer => self.queue_job(replica, CheckpointerCommand::Resume),
+            Action::FinishCheckpointJob { job_id, must_rewrite } => {
+                self.queue_job(replica, CheckpointerCommand::Finish { job_id, must_rewrite })
+            }
             Action::Stop(error) => self.stop_replica(replica, error),
             Action::Execute(command) => {
                 if matches!(command, ExecutorCommand::Capture { .. }) {
@@ -532,7 +535,7 @@ impl Cluster {
                 _ if !self.is_running(replica) => {}
                 ExecutorOutput::WriteCheckpoint(job) => {
                     self.milestones.push((replica, Milestone::Captured));
-                    self.queue_job(replica, Some(job));
+                    self.queue_job(replica, CheckpointerCommand::Write(job));
                 }
                 ExecutorOutput::SendToClient(connection, message) => {
                     if matches!(message.payload, Payload::Reply(..)) {

@@ -15,7 +15,9 @@ use vsrlog_storage::Disk;
 use crate::script::*;
 
 /// Starts a cluster whose checkpoint has about ten chunks.
-fn start_with_checkpoints(configure: impl FnOnce(&mut ProtocolConfig)) -> (Cluster, ClientId) {
+pub(crate) fn start_with_checkpoints(
+    configure: impl FnOnce(&mut ProtocolConfig),
+) -> (Cluster, ClientId) {
     let mut options = ClusterOptions::default().with_checkpoints();
     configure(&mut options.protocol);
     let (mut cluster, client) = start_with_options(options);
@@ -26,14 +28,14 @@ fn start_with_checkpoints(configure: impl FnOnce(&mut ProtocolConfig)) -> (Clust
 }
 
 /// Makes a transfer request one chunk at a time.
-fn limit_window(protocol: &mut ProtocolConfig) {
+pub(crate) fn limit_window(protocol: &mut ProtocolConfig) {
     protocol.transfer_window_bytes = 1;
 }
 
 /// Isolates `lagging` until the other replicas have trimmed the entries that it lacks, and replaced
 /// most of its chunks. The links stay cut.
 #[track_caller]
-fn trim_logs_beyond(cluster: &mut Cluster, client: ClientId, lagging: &[ReplicaId]) {
+pub(crate) fn trim_logs_beyond(cluster: &mut Cluster, client: ClientId, lagging: &[ReplicaId]) {
     let others: Vec<_> = ALL.into_iter().filter(|replica| !lagging.contains(replica)).collect();
     cluster.isolate_replicas(lagging);
     let lagging_op = cluster.get_commit();
@@ -57,7 +59,7 @@ fn list_requested_chunks(cluster: &Cluster, rule: RuleId) -> Vec<ChunkId> {
 
 /// Commits one more request, and asserts that every running replica then has its state.
 #[track_caller]
-fn assert_recovery(cluster: &mut Cluster, client: ClientId) {
+pub(crate) fn assert_recovery(cluster: &mut Cluster, client: ClientId) {
     let answer = cluster.commit_request(client);
     cluster.wait_for_convergence();
     cluster.assert_state(client, answer);

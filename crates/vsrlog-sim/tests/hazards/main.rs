@@ -18,3 +18,4 @@ mod progress;
 mod script;
 mod sizes;
 mod storage;
+mod transfers;

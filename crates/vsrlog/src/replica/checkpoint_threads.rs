@@ -17,6 +17,7 @@ use super::protocol_runner::ProtocolRunner;
 pub(super) enum CheckpointerCommand {
     Write(CheckpointJob),
     Resume,
+    Finish { job_id: u64, must_rewrite: bool },
 }
 
 pub(super) fn run_checkpointer(
@@ -34,6 +35,9 @@ pub(super) fn run_checkpointer(
                 Some(checkpointer.handle_job(job))
             }
             CheckpointerCommand::Resume => checkpointer.resume_job(),
+            CheckpointerCommand::Finish { job_id, must_rewrite } => {
+                checkpointer.finish_job(job_id, must_rewrite)
+            }
         }));
         let event = event.map_err(|panic| ReplicaError::StateMachinePanic {
             method: "Snapshot::write_to",

@@ -183,6 +183,10 @@ impl ProtocolHost {
                 Action::ResumeCheckpointer => {
                     let _ = self.checkpointer_commands.send(CheckpointerCommand::Resume);
                 }
+                Action::FinishCheckpointJob { job_id, must_rewrite } => {
+                    let command = CheckpointerCommand::Finish { job_id, must_rewrite };
+                    let _ = self.checkpointer_commands.send(command);
+                }
                 Action::Stop(error) => return Err(error),
             }
         }
