@@ -437,3 +437,20 @@ thread and back.
 Not covered: damage to every copy during a shorter save, or to a chunk that the snapshot does not write.
 
 Test: `chunks_that_are_damaged_during_a_stalled_save_are_written_again`.
+
+## 31. The progress checker forgot a trim when a later one followed
+
+Seed 766,211 at commit `0a24cf5`, the only failure among seeds 0 to 999,999; no progress. This was an error in the checker.
+
+A chunk of the checkpoint at op 34 had latent damage on all four holders, and every later checkpoint kept it. One replica
+retained ops 27 to 34, from which three lagging ones could have computed it. That replica trimmed them before a view
+started, which is the limit of finding 14. But it also trimmed up to op 37, after its next checkpoint. The checker applied
+the rule of finding 14 only if the log still began at or before op 34, which was its test for "no reset".
+
+No replica knew of the damage at that time. Avoiding the loss would take a read of every kept chunk before each trim, or a
+log that is retained for lagging peers without a bound.
+
+Fix: the checker looks for a reset directly. As before, it discounts only entries up to the checkpoint that the replica had
+when progress was expected, and none of a replica that has reset its log.
+
+Test: `trimming_beyond_the_damaged_checkpoint_counts_for_the_entries_before_it` in `src/driver/expectation.rs`.

@@ -82,6 +82,10 @@ impl ProtocolChecker {
         self.replicas[replica.to_index()].saved_checkpoint
     }
 
+    pub(crate) fn get_reset_op(&self, replica: ReplicaId) -> OpNumber {
+        self.replicas[replica.to_index()].reset_op
+    }
+
     pub(crate) fn has_deviated(&self, replica: ReplicaId) -> bool {
         self.replicas[replica.to_index()].has_deviated
     }

@@ -37,6 +37,7 @@ pub(super) struct Holder {
     standing: Standing,
     head: LogHead,
     trimmed_op: OpNumber,
+    reset_op: OpNumber,
     checkpoint: CheckpointDescriptor,
     damaged_ops: Vec<OpNumber>,
     damaged_chunks: Vec<ChunkId>,
@@ -58,6 +59,7 @@ impl Driver {
             damaged_chunks: self.cluster.list_damaged_chunks(replica),
             standing: self.cluster.get_status(replica).standing,
             trimmed_op: self.cluster.get_status(replica).trimmed_op,
+            reset_op: self.cluster.get_protocol_checker().get_reset_op(replica),
             head: self.cluster.get_protocol_checker().get_synced_head(replica),
             checkpoint: self.cluster.get_protocol_checker().get_saved_checkpoint(replica),
         };
@@ -83,13 +85,15 @@ impl Driver {
     /// Returns whether the last expectation for `group` relied on entries that a replica has since
     /// trimmed because the checkpoint that it already had replaces them.
     ///
-    /// Entries that a reset of the log or a later checkpoint has removed still count as available.
+    /// Entries after that checkpoint, and all of a replica that has reset its log since, still count
+    /// as available.
     pub(super) fn has_trimmed_required_entries(&self, group: &[ReplicaId]) -> bool {
         let mut premise = self.premise.clone();
         for holder in premise.holders.iter_mut().filter(|it| group.contains(&it.replica)) {
             let trimmed_op = self.cluster.get_status(holder.replica).trimmed_op;
-            if trimmed_op <= holder.checkpoint.head.op {
-                holder.trimmed_op = holder.trimmed_op.max(trimmed_op);
+            if self.cluster.get_protocol_checker().get_reset_op(holder.replica) == holder.reset_op {
+                let replaced_op = trimmed_op.min(holder.checkpoint.head.op);
+                holder.trimmed_op = holder.trimmed_op.max(replaced_op);
             }
         }
         self.derive_expectation(&premise) != self.derive_expectation(&self.premise)
@@ -192,10 +196,11 @@ fn list_votes<'a>(holders: impl Iterator<Item = &'a Holder>) -> Vec<CastVote> {
 mod tests {
     use super::*;
     use crate::driver::Verbosity;
-    use crate::{A, B, C, ClusterOptions, Stage};
+    use crate::{A, B, C, ClientId, ClusterOptions, Stage};
 
-    #[test]
-    fn expectation_changes_when_the_entries_before_a_damaged_checkpoint_are_trimmed() {
+    /// Returns a driver that expects progress only because A and B retain the entries before their
+    /// damaged checkpoint, which C lacks. Also returns a client and the op of that checkpoint.
+    fn expect_progress_from_retained_entries() -> (Driver, ClientId, OpNumber) {
         let mut options =
             ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
         (options.storage.log_retention, options.storage.max_log_size) = (1 << 20, 128 << 10);
@@ -218,6 +223,25 @@ mod tests {
         assert_eq!(driver.compute_expectation(&group), Expectation::Progress);
         driver.cluster.commit_request(client);
         assert!(!driver.has_trimmed_required_entries(&group));
+        (driver, client, op)
+    }
+
+    #[test]
+    fn trimming_beyond_the_damaged_checkpoint_counts_for_the_entries_before_it() {
+        let (mut driver, client, op) = expect_progress_from_retained_entries();
+        [A, B].into_iter().for_each(|id| driver.cluster.resume_stage(id, Stage::Checkpoint));
+
+        while [A, B].iter().any(|&replica| driver.cluster.get_status(replica).trimmed_op <= op) {
+            driver.cluster.commit_request(client);
+        }
+
+        assert!(driver.has_trimmed_required_entries(&[A, B, C]));
+    }
+
+    #[test]
+    fn expectation_changes_when_the_entries_before_a_damaged_checkpoint_are_trimmed() {
+        let ((mut driver, client, op), group) =
+            (expect_progress_from_retained_entries(), [A, B, C]);
 
         while [A, B].iter().any(|&replica| driver.cluster.get_status(replica).trimmed_op < op) {
             driver.cluster.commit_request(client);

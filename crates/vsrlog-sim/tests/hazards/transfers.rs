@@ -13,11 +13,17 @@ fn is_bulk_to(packet: &Packet, replica: ReplicaId) -> bool {
     packet.destination == replica && packet.message.payload.get_lane() == Lane::Bulk
 }
 
+/// Heals the links after a silence that is too long to raise the suspicion timeout.
+fn end_outage(cluster: &mut Cluster) {
+    cluster.run_for_timeouts(8);
+    cluster.heal_links();
+}
+
 /// Delivers the bulk messages to F in order, one per `timeout_count` suspicion timeouts, until F has
 /// caught up. Returns how many messages were sent, and how many of them were distinct.
 fn catch_up_over_slow_link(cluster: &mut Cluster, timeout_count: u32) -> (usize, usize) {
     let rule = cluster.drop_packets(|packet| is_bulk_to(packet, F));
-    cluster.heal_links();
+    end_outage(cluster);
     let mut delivered_count = 0;
     for _ in 0..1000 {
         cluster.run_for_timeouts(timeout_count);
@@ -85,7 +91,7 @@ fn assert_pause_keeps_the_pinned_checkpoint(is_held: fn(&Packet) -> bool) {
     cluster.commit_request(client);
     cluster.stall_stage(F, Stage::Chunk);
     let rule = cluster.hold_packets(is_held);
-    cluster.heal_links();
+    end_outage(&mut cluster);
     cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
     let checkpoint_count = cluster.get_status(E).checkpoint_count;
 
