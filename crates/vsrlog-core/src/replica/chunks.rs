@@ -111,7 +111,7 @@ impl ChunkFetcher {
     /// Adds `id`, and returns whether it is new.
     pub(super) fn add_chunk(&mut self, id: ChunkId, now: Instant) -> bool {
         if self.missing.is_empty() {
-            (self.progress_at, self.backoff_exponent) = (now, 0);
+            self.progress_at = now;
         }
         let is_new = self.missing.insert(id);
         if is_new {

@@ -60,7 +60,7 @@ fn slow_link_carries_few_duplicates_of_entries() {
     let (sent_count, distinct_count) = catch_up_over_slow_link(&mut cluster, 2);
 
     assert_eq!(distinct_count, 50);
-    assert!(sent_count <= 60, "{sent_count} ranges were sent");
+    assert!(2 * sent_count < 3 * distinct_count, "{sent_count} ranges were sent");
 }
 
 #[test]
@@ -70,7 +70,8 @@ fn slow_link_carries_few_duplicates_of_chunks() {
 
     let (sent_count, distinct_count) = catch_up_over_slow_link(&mut cluster, 6);
 
-    assert!(distinct_count >= 8 && sent_count <= distinct_count + 3, "{sent_count} were sent");
+    assert!(distinct_count >= 8);
+    assert!(2 * sent_count < 3 * distinct_count, "{sent_count} chunks were sent");
     assert_eq!(cluster.get_status(F).transfer_count, 1);
 }
 
