@@ -309,6 +309,8 @@ fn p09_fetched_chunks_are_kept_when_the_source_crashes() {
 #[test]
 fn p10_commits_do_not_wait_for_a_checkpoint() {
     let (mut cluster, client) = start_with_checkpoints(|_| {});
+    // The checkpointer drops the last snapshot first, so that the stall hits the next checkpoint.
+    cluster.run_for_timeouts(1);
     let saved_op = cluster.get_checkpoint_op();
     ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
 
