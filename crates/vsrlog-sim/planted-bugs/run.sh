@@ -15,7 +15,11 @@ max_seeds=${MAX_SEEDS:-50000}
 
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R "$checkout"/{Cargo.toml,Cargo.lock,crates,fuzz,python} "$copy"
+cp -R "$checkout"/{Cargo.toml,Cargo.lock,crates} "$copy"
+# Cargo also loads the workspace members outside crates/.
+for manifest in "$checkout"/*/Cargo.toml; do
+    cp -R "${manifest%/*}" "$copy"
+done
 cd "$copy"
 # Inside another repository, git would skip the paths of a patch without an error.
 export GIT_CEILING_DIRECTORIES=${copy%/*}
