@@ -19,3 +19,4 @@ mod progress;
 mod script;
 mod sizes;
 mod storage;
+mod transfers;
