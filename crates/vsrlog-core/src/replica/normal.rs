@@ -110,7 +110,7 @@ impl Replica {
     ) {
         self.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
-            self.repair.received_range_count += 1;
+            self.repair.record_range(prepare.transfer_id);
         } else if view == self.view {
             self.record_primary_heard(sender);
         }
@@ -127,6 +127,8 @@ impl Replica {
             target.queue_entries(entries, prepare.commit, &self.config, &mut self.actions);
             // Moving the entries on at once leaves the queue's space to those that are out of order.
             self.advance_log();
+        } else if prepare.transfer_id == 0 {
+            self.keep_late_entries(entries, prepare.commit);
         }
     }
 
