@@ -3,44 +3,19 @@
 //! An account's fields never change, so a large batch is prepared while it waits for its commit, and
 //! stays valid while other requests are applied. `journal/ledger-apply.md` has the figures.
 
-use std::num::NonZero;
-use std::sync::{LazyLock, Mutex};
-
-use rayon::{ThreadPool, ThreadPoolBuilder};
-
 use super::accounts::{AccountRow, AccountTable, FoundAccount};
 use crate::records::Transfer;
 use crate::results::TransferResult;
-use crate::table::{IdHash, IdHasher};
+use crate::table::{IdHash, IdHasher, Slot};
 use crate::wire::{PackedTransfers, TransferItem};
 
-/// The accounts that a thread claims at a time.
-const SHARE_SIZE: usize = 512;
-/// Fewer lookups take less time than waking a thread.
-const MIN_ACCOUNTS_PER_THREAD: usize = 2_000;
-const MAX_THREAD_COUNT: usize = 2;
-const CORES_PER_THREAD: usize = 8;
-/// The totals of this many accounts stay in the cache from their lookup until they are updated.
-const MAX_CACHED_ACCOUNT_COUNT: usize = 1_000;
 /// The table that finds repeated ids has at least this many slots for each transfer.
 const SLOTS_PER_TRANSFER: usize = 4;
-
-/// The threads that help the apply thread. A small machine has none.
-static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let thread_count = NonZero::new(MAX_THREAD_COUNT.min(core_count / CORES_PER_THREAD))?;
-    let builder = ThreadPoolBuilder::new().num_threads(thread_count.get());
-    builder.thread_name(|index| format!("ledger-lookup-{index}")).build().ok()
-});
-
-/// Starts the helper threads now, so that the first large batch does not wait for them.
-pub(super) fn start_threads() {
-    LazyLock::force(&THREAD_POOL);
-}
 
 /// The debit and the credit account of a transfer. Both rows are 0 if its fields are invalid.
 #[derive(Clone, Copy, Default)]
 pub(super) struct TransferAccounts {
+    pub(super) slots: [Slot; 2],
     pub(super) rows: [AccountRow; 2],
     pub(super) are_limited: [bool; 2],
 }
@@ -57,12 +32,13 @@ pub(super) struct TransferBatch {
     /// Each transfer that repeats an id of this batch, and the first transfer with that id.
     pub(super) repeats: Vec<[usize; 2]>,
     /// The accounts whose totals can decide a result.
-    pub(super) limited_rows: Vec<AccountRow>,
+    pub(super) limited_slots: Vec<Slot>,
     found_accounts: Vec<Option<FoundAccount>>,
     /// One more than the index of a transfer, or zero.
     id_slots: Vec<u16>,
     /// The number of accounts in the table, if one that the batch names was not among them.
     incomplete_account_count: Option<usize>,
+    layout_version: usize,
 }
 
 impl TransferBatch {
@@ -74,34 +50,35 @@ impl TransferBatch {
         hasher: &IdHasher,
     ) {
         transfers.unpack_account_ids(&mut self.account_ids);
-        let Self { account_ids, found_accounts, items, .. } = self;
-        found_accounts.resize(account_ids.len(), None);
-        find_accounts(table, hasher, account_ids, found_accounts, || transfers.unpack_items(items));
+        table.find_accounts(&self.account_ids, &mut self.found_accounts);
+        transfers.unpack_items(&mut self.items);
+        self.layout_version = table.get_layout_version();
         self.incomplete_account_count =
             self.found_accounts.iter().any(Option::is_none).then(|| table.count_accounts());
-        self.list_limited_rows();
+        self.list_limited_slots();
         self.check_transfers();
         self.find_repeats(hasher);
     }
 
-    /// Returns whether an account that the batch did not find may have been created since.
+    /// Returns whether rows have moved, or an account that the batch did not find may exist by now.
     pub(super) fn is_outdated(&self, table: &AccountTable) -> bool {
-        self.incomplete_account_count.is_some_and(|count| count != table.count_accounts())
+        self.layout_version != table.get_layout_version()
+            || self.incomplete_account_count.is_some_and(|count| count != table.count_accounts())
     }
 
     fn get_transfer(&self, item_index: usize) -> Transfer {
         self.items[item_index].to_transfer(&self.account_ids)
     }
 
-    /// Whether an account is limited is unpredictable, so every row is written and only some are kept.
-    fn list_limited_rows(&mut self) {
-        self.limited_rows.resize(self.found_accounts.len(), 0);
-        let mut row_count = 0;
+    /// Whether an account is limited is unpredictable, so every slot is written and only some are kept.
+    fn list_limited_slots(&mut self) {
+        self.limited_slots.resize(self.found_accounts.len(), Slot::default());
+        let mut slot_count = 0;
         for account in self.found_accounts.iter().flatten() {
-            self.limited_rows[row_count] = account.row;
-            row_count += usize::from(account.is_limited);
+            self.limited_slots[slot_count] = account.slot;
+            slot_count += usize::from(account.is_limited);
         }
-        self.limited_rows.truncate(row_count);
+        self.limited_slots.truncate(slot_count);
     }
 
     fn check_transfers(&mut self) {
@@ -177,37 +154,8 @@ fn check_transfer(
         return Err(TransferResult::LedgerMismatch);
     }
     Ok(TransferAccounts {
+        slots: [debit.slot, credit.slot],
         rows: [debit.row, credit.row],
         are_limited: [debit.is_limited, credit.is_limited],
     })
-}
-
-/// Looks up `ids`, and calls `do_other_work` while helper threads have begun with that.
-///
-/// A lookup is bound by page walks, which overlap further only across cores.
-fn find_accounts(
-    table: &AccountTable,
-    hasher: &IdHasher,
-    ids: &[u128],
-    accounts: &mut [Option<FoundAccount>],
-    do_other_work: impl FnOnce(),
-) {
-    let helper_count = (ids.len() / MIN_ACCOUNTS_PER_THREAD).saturating_sub(1);
-    let Some(pool) = (helper_count > 0).then(|| THREAD_POOL.as_ref()).flatten() else {
-        table.find_accounts(hasher, ids, accounts, ids.len() <= MAX_CACHED_ACCOUNT_COUNT);
-        return do_other_work();
-    };
-    let shares = Mutex::new(ids.chunks(SHARE_SIZE).zip(accounts.chunks_mut(SHARE_SIZE)));
-    let claim_share = || shares.lock().expect("claiming a share does not panic").next();
-    let find_shares = || {
-        while let Some((ids, accounts)) = claim_share() {
-            table.find_accounts(hasher, ids, accounts, false);
-        }
-    };
-    pool.in_place_scope(|scope| {
-        (0..helper_count.min(pool.current_num_threads()))
-            .for_each(|_| scope.spawn(|_| find_shares()));
-        do_other_work();
-        find_shares();
-    });
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use vsrlog::OpNumber;
 
-use super::accounts::AccountTable;
+use super::accounts::{AccountTable, CREDIT, DEBIT};
 use super::batch::{TransferAccounts, TransferBatch};
 use super::history::{TransferRecord, get_id_slice};
 use super::{Ledger, digest};
@@ -52,7 +52,10 @@ impl Ledger {
         self.counters.transfer_count =
             self.counters.transfer_count.saturating_add(item_count as u64);
 
-        self.batch.limited_rows.iter().for_each(|&row| self.accounts.prefetch_totals(row));
+        self.batch
+            .limited_slots
+            .iter()
+            .for_each(|&slot| self.accounts.prefetch_totals(slot, CREDIT));
         self.check_ids();
         let Self { batch, accounts, counters, .. } = self;
         Balances { accounts, total_amount: &mut counters.total_amount }.decide_transfers(batch);
@@ -92,8 +95,9 @@ impl Ledger {
             is_linked: items[index].is_linked(),
         };
         for (slice, indexes) in group_by_slice(items) {
-            for row in accounts[indexes.clone()].iter().flat_map(|accounts| accounts.rows) {
-                self.accounts.prefetch_totals(row);
+            for TransferAccounts { slots, .. } in &accounts[indexes.clone()] {
+                self.accounts.prefetch_totals(slots[DEBIT], DEBIT);
+                self.accounts.prefetch_totals(slots[CREDIT], CREDIT);
             }
             let new_indexes = indexes.clone().filter(|&index| results[index].is_remembered());
             let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
@@ -101,12 +105,12 @@ impl Ledger {
 
             let counters = &mut self.counters;
             for index in indexes.filter(|&index| results[index] == TransferResult::Ok) {
-                let (amount, TransferAccounts { rows, are_limited }) =
+                let (amount, TransferAccounts { slots, are_limited, .. }) =
                     (items[index].amount, accounts[index]);
                 // Adding zero is cheaper than an unpredictable branch.
                 let amounts = are_limited.map(|is_limited| u64::from(!is_limited) * amount);
-                self.accounts.get_totals_mut(rows[0]).debits += u128::from(amounts[0]);
-                self.accounts.get_totals_mut(rows[1]).credits += u128::from(amounts[1]);
+                self.accounts.add_amount(slots[DEBIT], DEBIT, amounts[DEBIT].into());
+                self.accounts.add_amount(slots[CREDIT], CREDIT, amounts[CREDIT].into());
                 let [debit_id, credit_id] = items[index].get_account_ids(account_ids);
                 let term = digest::compute_transfer_term(debit_id, credit_id, amount);
                 counters.balance_digest = counters.balance_digest.wrapping_add(term);
@@ -206,7 +210,7 @@ impl Balances<'_> {
         let amount = u128::from(item.amount);
         if self.total_amount.checked_add(amount).is_none() {
             *result = TransferResult::Overflow;
-        } else if accounts.are_limited[0] && self.exceeds_credits(accounts, amount) {
+        } else if accounts.are_limited[DEBIT] && self.exceeds_credits(accounts, amount) {
             *result = TransferResult::ExceedsCredits;
         } else {
             self.add_amount(accounts, amount);
@@ -215,7 +219,7 @@ impl Balances<'_> {
 
     #[inline(always)]
     fn exceeds_credits(&self, accounts: &TransferAccounts, amount: u128) -> bool {
-        let totals = self.accounts.get_totals(accounts.rows[0]);
+        let totals = self.accounts.get_totals(accounts.slots[DEBIT]);
         totals.debits + amount > totals.credits
     }
 
@@ -223,13 +227,10 @@ impl Balances<'_> {
     #[inline(always)]
     fn add_amount(&mut self, accounts: &TransferAccounts, amount: u128) {
         *self.total_amount = self.total_amount.wrapping_add(amount);
-        if accounts.are_limited[0] {
-            let totals = self.accounts.get_totals_mut(accounts.rows[0]);
-            totals.debits = totals.debits.wrapping_add(amount);
-        }
-        if accounts.are_limited[1] {
-            let totals = self.accounts.get_totals_mut(accounts.rows[1]);
-            totals.credits = totals.credits.wrapping_add(amount);
+        for side in [DEBIT, CREDIT] {
+            if accounts.are_limited[side] {
+                self.accounts.add_amount(accounts.slots[side], side, amount);
+            }
         }
     }
 }

@@ -37,7 +37,7 @@ const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
-    /// The maximum number of accounts. An account takes about 75 bytes of memory.
+    /// The maximum number of accounts. An account takes about 66 bytes of memory.
     pub max_account_count: u32,
     /// The number of remembered transfer ids at which the id window shortens. An id takes about 23
     /// bytes of disk space. The default covers a day at 150,000 transfers/s.
@@ -99,7 +99,6 @@ impl Ledger {
                 format!("cannot create the tables for {limits:?}: {error}"),
             )
         };
-        batch::start_threads();
         let total_writer = TotalWriter::new().map_err(add_context)?;
         Ok(Self {
             limits,

@@ -33,10 +33,10 @@ impl Ledger {
     pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
         let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
         let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
-        let mut accounts = vec![None; ids.len()];
-        self.accounts.find_accounts(&self.hasher, &ids, &mut accounts, true);
+        let mut accounts = Vec::with_capacity(ids.len());
+        self.accounts.find_accounts(&ids, &mut accounts);
         for account in accounts {
-            let state = account.map(|account| self.accounts.get_state(account.row));
+            let state = account.map(|account| self.accounts.get_state(account.slot));
             reply.extend_from_slice(state.unwrap_or_default().as_bytes());
         }
         reply

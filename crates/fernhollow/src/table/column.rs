@@ -139,54 +139,6 @@ impl<T: FromZeros + Copy> DerefMut for Column<T> {
     }
 }
 
-/// A column whose rows never change once they are appended, so that other threads can read them.
-pub(crate) struct AppendOnlyColumn<T>(Column<T>);
-
-impl<T: FromZeros + Copy> AppendOnlyColumn<T> {
-    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
-        Column::new(capacity).map(Self)
-    }
-
-    /// Appends `row_count` rows of zero bytes and returns them.
-    #[inline]
-    pub(crate) fn append_rows(&mut self, row_count: usize) -> &mut [T] {
-        self.0.append_rows(row_count)
-    }
-
-    /// Returns the current rows, without a copy. They may outlive the column.
-    pub(crate) fn share_rows(&self) -> SharedRows<T> {
-        let mapping = Arc::clone(&self.0.mapping);
-        SharedRows { mapping, row_count: self.0.row_count, row_type: PhantomData }
-    }
-}
-
-impl<T: FromZeros + Copy> Deref for AppendOnlyColumn<T> {
-    type Target = [T];
-
-    #[inline]
-    fn deref(&self) -> &[T] {
-        &self.0
-    }
-}
-
-/// The first rows of an [`AppendOnlyColumn`].
-pub(crate) struct SharedRows<T> {
-    mapping: Arc<MmapRaw>,
-    row_count: usize,
-    /// Can be sent to another thread only if `T` can be shared.
-    row_type: PhantomData<Arc<T>>,
-}
-
-impl<T> Deref for SharedRows<T> {
-    type Target = [T];
-
-    fn deref(&self) -> &[T] {
-        // SAFETY: `self` keeps the mapping alive, and its first `row_count` rows were valid when they
-        // were shared. An `AppendOnlyColumn` never creates a mutable reference to them again.
-        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.row_count) }
-    }
-}
-
 /// Hands out the rows of a column, each to one owner, and reuses those that are released.
 pub(crate) struct RowPool<T> {
     /// Its rows are accessed only through their owners.
@@ -261,16 +213,6 @@ mod tests {
             column[expected_index] = expected_index as u64;
         }
         assert!(column.iter().copied().eq(0..row_count as u64));
-    }
-
-    #[test]
-    fn shared_rows_exclude_later_rows_and_outlive_the_column() {
-        let mut column = AppendOnlyColumn::<u64>::new(4).unwrap();
-        column.append_rows(2).copy_from_slice(&[1, 2]);
-        let shared_rows = column.share_rows();
-        column.append_rows(2).copy_from_slice(&[3, 4]);
-        drop(column);
-        assert_eq!(*shared_rows, [1, 2]);
     }
 
     #[test]

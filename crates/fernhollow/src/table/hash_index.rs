@@ -12,7 +12,6 @@ use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
 use zerocopy::FromZeros;
 
-use super::PrefetchQueue;
 use super::intrinsics::match_values;
 use super::page_pool::{PageId, PagePool};
 
@@ -41,7 +40,12 @@ impl IdHasher {
 
     #[inline]
     pub(crate) fn hash_id(&self, id: u128) -> IdHash {
-        IdHash((self.0.hash_one(id) as u32).max(1))
+        IdHash((self.compute_wide_hash(id) as u32).max(1))
+    }
+
+    #[inline]
+    pub(super) fn compute_wide_hash(&self, id: u128) -> u64 {
+        self.0.hash_one(id)
     }
 }
 
@@ -154,35 +158,6 @@ impl HashIndex {
         std::ptr::from_ref(&pool.0[self.get_page_id(hash)][hash.get_bucket_index()]).cast()
     }
 
-    /// Reads only the first bucket of `hash`: calls `prefetch_row` for each row under `hash` in it, and
-    /// returns the last of them. If there is none and the bucket is full, starts loading the next one.
-    #[inline(always)]
-    pub(crate) fn probe_first_bucket(
-        &self,
-        pool: &IndexPool,
-        hash: IdHash,
-        queue: &mut PrefetchQueue,
-        prefetch_row: impl Fn(u32, &mut PrefetchQueue),
-    ) -> Option<u32> {
-        let page = &pool.0[self.get_page_id(hash)];
-        let bucket = &page[hash.get_bucket_index()];
-        let mut slots = bucket.match_slots(hash.0);
-        if slots == 0 {
-            queue.push_address(
-                &page[(hash.get_bucket_index() + usize::from(bucket.is_full())) % PAGE_BUCKETS],
-            );
-            return None;
-        }
-        loop {
-            let row = bucket.rows[slots.trailing_zeros() as usize % BUCKET_SLOTS];
-            prefetch_row(row, queue);
-            slots &= slots - 1;
-            if slots == 0 {
-                return Some(row);
-            }
-        }
-    }
-
     /// Returns the first row that was inserted under `hash` and satisfies `is_match`.
     #[inline]
     pub(crate) fn find_row(
@@ -225,26 +200,6 @@ impl HashIndex {
     pub(crate) fn reserve_entries(&mut self, pool: &mut IndexPool, entry_count: usize) {
         while entry_count > self.split_threshold {
             self.split_next_page(pool);
-        }
-    }
-
-    /// Inserts the rows from 0 on under `hashes`, and overlaps their cache misses.
-    pub(crate) fn insert_rows(
-        &mut self,
-        pool: &mut IndexPool,
-        mut hashes: impl ExactSizeIterator<Item = IdHash>,
-    ) {
-        const GROUP_SIZE: usize = 256;
-        let (mut group, mut queue) = (Vec::with_capacity(GROUP_SIZE), PrefetchQueue::new());
-        for first_row in (0..hashes.len()).step_by(GROUP_SIZE) {
-            group.extend(hashes.by_ref().take(GROUP_SIZE));
-            for &hash in &group {
-                queue.push_address(self.locate_bucket(pool, hash));
-            }
-            queue.issue_prefetches();
-            for (row, hash) in (first_row..).zip(group.drain(..)) {
-                self.insert_row(pool, hash, row as u32);
-            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! The two processor instructions that the compiler does not generate by itself.
+//! The processor instructions that the compiler does not generate by itself.
 
 #![allow(unsafe_code)]
 
@@ -38,4 +38,29 @@ pub(super) fn match_values(values: &[u32; 8], needle: u32) -> u32 {
 #[inline(always)]
 pub(super) fn match_values(values: &[u32; 8], needle: u32) -> u32 {
     (0..8).fold(0, |mask, index| mask | u32::from(values[index] == needle) << index)
+}
+
+/// Returns a mask in which bit `i` is set if `tags[i] == needle`, without branches.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn match_tags(tags: &[u16; 32], needle: u16) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: every x86-64 processor has SSE2, and any 64 bytes are four valid vectors.
+    unsafe {
+        let [first, second, third, fourth] = std::mem::transmute::<[u16; 32], [__m128i; 4]>(*tags);
+        let needle = _mm_set1_epi16(needle as i16);
+        let match_half = |low, high| {
+            let matches =
+                _mm_packs_epi16(_mm_cmpeq_epi16(low, needle), _mm_cmpeq_epi16(high, needle));
+            _mm_movemask_epi8(matches) as u32
+        };
+        match_half(first, second) | match_half(third, fourth) << 16
+    }
+}
+
+/// Returns a mask in which bit `i` is set if `tags[i] == needle`, without branches.
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+pub(super) fn match_tags(tags: &[u16; 32], needle: u16) -> u32 {
+    (0..32).fold(0, |mask, index| mask | u32::from(tags[index] == needle) << index)
 }

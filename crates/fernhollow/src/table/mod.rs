@@ -5,10 +5,10 @@ mod hash_index;
 mod intrinsics;
 mod page_pool;
 mod prefault;
-mod prefetch_queue;
+mod row_map;
 
-pub(crate) use column::{AppendOnlyColumn, Column, OwnedRow, RowPool, SharedRows};
+pub(crate) use column::{Column, OwnedRow, RowPool};
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
 pub(crate) use intrinsics::prefetch;
 pub(crate) use prefault::Prefaulter;
-pub(crate) use prefetch_queue::PrefetchQueue;
+pub(crate) use row_map::{KeyedRow, RowLoader, RowMap, Slot};

@@ -123,6 +123,14 @@ fn totals_carry_beyond_64_bits() {
     let total = 3 * u128::from(u64::MAX);
     assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(total, 0), (0, total), (total, total)]);
     assert_eq!(ledger.ledger.get_summary().total_debits, 2 * total);
+
+    // The failure of the chain reverts a carry.
+    let chain = [Transfer { flags: Transfer::LINKED, ..build(7, 1, 3) }, build(8, 3, 3)];
+    assert_eq!(ledger.create_transfers(&chain)[0], TransferResult::LinkedTransferFailed);
+    assert_eq!(ledger.get_totals(3), (total, total));
+    ledger.take_checkpoint();
+    ledger.restore_checkpoint();
+    assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(total, 0), (0, total), (total, total)]);
 }
 
 #[test]
@@ -145,7 +153,7 @@ fn lookup_returns_the_first_decision_of_a_transfer() {
     assert_eq!(ledger.lookup_transfer(0), TransferState::BelowWindow);
 }
 
-/// Among this many ids, dozens of pairs share their 32-bit hash.
+/// Among this many ids, dozens of pairs share their bucket and tag.
 #[test]
 fn accounts_with_equal_hashes_stay_distinct() {
     let mut ledger = TestLedger::new();
@@ -194,6 +202,13 @@ fn preview_does_not_affect_results_whatever_is_applied_after_it() {
     preview_transfers(&mut ledger, &[transfer]);
     assert_eq!([(); 2].map(|()| ledger.create_transfer(transfer)), [Ok, Exists]);
     assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(20, 0), (0, 20), (10, 10)]);
+
+    // These accounts move the rows that the preview found.
+    let transfer = build_transfer(START_MS, 5);
+    preview_transfers(&mut ledger, &[transfer]);
+    ledger.create_accounts(&(4..8_000).map(build_account).collect::<Vec<_>>());
+    assert_eq!(ledger.create_transfer(transfer), Ok);
+    assert_eq!([1, 2].map(|id| ledger.get_totals(id)), [(30, 0), (0, 30)]);
 }
 
 #[test]

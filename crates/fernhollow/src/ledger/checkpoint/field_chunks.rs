@@ -1,13 +1,13 @@
 //! The immutable fields of the accounts, in creation order. Only the last chunk is ever replaced.
 
+use std::ops::Range;
+
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 
+use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group};
-use super::{build_format_error, load_slices};
-use crate::ledger::accounts::AccountFields;
-
-const CHUNK_ACCOUNTS: usize = 40_000;
+use crate::ledger::accounts::{AccountFields, CHUNK_ACCOUNTS, FieldChunks};
 
 type FieldLayout = Layout<5>;
 
@@ -26,37 +26,40 @@ fn convert_to_row(&AccountFields { id, ledger, code, flags }: &AccountFields) ->
 /// Writes the chunks that hold an account beyond the first `stored_count`.
 pub(super) fn write_fields(
     writer: &mut CheckpointWriter<'_>,
-    fields: &[AccountFields],
+    fields: &FieldChunks,
     stored_count: usize,
 ) -> Result<(), CheckpointError> {
-    if fields.len() == stored_count {
-        return Ok(());
-    }
     let mut bytes = Vec::new();
-    let chunks = fields.chunks(CHUNK_ACCOUNTS).enumerate();
-    for (index, accounts) in chunks.skip(stored_count / CHUNK_ACCOUNTS) {
-        bytes.clear();
-        FieldLayout::pack_rows(accounts.iter().map(convert_to_row), &mut bytes);
-        writer.write_chunk(compose_chunk_key(index), &bytes)?;
+    for (index, accounts) in (fields.first_index..).zip(&fields.chunks) {
+        if index * CHUNK_ACCOUNTS + accounts.len() > stored_count {
+            bytes.clear();
+            FieldLayout::pack_rows(accounts.iter().map(convert_to_row), &mut bytes);
+            writer.write_chunk(compose_chunk_key(index), &bytes)?;
+        }
     }
     Ok(())
 }
 
+/// Replaces `fields` with those of `rows`, in a checkpoint of `account_count` accounts.
 pub(super) fn read_fields(
     checkpoint: &Checkpoint,
-    fields: &mut [AccountFields],
+    account_count: usize,
+    rows: Range<usize>,
+    fields: &mut Vec<AccountFields>,
 ) -> Result<(), CheckpointError> {
-    load_slices(fields, CHUNK_ACCOUNTS, |index, accounts| {
-        let key = compose_chunk_key(index);
+    fields.clear();
+    for index in rows.start / CHUNK_ACCOUNTS..rows.end.div_ceil(CHUNK_ACCOUNTS) {
+        let (key, first_row) = (compose_chunk_key(index), index * CHUNK_ACCOUNTS);
         let bytes = checkpoint.read_chunk(key)?;
-        let rows = FieldLayout::unpack_rows(&mut &bytes[..])
-            .filter(|rows| rows.len() == accounts.len())
+        let stored_rows = FieldLayout::unpack_rows(&mut &bytes[..])
+            .filter(|stored| stored.len() == CHUNK_ACCOUNTS.min(account_count - first_row))
             .ok_or_else(|| build_format_error(key))?;
-        for (account, [low, high, ledger, code, flags]) in accounts.iter_mut().zip(rows) {
+        let stored_rows =
+            stored_rows.take(rows.end - first_row).skip(rows.start.saturating_sub(first_row));
+        fields.extend(stored_rows.map(|[low, high, ledger, code, flags]| {
             let id = u128::from(high) << 64 | u128::from(low);
-            *account =
-                AccountFields { id, ledger: ledger as u32, code: code as u16, flags: flags as u16 };
-        }
-        Ok(())
-    })
+            AccountFields { id, ledger: ledger as u32, code: code as u16, flags: flags as u16 }
+        }));
+    }
+    Ok(())
 }

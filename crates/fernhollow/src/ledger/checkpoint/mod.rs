@@ -1,12 +1,13 @@
 //! The ledger's checkpoints: a small value, and chunks of account fields, totals and transfer ids.
 //!
-//! A snapshot never reads memory that `apply` changes. Account fields are append-only, and the
+//! A snapshot never reads memory that `apply` changes. The fields of new accounts are kept for it, and the
 //! records decided since the previous capture are both the new ids and a redo log of the totals.
 //! Capturing therefore only seals those records, and the work that follows is proportional to the changes.
 //!
 //! Every chunk is a function of the previous checkpoint and those changes, so it is the same on every
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
+mod account_loader;
 mod field_chunks;
 mod id_chunks;
 mod id_writer;
@@ -14,23 +15,18 @@ mod packing;
 mod runs;
 mod total_chunks;
 
-use std::num::NonZero;
 use std::sync::{Arc, Mutex};
-use std::thread;
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
 pub(super) use self::id_chunks::find_records;
 pub(super) use self::total_chunks::TotalWriter;
-use super::accounts::AccountFields;
+use super::accounts::FieldChunks;
 use super::history::{CapturedHistory, IdWindow};
 use super::{Counters, Ledger, LedgerLimits};
-use crate::table::SharedRows;
 
 const FORMAT_VERSION: u32 = 1;
-/// The threads that load each column of the account table.
-const MAX_LOAD_THREAD_COUNT: usize = 4;
 
 /// The checkpoint's value is this and an [`IdWindow`].
 #[derive(Serialize, Deserialize)]
@@ -52,7 +48,7 @@ pub(super) struct CaptureMark {
 struct LedgerSnapshot {
     header: Header,
     previous: CaptureMark,
-    fields: SharedRows<AccountFields>,
+    fields: FieldChunks,
     history: Arc<Mutex<CapturedHistory>>,
     total_writer: Arc<Mutex<TotalWriter>>,
 }
@@ -74,17 +70,16 @@ impl Snapshot for LedgerSnapshot {
 
 impl Ledger {
     pub(super) fn capture_snapshot(&mut self) -> Box<dyn Snapshot> {
-        let fields = self.accounts.share_fields();
         let mark = CaptureMark {
             checkpoint_count: self.capture_mark.checkpoint_count + 1,
-            account_count: fields.len(),
+            account_count: self.accounts.count_accounts(),
             window_start_ms: self.history.get_window().start_ms,
         };
         let Self { limits, counters, .. } = *self;
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
-            fields,
+            fields: self.accounts.capture_fields(),
             history: self.history.capture_changes(),
             total_writer: Arc::clone(&self.total_writer),
         })
@@ -105,40 +100,10 @@ impl Ledger {
         self.capture_mark = header.mark;
         self.counters = header.counters;
         self.history.restore_window(window);
-        self.accounts.load_accounts(
-            header.mark.account_count,
-            &self.hasher,
-            |fields| field_chunks::read_fields(checkpoint, fields),
-            |totals| total_chunks::read_totals(checkpoint, totals),
-        )?;
+        account_loader::load_accounts(checkpoint, header.mark.account_count, &mut self.accounts)?;
         self.reserve_working_memory();
         Ok(())
     }
-}
-
-/// Calls `load_slice` with the index and the rows of each slice of `slice_size` rows, in parallel.
-fn load_slices<T: Send>(
-    rows: &mut [T],
-    slice_size: usize,
-    load_slice: impl Fn(usize, &mut [T]) -> Result<(), CheckpointError> + Sync,
-) -> Result<(), CheckpointError> {
-    let core_count = thread::available_parallelism().map_or(1, NonZero::get);
-    let thread_count = MAX_LOAD_THREAD_COUNT.min(core_count);
-    // Each thread has a contiguous share, so that no two of them fault in the same huge page.
-    let slices_per_thread = rows.len().div_ceil(slice_size).div_ceil(thread_count).max(1);
-    thread::scope(|scope| {
-        let load_slice = &load_slice;
-        let threads: Vec<_> = (rows.chunks_mut(slices_per_thread * slice_size).enumerate())
-            .map(|(thread_index, share)| {
-                scope.spawn(move || {
-                    let indexes = thread_index * slices_per_thread..;
-                    (indexes.zip(share.chunks_mut(slice_size)))
-                        .try_for_each(|(index, slice)| load_slice(index, slice))
-                })
-            })
-            .collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a load thread panicked"))
-    })
 }
 
 /// Creates the error for a chunk that has its correct hash but not the expected format.

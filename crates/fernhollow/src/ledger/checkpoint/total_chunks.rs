@@ -9,15 +9,15 @@ use std::io;
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 use zerocopy::FromZeros;
 
+use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
-use super::{build_format_error, load_slices};
 use crate::ledger::accounts::Totals;
 use crate::ledger::history::RecordPage;
 use crate::results::TransferResult;
 use crate::table::{Column, Prefaulter, prefetch};
 
-const GROUP_ACCOUNTS: usize = 1 << 18;
+pub(super) const GROUP_ACCOUNTS: usize = 1 << 18;
 const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
 /// A large increment widens only the rows of its block.
 const BLOCK_ROWS: usize = 256;
@@ -188,19 +188,17 @@ impl Increments {
     }
 }
 
-pub(super) fn read_totals(
+/// Adds the increments of the group at `index` to `totals`.
+pub(super) fn read_group_totals(
     checkpoint: &Checkpoint,
+    index: usize,
     totals: &mut [Totals],
 ) -> Result<(), CheckpointError> {
-    load_slices(totals, GROUP_ACCOUNTS, |index, totals| {
-        // This also faults in the rows that have no increments, which `apply` would otherwise do.
-        totals.zero();
-        let group = Group::new(ChunkKind::Totals, index as u64);
-        decode_stored_runs(checkpoint, group, 0, |number, amount| {
-            let Totals { debits, credits } = totals.get_mut(number / 2)?;
-            let total = if number % 2 == 0 { debits } else { credits };
-            total.checked_add(amount).map(|sum| *total = sum)
-        })
+    let group = Group::new(ChunkKind::Totals, index as u64);
+    decode_stored_runs(checkpoint, group, 0, |number, amount| {
+        let Totals { debits, credits } = totals.get_mut(number / 2)?;
+        let total = if number % 2 == 0 { debits } else { credits };
+        total.checked_add(amount).map(|sum| *total = sum)
     })
 }
 
