@@ -4,6 +4,9 @@ use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{OpNumber, Timestamp};
 
+/// The number of requests that [`StateMachine::preview_request`] shows ahead of their `apply`.
+pub const MAX_PREVIEW_COUNT: usize = 16;
+
 /// The position and time of a request in the log. Both are the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -100,9 +103,12 @@ pub trait StateMachine {
     /// Work on which the reply does not depend can be left until here.
     fn finish_request(&mut self) {}
 
-    /// Shows a large request while it waits for its commit and the state machine is idle, so that
-    /// lookups can be done ahead. It may change only caches: the request may never be applied, others
-    /// may be applied before it, and other replicas may not preview it.
+    /// Shows a large request as soon as it is in the log, so that lookups can be done, preferably on
+    /// other threads, while it waits for its commit. Up to [`MAX_PREVIEW_COUNT`] requests are shown, in
+    /// log order, before the first of them is applied.
+    ///
+    /// It may change only caches: the request may never be applied, others may be applied before it,
+    /// and other replicas may not preview it.
     fn preview_request(&mut self, request: &[u8]) {
         let _ = request;
     }

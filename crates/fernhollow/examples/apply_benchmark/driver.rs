@@ -13,6 +13,9 @@ use vsrlog::{
 
 use crate::store::BenchmarkStore;
 
+/// The time from a preview to its commit: a sync and an acknowledgement inside a zone.
+const COMMIT_DELAY: Duration = Duration::from_micros(1_300);
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CheckpointCost {
     /// The time for which `capture` and `finish_checkpoint` together occupy the apply thread.
@@ -27,7 +30,7 @@ pub(crate) struct CheckpointCost {
 pub(crate) struct RequestCost {
     /// From the commit to the reply, including any capture before it.
     pub(crate) reply_time: Duration,
-    /// Also the preview before the commit, and the work after the reply.
+    /// Also the preview before the commit, and the work after the reply, but not that of other threads.
     pub(crate) total_time: Duration,
 }
 
@@ -101,16 +104,20 @@ impl LedgerDriver {
         }
         self.uncaptured_bytes += request.len();
         self.context.op.0 += 1;
-        let start = Instant::now();
+        let mut preview_time = Duration::ZERO;
         if request.len() >= self.preview_bytes {
+            let start = Instant::now();
             self.ledger.preview_request(request);
+            preview_time = start.elapsed();
+            std::thread::sleep(COMMIT_DELAY.saturating_sub(preview_time));
         }
         let committed_at = Instant::now();
         self.ledger.prefetch_request(&self.context, request, &self.checkpoint)?;
         let reply = self.ledger.apply(&self.context, request);
         let reply_time = duration + committed_at.elapsed();
         self.ledger.finish_request();
-        Ok((reply, RequestCost { reply_time, total_time: duration + start.elapsed() }))
+        let total_time = duration + preview_time + committed_at.elapsed();
+        Ok((reply, RequestCost { reply_time, total_time }))
     }
 
     /// Checkpoints the current state, and waits until it is written.

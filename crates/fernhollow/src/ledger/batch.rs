@@ -1,29 +1,58 @@
 //! Prepares a batch of transfers: all of its work that does not depend on balances or on the history.
 //!
-//! An account's fields never change, so a large batch is prepared while it waits for its commit, and
-//! stays valid while other requests are applied. `journal/ledger-apply.md` has the figures.
+//! An account's fields never change, so another thread can prepare a batch while it waits for its
+//! commit, and it stays valid while other requests are applied. `journal/account-pages.md` has the
+//! figures.
 
-use super::accounts::{AccountRow, AccountTable, FoundAccount};
-use crate::records::Transfer;
+use super::accounts::{AccountDirectory, AccountRow};
+use super::digest::compute_transfer_term;
+use super::totals::{CREDIT, DEBIT};
+use crate::records::{Account, Transfer};
 use crate::results::TransferResult;
-use crate::table::{IdHash, IdHasher, Slot};
+use crate::table::{IdHash, IdHasher};
 use crate::wire::{PackedTransfers, TransferItem};
 
+/// The filter of debited accounts has at least this many entries for each transfer.
+const FILTER_ENTRIES_PER_TRANSFER: usize = 4;
 /// The table that finds repeated ids has at least this many slots for each transfer.
 const SLOTS_PER_TRANSFER: usize = 4;
+
+/// What a transfer needs of an account.
+#[derive(Clone, Copy)]
+pub(super) struct FoundAccount {
+    row: AccountRow,
+    ledger: u32,
+    is_limited: bool,
+}
+
+/// Appends the account of each of `ids` to `accounts`.
+pub(super) fn find_accounts(
+    directory: &AccountDirectory,
+    ids: &[u128],
+    accounts: &mut Vec<Option<FoundAccount>>,
+) {
+    directory.find_accounts(ids, |account| {
+        accounts.push(account.map(|account| FoundAccount {
+            row: account.row,
+            ledger: account.fields.ledger,
+            is_limited: account.fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0,
+        }));
+    });
+}
 
 /// The debit and the credit account of a transfer. Both rows are 0 if its fields are invalid.
 #[derive(Clone, Copy, Default)]
 pub(super) struct TransferAccounts {
-    pub(super) slots: [Slot; 2],
     pub(super) rows: [AccountRow; 2],
-    pub(super) are_limited: [bool; 2],
+    /// Whether the account's totals may decide a result of this batch. That holds for every limited
+    /// account that the batch debits, and for no unlimited account.
+    pub(super) are_deciding: [bool; 2],
 }
 
 /// A decoded batch. Its buffers are reused, and those per transfer have the same indexes.
 #[derive(Default)]
 pub(super) struct TransferBatch {
-    pub(super) account_ids: Vec<u128>,
+    account_ids: Vec<u128>,
     pub(super) items: Vec<TransferItem>,
     pub(super) id_hashes: Vec<IdHash>,
     pub(super) accounts: Vec<TransferAccounts>,
@@ -31,54 +60,66 @@ pub(super) struct TransferBatch {
     pub(super) results: Vec<TransferResult>,
     /// Each transfer that repeats an id of this batch, and the first transfer with that id.
     pub(super) repeats: Vec<[usize; 2]>,
-    /// The accounts whose totals can decide a result.
-    pub(super) limited_slots: Vec<Slot>,
+    /// What each transfer adds to the balance digest if it succeeds.
+    pub(super) digest_terms: Vec<u64>,
+    /// The indexes of the transfers that are linked or have a deciding account, in ascending order.
+    pub(super) dependent_indexes: Vec<u16>,
+    /// Whether an account that the batch names was not found.
+    pub(super) lacks_accounts: bool,
+    /// Set at `row % len` for each limited account that the batch debits.
+    debit_filter: Vec<bool>,
     found_accounts: Vec<Option<FoundAccount>>,
     /// One more than the index of a transfer, or zero.
     id_slots: Vec<u16>,
-    /// The number of accounts in the table, if one that the batch names was not among them.
-    incomplete_account_count: Option<usize>,
-    layout_version: usize,
 }
 
 impl TransferBatch {
-    /// Replaces the batch with `transfers`.
+    /// Replaces the batch with `transfers`. `append_accounts` does what [`find_accounts`] does.
     pub(super) fn prepare_transfers(
         &mut self,
         transfers: &PackedTransfers<'_>,
-        table: &AccountTable,
         hasher: &IdHasher,
+        append_accounts: impl FnOnce(&[u128], &mut Vec<Option<FoundAccount>>),
     ) {
         transfers.unpack_account_ids(&mut self.account_ids);
-        table.find_accounts(&self.account_ids, &mut self.found_accounts);
         transfers.unpack_items(&mut self.items);
-        self.layout_version = table.get_layout_version();
-        self.incomplete_account_count =
-            self.found_accounts.iter().any(Option::is_none).then(|| table.count_accounts());
-        self.list_limited_slots();
-        self.check_transfers();
+        self.digest_terms.clear();
+        self.digest_terms.extend(self.items.iter().map(|item| {
+            compute_transfer_term(item.get_account_ids(&self.account_ids), item.amount)
+        }));
         self.find_repeats(hasher);
-    }
-
-    /// Returns whether rows have moved, or an account that the batch did not find may exist by now.
-    pub(super) fn is_outdated(&self, table: &AccountTable) -> bool {
-        self.layout_version != table.get_layout_version()
-            || self.incomplete_account_count.is_some_and(|count| count != table.count_accounts())
+        self.found_accounts.clear();
+        append_accounts(&self.account_ids, &mut self.found_accounts);
+        self.lacks_accounts = self.found_accounts.iter().any(Option::is_none);
+        self.check_transfers();
+        self.list_dependent_transfers();
     }
 
     fn get_transfer(&self, item_index: usize) -> Transfer {
         self.items[item_index].to_transfer(&self.account_ids)
     }
 
-    /// Whether an account is limited is unpredictable, so every slot is written and only some are kept.
-    fn list_limited_slots(&mut self) {
-        self.limited_slots.resize(self.found_accounts.len(), Slot::default());
-        let mut slot_count = 0;
-        for account in self.found_accounts.iter().flatten() {
-            self.limited_slots[slot_count] = account.slot;
-            slot_count += usize::from(account.is_limited);
+    /// A credit to a limited account that the batch never debits decides nothing in it.
+    ///
+    /// These conditions are unpredictable, so every entry is written and only some are kept.
+    fn list_dependent_transfers(&mut self) {
+        let row_mask = (FILTER_ENTRIES_PER_TRANSFER * self.items.len()).next_power_of_two() - 1;
+        self.debit_filter.clear();
+        self.debit_filter.resize(row_mask + 1, false);
+        let filter = &mut self.debit_filter[..];
+        for TransferAccounts { rows, are_deciding } in &self.accounts {
+            filter[rows[DEBIT] as usize & row_mask] |= are_deciding[DEBIT];
         }
-        self.limited_slots.truncate(slot_count);
+        self.dependent_indexes.resize(self.items.len(), 0);
+        let mut dependent_count = 0;
+        for (index, (accounts, item)) in self.accounts.iter_mut().zip(&self.items).enumerate() {
+            let TransferAccounts { rows, are_deciding } = accounts;
+            are_deciding[CREDIT] &= filter[rows[CREDIT] as usize & row_mask];
+            self.dependent_indexes[dependent_count] = index as u16;
+            dependent_count +=
+                usize::from(are_deciding[DEBIT] | are_deciding[CREDIT] | item.is_linked());
+        }
+        self.dependent_indexes.truncate(dependent_count);
     }
 
     fn check_transfers(&mut self) {
@@ -90,6 +131,14 @@ impl TransferBatch {
                 match check_transfer(item, &self.account_ids, &self.found_accounts) {
                     Ok(accounts) => (TransferResult::Ok, accounts),
                     Err(failure) => (failure, TransferAccounts::default()),
+                };
+        }
+        for &[item_index, first_index] in &self.repeats {
+            self.results[item_index] =
+                if self.get_transfer(item_index) == self.get_transfer(first_index) {
+                    TransferResult::Exists
+                } else {
+                    TransferResult::ExistsWithDifferentFields
                 };
         }
     }
@@ -114,14 +163,6 @@ impl TransferBatch {
                 }
                 slot = (slot + 1) & slot_mask;
             }
-        }
-        for &[item_index, first_index] in &self.repeats {
-            self.results[item_index] =
-                if self.get_transfer(item_index) == self.get_transfer(first_index) {
-                    TransferResult::Exists
-                } else {
-                    TransferResult::ExistsWithDifferentFields
-                };
         }
     }
 }
@@ -154,8 +195,7 @@ fn check_transfer(
         return Err(TransferResult::LedgerMismatch);
     }
     Ok(TransferAccounts {
-        slots: [debit.slot, credit.slot],
         rows: [debit.row, credit.row],
-        are_limited: [debit.is_limited, credit.is_limited],
+        are_deciding: [debit.is_limited, credit.is_limited],
     })
 }

@@ -1,21 +1,23 @@
 //! The rules of `create_transfers` that depend on the history and on balances.
 //!
 //! A prepared batch is *decided* before its reply: that reads the history, and updates only the totals
-//! of limited accounts. No result depends on the rest, so the batch is *recorded* after its reply.
+//! of its deciding accounts. No result depends on the rest, so the batch is *recorded* after its reply.
 
 use std::ops::Range;
 
 use vsrlog::OpNumber;
 
-use super::accounts::{AccountTable, CREDIT, DEBIT};
+use super::Ledger;
 use super::batch::{TransferAccounts, TransferBatch};
 use super::history::{TransferRecord, get_id_slice};
-use super::{Ledger, digest};
+use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::results::TransferResult;
-use crate::wire::{PackedTransfers, TransferItem, encode_results};
+use crate::wire::{MAX_BATCH_SIZE, PackedTransfers, TransferItem, encode_results};
 
 /// The number of transfers whose cache lines are prefetched together.
 const GROUP_SIZE: usize = 128;
+/// Up to this `total_amount`, no batch can make it overflow.
+const MAX_SAFE_TOTAL_AMOUNT: u128 = u128::MAX - MAX_BATCH_SIZE as u128 * u64::MAX as u128;
 
 /// Yields the slices of `items`, each with at most [`GROUP_SIZE`] consecutive indexes.
 fn group_by_slice(items: &[TransferItem]) -> impl Iterator<Item = (u64, Range<usize>)> {
@@ -29,38 +31,41 @@ fn group_by_slice(items: &[TransferItem]) -> impl Iterator<Item = (u64, Range<us
 }
 
 impl Ledger {
-    pub(super) fn preview_transfers(&mut self, request: &[u8], transfers: &PackedTransfers<'_>) {
-        self.previewed_batch.prepare_transfers(transfers, &self.accounts, &self.hasher);
-        request.clone_into(&mut self.previewed_request);
-    }
-
     pub(super) fn create_transfers(
         &mut self,
         op: OpNumber,
         request: &[u8],
         transfers: &PackedTransfers<'_>,
     ) -> Vec<u8> {
-        if self.previewed_request == request && !self.previewed_batch.is_outdated(&self.accounts) {
-            std::mem::swap(&mut self.batch, &mut self.previewed_batch);
-            self.previewed_request.clear();
-        } else {
-            self.batch.prepare_transfers(transfers, &self.accounts, &self.hasher);
-        }
+        self.previews.prepare_transfers(request, transfers, &self.accounts, &mut self.batch);
         let item_count = self.batch.items.len();
         self.history.advance_window(self.counters.timestamp_ns / 1_000_000, item_count);
         self.counters.batch_count = self.counters.batch_count.saturating_add(1);
         self.counters.transfer_count =
             self.counters.transfer_count.saturating_add(item_count as u64);
 
-        self.batch
-            .limited_slots
-            .iter()
-            .for_each(|&slot| self.accounts.prefetch_totals(slot, CREDIT));
+        self.prefetch_totals();
         self.check_ids();
-        let Self { batch, accounts, counters, .. } = self;
-        Balances { accounts, total_amount: &mut counters.total_amount }.decide_transfers(batch);
+        let total_amount = self.counters.total_amount;
+        if total_amount > MAX_SAFE_TOTAL_AMOUNT {
+            self.batch.dependent_indexes = (0..item_count as u16).collect();
+        }
+        Balances { totals: &mut self.totals, total_amount }.decide_transfers(&mut self.batch);
         self.unrecorded_op = Some(op);
         encode_results(self.get_time(), &self.batch.results)
+    }
+
+    /// Starts loading the totals that decide results, or all totals of a small batch.
+    fn prefetch_totals(&self) {
+        let TransferBatch { accounts, dependent_indexes, .. } = &self.batch;
+        if accounts.len() <= GROUP_SIZE {
+            let rows = accounts.iter().flat_map(|accounts| accounts.rows);
+            return rows.for_each(|row| self.totals.prefetch_totals(row));
+        }
+        for &index in dependent_indexes {
+            let TransferAccounts { rows, are_deciding } = &accounts[usize::from(index)];
+            self.totals.prefetch_totals(rows[usize::from(!are_deciding[DEBIT])]);
+        }
     }
 
     /// Sets the results of the ids that are outside the window or in the history.
@@ -83,7 +88,7 @@ impl Ledger {
 
     /// Remembers the new ids of the batch that `op` decided, and completes its successful transfers.
     pub(super) fn record_transfers(&mut self, op: OpNumber) {
-        let TransferBatch { items, id_hashes, account_ids, accounts, results, .. } = &self.batch;
+        let TransferBatch { items, id_hashes, accounts, results, .. } = &self.batch;
         let build_record = |index: usize| TransferRecord {
             id: items[index].id,
             op: op.0,
@@ -95,29 +100,44 @@ impl Ledger {
             is_linked: items[index].is_linked(),
         };
         for (slice, indexes) in group_by_slice(items) {
-            for TransferAccounts { slots, .. } in &accounts[indexes.clone()] {
-                self.accounts.prefetch_totals(slots[DEBIT], DEBIT);
-                self.accounts.prefetch_totals(slots[CREDIT], CREDIT);
-            }
-            let new_indexes = indexes.clone().filter(|&index| results[index].is_remembered());
+            let new_indexes = indexes.filter(|&index| results[index].is_remembered());
             let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
             self.history.insert_records(slice, records);
+        }
+        self.post_transfers();
+    }
 
-            let counters = &mut self.counters;
-            for index in indexes.filter(|&index| results[index] == TransferResult::Ok) {
-                let (amount, TransferAccounts { slots, are_limited, .. }) =
-                    (items[index].amount, accounts[index]);
-                // Adding zero is cheaper than an unpredictable branch.
-                let amounts = are_limited.map(|is_limited| u64::from(!is_limited) * amount);
-                self.accounts.add_amount(slots[DEBIT], DEBIT, amounts[DEBIT].into());
-                self.accounts.add_amount(slots[CREDIT], CREDIT, amounts[CREDIT].into());
-                let [debit_id, credit_id] = items[index].get_account_ids(account_ids);
-                let term = digest::compute_transfer_term(debit_id, credit_id, amount);
-                counters.balance_digest = counters.balance_digest.wrapping_add(term);
-                counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
+    /// Adds the successful transfers to the counters, and to the totals that decided nothing.
+    ///
+    /// Both conditions are unpredictable, so every posting is written and only some are kept.
+    fn post_transfers(&mut self) {
+        let TransferBatch { items, accounts, results, digest_terms, .. } = &self.batch;
+        if self.postings.len() < 2 * items.len() {
+            self.postings.resize(2 * items.len(), Posting::default());
+        }
+        let (postings, mut counters, mut posting_count) =
+            (&mut self.postings[..], self.counters, 0);
+        for (((item, accounts), &result), term) in
+            items.iter().zip(accounts).zip(results).zip(digest_terms)
+        {
+            let is_ok = result == TransferResult::Ok;
+            let ok_count = u64::from(is_ok);
+            counters.total_amount += u128::from(ok_count * item.amount);
+            counters.balance_digest = counters.balance_digest.wrapping_add(ok_count * term);
+            counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(ok_count);
+            for side in [DEBIT, CREDIT] {
+                postings[posting_count] = build_posting(item, accounts, side);
+                posting_count += usize::from(is_ok & !accounts.are_deciding[side]);
             }
         }
+        self.counters = counters;
+        self.totals.add_postings(&postings[..posting_count]);
     }
+}
+
+#[inline(always)]
+fn build_posting(item: &TransferItem, accounts: &TransferAccounts, side: usize) -> Posting {
+    (locate_total(accounts.rows[side], side), item.amount)
 }
 
 /// Returns the result of `item`, which has the id of `record`.
@@ -139,26 +159,29 @@ fn compare_with_record(
     }
 }
 
-/// The amounts on which results depend. No total can overflow, because none exceeds `total_amount`.
+/// The amounts on which results depend. No total can overflow, because none exceeds the total amount.
 struct Balances<'a> {
-    accounts: &'a mut AccountTable,
-    total_amount: &'a mut u128,
+    totals: &'a mut TotalTable,
+    /// Omits the transfers that are not dependent. There are none where it could overflow.
+    total_amount: u128,
 }
 
 impl Balances<'_> {
     /// Makes every result of `batch` final, given that those of ids in the history are.
     fn decide_transfers(&mut self, batch: &mut TransferBatch) {
-        let TransferBatch { items, accounts, results, repeats, .. } = batch;
-        let mut start = 0;
-        while start < items.len() {
+        let TransferBatch { items, accounts, results, repeats, dependent_indexes, .. } = batch;
+        let mut chain_end = 0;
+        for start in dependent_indexes.iter().map(|&index| usize::from(index)) {
+            if start < chain_end {
+                continue;
+            }
             if !items[start].is_linked() {
                 self.execute_transfer(&items[start], &accounts[start], &mut results[start]);
-                start += 1;
                 continue;
             }
             let last = (start..items.len()).find(|&index| !items[index].is_linked());
             let chain = start..last.map_or(items.len(), |last| last + 1);
-            start = chain.end;
+            chain_end = chain.end;
             let results = &mut results[chain.clone()];
             if last.is_none() {
                 fail_new_transfers(results, TransferResult::LinkedChainOpen);
@@ -187,7 +210,8 @@ impl Balances<'_> {
             let result = results[index];
             if result != TransferResult::Ok {
                 for (item, accounts) in items[..index].iter().zip(accounts) {
-                    self.add_amount(accounts, u128::from(item.amount).wrapping_neg());
+                    self.total_amount -= u128::from(item.amount);
+                    self.change_deciding_totals(item, accounts, TotalTable::revert_posting);
                 }
                 results.fill(TransferResult::LinkedTransferFailed);
                 results[index] = result;
@@ -210,26 +234,30 @@ impl Balances<'_> {
         let amount = u128::from(item.amount);
         if self.total_amount.checked_add(amount).is_none() {
             *result = TransferResult::Overflow;
-        } else if accounts.are_limited[DEBIT] && self.exceeds_credits(accounts, amount) {
+        } else if accounts.are_deciding[DEBIT] && self.exceeds_credits(accounts, amount) {
             *result = TransferResult::ExceedsCredits;
         } else {
-            self.add_amount(accounts, amount);
+            self.total_amount += amount;
+            self.change_deciding_totals(item, accounts, TotalTable::add_posting);
         }
     }
 
     #[inline(always)]
     fn exceeds_credits(&self, accounts: &TransferAccounts, amount: u128) -> bool {
-        let totals = self.accounts.get_totals(accounts.slots[DEBIT]);
+        let totals = self.totals.get_totals(accounts.rows[DEBIT]);
         totals.debits + amount > totals.credits
     }
 
-    /// Adds `amount` modulo 2^128, so that its negation undoes it.
     #[inline(always)]
-    fn add_amount(&mut self, accounts: &TransferAccounts, amount: u128) {
-        *self.total_amount = self.total_amount.wrapping_add(amount);
+    fn change_deciding_totals(
+        &mut self,
+        item: &TransferItem,
+        accounts: &TransferAccounts,
+        change_total: impl Fn(&mut TotalTable, Posting),
+    ) {
         for side in [DEBIT, CREDIT] {
-            if accounts.are_limited[side] {
-                self.accounts.add_amount(accounts.slots[side], side, amount);
+            if accounts.are_deciding[side] {
+                change_total(self.totals, build_posting(item, accounts, side));
             }
         }
     }
@@ -237,4 +265,35 @@ impl Balances<'_> {
 
 fn fail_new_transfers(results: &mut [TransferResult], failure: TransferResult) {
     results.iter_mut().filter(|result| result.is_remembered()).for_each(|result| *result = failure);
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog::{ApplyContext, StateMachine, Timestamp};
+
+    use super::*;
+    use crate::records::{Account, Transfer};
+    use crate::wire::{Operation, decode_results, encode_request, encode_transfers};
+
+    /// No log is long enough to reach this total amount.
+    #[test]
+    fn transfer_between_unlimited_accounts_can_overflow_the_total_amount() {
+        let mut ledger = Ledger::new().unwrap();
+        let context = ApplyContext::new(OpNumber(1), Timestamp(0));
+        let accounts = [1, 2].map(|id| Account { id, ..Account::default() });
+        ledger.apply(&context, &encode_request(Operation::CreateAccounts, &accounts));
+        ledger.counters.total_amount = u128::MAX - 10;
+        let transfers = [(1, 6), (2, 5), (3, 4)].map(|(id, amount)| Transfer {
+            id,
+            debit_account_id: 1,
+            credit_account_id: 2,
+            amount,
+            ..Transfer::default()
+        });
+        let reply = ledger.apply(&context, &encode_transfers(&transfers));
+        ledger.finish_request();
+        let (_, results) = decode_results(&reply, 3, TransferResult::from_code).unwrap();
+        assert_eq!(results, [TransferResult::Ok, TransferResult::Overflow, TransferResult::Ok]);
+        assert_eq!(ledger.get_summary().total_debits, u128::MAX);
+    }
 }

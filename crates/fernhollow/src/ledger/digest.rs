@@ -19,7 +19,8 @@ pub(super) fn compute_account_term(id: u128) -> u64 {
 }
 
 /// Returns what a successful transfer adds to the digest.
-pub(super) fn compute_transfer_term(debit_id: u128, credit_id: u128, amount: u64) -> u64 {
+#[inline]
+pub(super) fn compute_transfer_term([debit_id, credit_id]: [u128; 2], amount: u64) -> u64 {
     let debit_weight = compute_account_term(debit_id).wrapping_mul(DEBIT_FACTOR);
     let credit_weight = compute_account_term(credit_id).wrapping_mul(CREDIT_FACTOR);
     debit_weight.wrapping_add(credit_weight).wrapping_mul(amount)

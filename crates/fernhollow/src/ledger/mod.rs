@@ -10,7 +10,9 @@ mod create_accounts;
 mod create_transfers;
 mod digest;
 mod history;
+mod previews;
 mod queries;
+mod totals;
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -23,6 +25,8 @@ use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter};
 use self::history::IdHistory;
 pub(crate) use self::history::{WINDOW_MS, get_id_slice};
+use self::previews::PreviewQueue;
+use self::totals::{Posting, TotalTable};
 use crate::table::{IdHasher, Prefaulter};
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
@@ -37,7 +41,7 @@ const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
-    /// The maximum number of accounts. An account takes about 66 bytes of memory.
+    /// The maximum number of accounts. An account takes about 63 bytes of memory.
     pub max_account_count: u32,
     /// The number of remembered transfer ids at which the id window shortens. An id takes about 23
     /// bytes of disk space. The default covers a day at 150,000 transfers/s.
@@ -71,6 +75,7 @@ pub struct Ledger {
     id_cache_size: usize,
     hasher: IdHasher,
     accounts: AccountTable,
+    totals: TotalTable,
     history: IdHistory,
     counters: Counters,
     capture_mark: CaptureMark,
@@ -79,9 +84,9 @@ pub struct Ledger {
     batch: TransferBatch,
     /// The op of `batch`, from its reply until `finish_request`.
     unrecorded_op: Option<OpNumber>,
-    previewed_batch: TransferBatch,
-    /// The body of `previewed_batch`, or empty.
-    previewed_request: Vec<u8>,
+    /// The buffer of `record_transfers`.
+    postings: Vec<Posting>,
+    previews: PreviewQueue,
 }
 
 impl Ledger {
@@ -100,11 +105,12 @@ impl Ledger {
             )
         };
         let total_writer = TotalWriter::new().map_err(add_context)?;
+        let (hasher, max_account_count) = (IdHasher::new(), limits.max_account_count as usize);
         Ok(Self {
             limits,
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
-            hasher: IdHasher::new(),
-            accounts: AccountTable::new(limits.max_account_count as usize).map_err(add_context)?,
+            accounts: AccountTable::new(max_account_count).map_err(add_context)?,
+            totals: TotalTable::new(max_account_count).map_err(add_context)?,
             history: IdHistory::new(limits.id_budget).map_err(add_context)?,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
@@ -112,8 +118,9 @@ impl Ledger {
             total_writer: Arc::new(total_writer.into()),
             batch: TransferBatch::default(),
             unrecorded_op: None,
-            previewed_batch: TransferBatch::default(),
-            previewed_request: Vec::new(),
+            postings: Vec::new(),
+            previews: PreviewQueue::start(hasher.clone()).map_err(add_context)?,
+            hasher,
         })
     }
 
@@ -200,7 +207,7 @@ impl StateMachine for Ledger {
 
     fn preview_request(&mut self, request: &[u8]) {
         if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
-            self.preview_transfers(request, &transfers);
+            self.previews.preview_transfers(request, &transfers, &self.accounts);
         }
     }
 

@@ -4,7 +4,9 @@ use vsrlog::OpNumber;
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
+use super::accounts::StoredAccount;
 use super::history::get_id_slice;
+use super::totals::Totals;
 use crate::records::{AccountState, Summary, TransferState, TransferStateRecord, get_id_time_ms};
 use crate::results::TransferResult;
 use crate::wire::begin_reply;
@@ -34,9 +36,15 @@ impl Ledger {
         let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
         let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
         let mut accounts = Vec::with_capacity(ids.len());
-        self.accounts.find_accounts(&ids, &mut accounts);
+        self.accounts
+            .get_directory()
+            .find_accounts(&ids, |account| accounts.push(account.copied()));
+        accounts.iter().flatten().for_each(|account| self.totals.prefetch_totals(account.row));
         for account in accounts {
-            let state = account.map(|account| self.accounts.get_state(account.slot));
+            let state = account.map(|StoredAccount { fields, row }| {
+                let Totals { debits, credits } = self.totals.get_totals(row);
+                AccountState { account: fields.to_account(), debits, credits }
+            });
             reply.extend_from_slice(state.unwrap_or_default().as_bytes());
         }
         reply

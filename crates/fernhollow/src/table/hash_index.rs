@@ -31,6 +31,7 @@ pub(crate) struct IdHash(u32);
 
 /// Hashes ids under a random key, so that users cannot choose ids that collide. No result of the
 /// ledger depends on the key.
+#[derive(Clone)]
 pub(crate) struct IdHasher(SeedableRandomState);
 
 impl IdHasher {

@@ -11,4 +11,4 @@ pub(crate) use column::{Column, OwnedRow, RowPool};
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
 pub(crate) use intrinsics::prefetch;
 pub(crate) use prefault::Prefaulter;
-pub(crate) use row_map::{KeyedRow, RowLoader, RowMap, Slot};
+pub(crate) use row_map::{KeyedRow, RowLoader, RowMap};

@@ -6,6 +6,7 @@
 
 use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use zerocopy::little_endian::U16;
@@ -145,16 +146,25 @@ impl<'a> PackedTransfers<'a> {
     }
 
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = u128> + use<'a> {
-        let [low, high] = self.ids;
-        (0..self.transfer_count).map(move |index| {
-            u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
-        })
+        iter_wide_values(self.ids, 0..self.transfer_count)
+    }
+
+    /// Returns the length of the list of account ids.
+    pub(crate) fn count_account_ids(&self) -> usize {
+        SIDES_PER_TRANSFER * self.transfer_count - self.references.len()
+    }
+
+    /// Yields the account ids at `indexes` of the list.
+    pub(crate) fn iter_account_ids(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = u128> + use<'a> {
+        iter_wide_values(self.account_ids, indexes)
     }
 
     /// Replaces `list` with the list of account ids.
     pub(crate) fn unpack_account_ids(&self, list: &mut Vec<u128>) {
-        let account_count = SIDES_PER_TRANSFER * self.transfer_count - self.references.len();
-        list.resize(account_count, 0);
+        list.resize(self.count_account_ids(), 0);
         self.account_ids[0].unpack_values(list, |id, low| *id = low.into());
         self.account_ids[1].unpack_values(list, |id, high| *id |= u128::from(high) << 64);
     }
@@ -184,4 +194,13 @@ impl<'a> PackedTransfers<'a> {
             item.account_indexes = [take_account_index(side), take_account_index(side + 1)];
         }
     }
+}
+
+fn iter_wide_values(
+    [low, high]: [PackedColumn<'_>; 2],
+    indexes: Range<usize>,
+) -> impl Iterator<Item = u128> {
+    indexes.map(move |index| {
+        u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
+    })
 }

@@ -28,7 +28,7 @@ pub enum ExecutorCommand {
     RepeatReply { session: SessionId, number: RequestNumber },
     /// Sends the replies of `session` to `client` too, where that is worth the traffic.
     AwaitReply { session: SessionId, client: ClientAddress },
-    /// Shows the state machine a request that has not committed yet.
+    /// Shows the state machine a request ahead of its `Apply`.
     Preview(Bytes),
     /// Answers `query` from the current state.
     Read { connection: ConnectionId, read_id: u64, query: Bytes },

@@ -1,5 +1,7 @@
 //! Feeds committed entries to the executor, in order and within a window, and takes its reports.
 
+use std::collections::VecDeque;
+
 use super::action::Action;
 use super::log::{Load, Reader};
 use super::window::ByteWindow;
@@ -8,6 +10,7 @@ use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
 use crate::message::{AwaitReply, Standing};
+use crate::state_machine::MAX_PREVIEW_COUNT;
 use crate::types::{ClientAddress, OpNumber};
 
 #[derive(Clone, Debug, Default)]
@@ -17,7 +20,8 @@ pub(super) struct ApplyFeed {
     window: ByteWindow,
     /// Loaded entries after `sent_op`.
     held_entries: Option<EntryRange>,
-    previewed_op: OpNumber,
+    /// The previewed requests after `sent_op`, in ascending order.
+    previewed_ops: VecDeque<OpNumber>,
     /// The size of the entries sent since the last `Checkpoint` entry.
     bytes_since_checkpoint: usize,
     /// The restores that the executor has not seen yet. Until it has, its reports are of a state
@@ -152,18 +156,18 @@ impl Replica {
                 self.send_entries(entries);
             }
         }
-        self.send_preview();
+        self.send_previews();
     }
 
-    /// Uses the executor's idle time for the next large request, while that waits for its commit.
-    fn send_preview(&mut self) {
-        let feed = &mut self.apply_feed;
-        if feed.sent_op == self.log.get_commit()
-            && feed.window.get_bytes() < self.config.large_request_bytes
-            && let Some(entry) = self.log.find_large_request_after(feed.sent_op)
-            && entry.get_header().op > feed.previewed_op
+    /// Shows the executor the next large requests that it has not been sent, committed or not.
+    fn send_previews(&mut self) {
+        let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
+        while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
+        while previewed_ops.len() < MAX_PREVIEW_COUNT
+            && let Some(entry) =
+                self.log.find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
         {
-            feed.previewed_op = entry.get_header().op;
+            previewed_ops.push_back(entry.get_header().op);
             self.actions
                 .push_back(Action::Execute(ExecutorCommand::Preview(entry.get_body().clone())));
         }
@@ -178,6 +182,7 @@ impl Replica {
 
     fn send_entries(&mut self, entries: EntryRange) {
         assert!(entries.get_last_op() <= self.log.get_commit());
+        self.send_previews();
         let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());
         let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
         feed.sent_op = entries.get_last_op();

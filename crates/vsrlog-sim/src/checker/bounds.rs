@@ -8,6 +8,7 @@ use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
 use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::session::Registration;
+use vsrlog_core::state_machine::MAX_PREVIEW_COUNT;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
 
@@ -22,6 +23,8 @@ pub(crate) struct QueueSizes {
     /// The queued entries after the last `Restore`, and those before each queued one.
     apply_bytes: usize,
     superseded_apply_bytes: VecDeque<usize>,
+    /// The previews since the last `Apply` or `Restore`.
+    preview_count: usize,
     query_bytes: usize,
     session_command_count: usize,
 }
@@ -47,6 +50,7 @@ impl QueueSizes {
                 check_bound("the disk read queue", self.read_count, MAX_READ_COUNT);
             }
             Action::Execute(ExecutorCommand::Apply(entries)) => {
+                self.preview_count = 0;
                 self.apply_bytes += entries.compute_encoded_size();
                 check_bound(
                     "the apply queue",
@@ -54,7 +58,12 @@ impl QueueSizes {
                     config.max_queue_bytes + max_range_bytes,
                 );
             }
+            Action::Execute(ExecutorCommand::Preview(_)) => {
+                self.preview_count += 1;
+                check_bound("a series of previews", self.preview_count, MAX_PREVIEW_COUNT);
+            }
             Action::Execute(ExecutorCommand::Restore(_)) => {
+                self.preview_count = 0;
                 self.superseded_apply_bytes.push_back(std::mem::take(&mut self.apply_bytes));
             }
             Action::Execute(ExecutorCommand::Read { query, .. }) => {

@@ -23,19 +23,15 @@ fn convert_to_row(&AccountFields { id, ledger, code, flags }: &AccountFields) ->
     [id as u64, (id >> 64) as u64, ledger.into(), code.into(), flags.into()]
 }
 
-/// Writes the chunks that hold an account beyond the first `stored_count`.
 pub(super) fn write_fields(
     writer: &mut CheckpointWriter<'_>,
     fields: &FieldChunks,
-    stored_count: usize,
 ) -> Result<(), CheckpointError> {
     let mut bytes = Vec::new();
     for (index, accounts) in (fields.first_index..).zip(&fields.chunks) {
-        if index * CHUNK_ACCOUNTS + accounts.len() > stored_count {
-            bytes.clear();
-            FieldLayout::pack_rows(accounts.iter().map(convert_to_row), &mut bytes);
-            writer.write_chunk(compose_chunk_key(index), &bytes)?;
-        }
+        bytes.clear();
+        FieldLayout::pack_rows(accounts.iter().map(convert_to_row), &mut bytes);
+        writer.write_chunk(compose_chunk_key(index), &bytes)?;
     }
     Ok(())
 }

@@ -62,7 +62,7 @@ impl Snapshot for LedgerSnapshot {
             new_pages.iter().flat_map(|pages| pages.iter().map(|page| &**page)).collect();
         let (previous, mark) = (self.previous, self.header.mark);
         writer.write_value(&(&self.header, window))?;
-        field_chunks::write_fields(writer, &self.fields, previous.account_count)?;
+        field_chunks::write_fields(writer, &self.fields)?;
         total_writer.write_totals(writer, &pages, mark.account_count, mark.checkpoint_count)?;
         id_writer::write_records(writer, &pages, previous.window_start_ms..mark.window_start_ms)
     }
@@ -70,6 +70,7 @@ impl Snapshot for LedgerSnapshot {
 
 impl Ledger {
     pub(super) fn capture_snapshot(&mut self) -> Box<dyn Snapshot> {
+        let fields = self.accounts.capture_fields(self.capture_mark.account_count);
         let mark = CaptureMark {
             checkpoint_count: self.capture_mark.checkpoint_count + 1,
             account_count: self.accounts.count_accounts(),
@@ -79,7 +80,7 @@ impl Ledger {
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
-            fields: self.accounts.capture_fields(),
+            fields,
             history: self.history.capture_changes(),
             total_writer: Arc::clone(&self.total_writer),
         })
@@ -100,7 +101,12 @@ impl Ledger {
         self.capture_mark = header.mark;
         self.counters = header.counters;
         self.history.restore_window(window);
-        account_loader::load_accounts(checkpoint, header.mark.account_count, &mut self.accounts)?;
+        account_loader::load_accounts(
+            checkpoint,
+            header.mark.account_count,
+            &mut self.accounts,
+            &mut self.totals,
+        )?;
         self.reserve_working_memory();
         Ok(())
     }

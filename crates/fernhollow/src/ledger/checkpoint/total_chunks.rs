@@ -12,8 +12,8 @@ use zerocopy::FromZeros;
 use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
-use crate::ledger::accounts::Totals;
 use crate::ledger::history::RecordPage;
+use crate::ledger::totals::Totals;
 use crate::results::TransferResult;
 use crate::table::{Column, Prefaulter, prefetch};
 

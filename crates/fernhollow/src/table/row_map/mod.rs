@@ -12,24 +12,20 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Index, IndexMut};
 
 use zerocopy::FromZeros;
 
 use self::addressing::{Addressing, MIN_GROUP_PAGES};
 pub(crate) use self::loader::RowLoader;
-pub(crate) use self::page::Slot;
-use self::page::{BUCKET_ROWS, BUCKET_TAGS, Bucket, Home, PAGE_BUCKETS, PAGE_BYTES, Page};
+use self::page::{BUCKET_ROWS, Bucket, Home, PAGE_BYTES, Page};
 use super::{Column, prefetch};
 
 /// At this average, at most 2% of the rows are not in their home bucket, and 0.1% not in their page.
-const ROWS_PER_PAGE: usize = 62;
-/// The position of a page's first overflow row.
-const OVERFLOW_POSITION: usize = PAGE_BUCKETS * BUCKET_TAGS;
+const ROWS_PER_PAGE: usize = 88;
 /// A lookup is two dependent misses: the tags, then the row. This many lookups take each step together.
 const BURST_SIZE: usize = 128;
 
-/// A row of at most 44 bytes, with a unique id.
+/// A row of 32 bytes, with a unique id.
 pub(crate) trait KeyedRow: FromZeros + Copy {
     fn get_id(&self) -> u128;
 }
@@ -54,28 +50,10 @@ impl<T: KeyedRow> RowMap<T> {
         Ok(Self { pages, addressing, row_count: 0, overflow: BTreeMap::new(), moved_rows: vec![] })
     }
 
-    pub(crate) fn count_rows(&self) -> usize {
-        self.row_count
-    }
-
-    pub(crate) fn count_pages(&self) -> usize {
-        self.pages.len()
-    }
-
     /// Starts loading the tags that a search for `id` reads first.
     #[inline(always)]
     pub(crate) fn prefetch_tags(&self, id: u128) {
         prefetch(self.get_home_bucket(self.addressing.compute_home(id)));
-    }
-
-    /// Returns the address of the row in `slot`, for a prefetch. That of an overflow row is arbitrary.
-    #[inline(always)]
-    pub(crate) fn locate_row(&self, slot: Slot) -> *const T {
-        let (bucket_index, row_index) = slot.split_position();
-        let page = self.pages.as_ptr().wrapping_add(slot.page_index as usize);
-        let bucket = page.cast::<Bucket<T>>().wrapping_add(bucket_index);
-        let rows = bucket.wrapping_byte_add(std::mem::offset_of!(Bucket<T>, rows));
-        rows.cast::<T>().wrapping_add(row_index)
     }
 
     #[inline(always)]
@@ -83,14 +61,15 @@ impl<T: KeyedRow> RowMap<T> {
         &self.pages[home.page_index as usize].0[usize::from(home.bucket_index)]
     }
 
-    pub(crate) fn find_row(&self, id: u128) -> Option<Slot> {
+    pub(crate) fn find_row(&self, id: u128) -> Option<&T> {
         let home = self.addressing.compute_home(id);
         for bucket_index in home.iter_bucket_indexes() {
             let bucket = &self.pages[home.page_index as usize].0[bucket_index];
             let mut matches = bucket.match_rows(home.tag);
             while matches != 0 {
-                if bucket.rows[matches.trailing_zeros() as usize].get_id() == id {
-                    return Some(home.compose_slot(bucket_index, matches.trailing_zeros()));
+                let row = &bucket.rows[matches.trailing_zeros() as usize];
+                if row.get_id() == id {
+                    return Some(row);
                 }
                 matches &= matches - 1;
             }
@@ -98,42 +77,28 @@ impl<T: KeyedRow> RowMap<T> {
                 return None;
             }
         }
-        let index =
-            self.overflow.get(&home.page_index)?.iter().position(|row| row.get_id() == id)?;
-        Some(home.compose_slot(PAGE_BUCKETS, index as u32))
+        self.overflow.get(&home.page_index)?.iter().find(|row| row.get_id() == id)
     }
 
     /// Calls `visit` with the row of each of `ids` in order, and overlaps their cache misses.
     #[inline]
-    pub(crate) fn find_rows(&self, ids: &[u128], mut visit: impl FnMut(Option<(Slot, &T)>)) {
-        let mut homes = [Home::default(); BURST_SIZE];
-        let mut candidates = [Slot::default(); BURST_SIZE];
-        let mut addresses = [std::ptr::null(); BURST_SIZE];
+    pub(crate) fn find_rows(&self, ids: &[u128], mut visit: impl FnMut(Option<&T>)) {
+        let mut homes = [(&self.pages[0].0[0], 0); BURST_SIZE];
+        let mut candidates = [None; BURST_SIZE];
         for ids in ids.chunks(BURST_SIZE) {
-            for ((home, address), &id) in homes.iter_mut().zip(&mut addresses).zip(ids) {
-                *home = self.addressing.compute_home(id);
-                *address = std::ptr::from_ref(self.get_home_bucket(*home));
+            let homes = &mut homes[..ids.len()];
+            for (entry, &id) in homes.iter_mut().zip(ids) {
+                let home = self.addressing.compute_home(id);
+                *entry = (self.get_home_bucket(home), home.tag);
             }
             // A prefetch retires only after its page walk, so walks overlap only in a tight loop.
-            addresses[..ids.len()].iter().for_each(|&address| prefetch(address));
-            for (candidate, &home) in candidates.iter_mut().zip(&homes[..ids.len()]) {
-                let matches = self.get_home_bucket(home).match_rows(home.tag);
-                let row_index = (matches | 1 << (BUCKET_ROWS - 1)).trailing_zeros();
-                *candidate = home.compose_slot(home.bucket_index.into(), row_index);
-                if matches == 0 {
-                    candidate.position = u32::MAX;
-                    continue;
-                }
-                let row = self.locate_row(*candidate);
-                prefetch(row);
-                prefetch(row.wrapping_byte_add(size_of::<T>() - 1));
+            homes.iter().for_each(|&(bucket, _)| prefetch(bucket));
+            for (candidate, &(bucket, tag)) in candidates.iter_mut().zip(&*homes) {
+                *candidate = bucket.rows.get(bucket.match_rows(tag).trailing_zeros() as usize);
+                candidate.inspect(|&row| prefetch(row));
             }
-            for (&id, &candidate) in ids.iter().zip(&candidates) {
-                if candidate.position != u32::MAX && self[candidate].get_id() == id {
-                    visit(Some((candidate, &self[candidate])));
-                } else {
-                    visit(self.find_row(id).map(|slot| (slot, &self[slot])));
-                }
+            for (&id, candidate) in ids.iter().zip(&candidates) {
+                visit(candidate.filter(|row| row.get_id() == id).or_else(|| self.find_row(id)));
             }
         }
     }
@@ -175,39 +140,4 @@ impl<T: KeyedRow> RowMap<T> {
 
 fn compute_page_count(row_count: usize) -> usize {
     row_count.div_ceil(ROWS_PER_PAGE).max(MIN_GROUP_PAGES)
-}
-
-impl<T: KeyedRow> Index<Slot> for RowMap<T> {
-    type Output = T;
-
-    #[inline(always)]
-    fn index(&self, slot: Slot) -> &T {
-        let (bucket_index, row_index) = slot.split_position();
-        match self.pages[slot.page_index as usize].0.get(bucket_index) {
-            Some(bucket) => &bucket.rows[row_index],
-            None => get_overflow_row(&self.overflow, slot),
-        }
-    }
-}
-
-impl<T: KeyedRow> IndexMut<Slot> for RowMap<T> {
-    #[inline(always)]
-    fn index_mut(&mut self, slot: Slot) -> &mut T {
-        let (bucket_index, row_index) = slot.split_position();
-        match self.pages[slot.page_index as usize].0.get_mut(bucket_index) {
-            Some(bucket) => &mut bucket.rows[row_index],
-            None => get_overflow_row_mut(&mut self.overflow, slot),
-        }
-    }
-}
-
-#[cold]
-fn get_overflow_row<T>(overflow: &BTreeMap<u32, Vec<T>>, slot: Slot) -> &T {
-    &overflow[&slot.page_index][slot.position as usize - OVERFLOW_POSITION]
-}
-
-#[cold]
-fn get_overflow_row_mut<T>(overflow: &mut BTreeMap<u32, Vec<T>>, slot: Slot) -> &mut T {
-    let rows = overflow.get_mut(&slot.page_index).expect("no row has moved since the lookup");
-    &mut rows[slot.position as usize - OVERFLOW_POSITION]
 }

@@ -1,22 +1,14 @@
-//! The layout of a page: three buckets, each a cache line of tags followed by its rows.
+//! The layout of a page: four buckets, each a cache line of tags followed by its rows.
 
 use zerocopy::FromZeros;
 
 use crate::table::intrinsics::match_tags;
 
 pub(super) const PAGE_BYTES: usize = 4_096;
-pub(super) const PAGE_BUCKETS: usize = 3;
-pub(super) const BUCKET_ROWS: usize = 29;
+pub(super) const PAGE_BUCKETS: usize = 4;
+pub(super) const BUCKET_ROWS: usize = 30;
 /// The tags of a bucket fill one cache line. The last element is the bucket's row count.
 pub(super) const BUCKET_TAGS: usize = 32;
-
-/// The location of a row. It is valid until [`RowMap::count_pages`] changes.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Slot {
-    pub(super) page_index: u32,
-    /// `BUCKET_TAGS * bucket_index + row_index`, or an index into the overflow rows after that.
-    pub(super) position: u32,
-}
 
 /// Where the search for an id begins.
 #[derive(Clone, Copy, Default)]
@@ -72,19 +64,5 @@ impl Home {
     #[inline(always)]
     pub(super) fn iter_bucket_indexes(self) -> impl Iterator<Item = usize> {
         (0..PAGE_BUCKETS).map(move |step| (usize::from(self.bucket_index) + step) % PAGE_BUCKETS)
-    }
-
-    #[inline(always)]
-    pub(super) fn compose_slot(self, bucket_index: usize, row_index: u32) -> Slot {
-        let position = (bucket_index * BUCKET_TAGS) as u32 + row_index;
-        Slot { page_index: self.page_index, position }
-    }
-}
-
-impl Slot {
-    /// Returns the bucket index and the row index.
-    #[inline(always)]
-    pub(super) fn split_position(self) -> (usize, usize) {
-        (self.position as usize / BUCKET_TAGS, self.position as usize % BUCKET_TAGS)
     }
 }

@@ -1,10 +1,10 @@
+use super::page::PAGE_BUCKETS;
 use super::*;
 
 #[derive(Clone, Copy, FromZeros)]
-#[repr(C, packed(4))]
 struct TestRow {
     id: u128,
-    values: [u32; 7],
+    value: u128,
 }
 
 impl KeyedRow for TestRow {
@@ -14,21 +14,16 @@ impl KeyedRow for TestRow {
 }
 
 fn build_row(id: u128) -> TestRow {
-    TestRow { id, values: [id as u32; 7] }
+    TestRow { id, value: !id }
 }
 
-/// Checks that `map` has exactly `ids`, which are even, and that each slot names its own row.
-fn check_rows(map: &mut RowMap<TestRow>, ids: &[u128]) {
-    assert_eq!(map.count_rows(), ids.len());
-    let mut slots = Vec::new();
-    map.find_rows(ids, |found| slots.push(found.unwrap().0));
-    assert_eq!(slots.len(), ids.len());
-    slots.iter().for_each(|&slot| map[slot].values[0] += 1);
-    for &id in ids {
-        let slot = map.find_row(id).unwrap();
-        map[slot].values[0] -= 1;
-        assert_eq!((map[slot].get_id(), map[slot].values), (id, [id as u32; 7]));
-    }
+/// Checks that `map` has exactly `ids`, which are even.
+fn check_rows(map: &RowMap<TestRow>, ids: &[u128]) {
+    assert_eq!(map.row_count, ids.len());
+    let mut values = Vec::new();
+    map.find_rows(ids, |row| values.push(row.unwrap().value));
+    assert!(values.into_iter().eq(ids.iter().map(|id| !id)));
+    assert!(ids.iter().all(|&id| map.find_row(id).unwrap().value == !id));
     let unknown_ids: Vec<_> = ids.iter().map(|id| id + 1).collect();
     map.find_rows(&unknown_ids, |found| assert!(found.is_none()));
 }
@@ -46,11 +41,11 @@ fn finds_every_row_across_expansions() {
         let mut map = RowMap::new(ids.len()).unwrap();
         for (row_count, &id) in ids.iter().enumerate() {
             if row_count % 9_973 == 0 || (row_count < 2_500 && row_count % 31 == 0) {
-                check_rows(&mut map, &ids[..row_count]);
+                check_rows(&map, &ids[..row_count]);
             }
             map.insert_row(&build_row(id));
         }
-        check_rows(&mut map, &ids);
+        check_rows(&map, &ids);
         let overflow_count: usize = map.overflow.values().map(Vec::len).sum();
         assert!(overflow_count < ids.len() / 100, "{overflow_count} rows are not in their page");
     }
@@ -62,7 +57,7 @@ fn rows_with_one_tag_and_home_stay_distinct() {
     let ids =
         select_ids(&map, 3, |home| (home.page_index, home.bucket_index, home.tag) == (0, 0, 0));
     ids.iter().for_each(|&id| map.insert_row(&build_row(id)));
-    check_rows(&mut map, &ids);
+    check_rows(&map, &ids);
 }
 
 #[test]
@@ -71,17 +66,17 @@ fn rows_of_a_full_page_overflow_and_survive_its_expansion() {
     let mut ids = select_ids(&map, 200, |home| (home.page_index, home.bucket_index) == (0, 1));
     ids.iter().for_each(|&id| map.insert_row(&build_row(id)));
     assert_eq!(map.overflow[&0].len(), 200 - PAGE_BUCKETS * BUCKET_ROWS);
-    check_rows(&mut map, &ids);
+    check_rows(&map, &ids);
     for id in (1..5_000).map(|number| number << 64) {
         map.insert_row(&build_row(id));
         ids.push(id);
     }
-    check_rows(&mut map, &ids);
+    check_rows(&map, &ids);
 }
 
 #[test]
 fn loaded_table_finds_its_rows_and_grows() {
-    for row_count in [0, 1, 200, 249, 7_400, 60_000] {
+    for row_count in [0, 1, 200, 353, 10_500, 60_000] {
         let mut map = RowMap::new(row_count + 1_000).unwrap();
         // In a table that keeps its initial size, these ids overflow their page.
         let ids = select_ids(&map, row_count + 1_000, |home| home.page_index == 0);
@@ -95,8 +90,8 @@ fn loaded_table_finds_its_rows_and_grows() {
             Ok::<_, ()>(())
         };
         map.load_rows(row_count, load).unwrap();
-        check_rows(&mut map, &ids[..row_count]);
+        check_rows(&map, &ids[..row_count]);
         rows[row_count..].iter().for_each(|row| map.insert_row(row));
-        check_rows(&mut map, &ids);
+        check_rows(&map, &ids);
     }
 }

@@ -1,0 +1,158 @@
+//! The totals of all accounts, in creation order. Only the apply thread uses them.
+//!
+//! A total has 128 bits but rarely needs more than 64, so the dense column has 8 bytes for each, which
+//! halves the pages that postings touch. A larger total is in a second, sparse column.
+
+use std::io;
+use std::sync::Mutex;
+
+use memmap2::{MmapMut, MmapOptions};
+use zerocopy::{FromBytes, FromZeros};
+
+use super::accounts::AccountRow;
+use crate::table::{Column, prefetch};
+
+/// The indexes of an account's two totals, and of a transfer's two accounts.
+pub(super) const DEBIT: usize = 0;
+pub(super) const CREDIT: usize = 1;
+/// In the dense column, stands for a total that is in the sparse one.
+const WIDE: u64 = u64::MAX;
+/// How many postings ahead of an addition its total is prefetched.
+const PREFETCH_DISTANCE: usize = 48;
+
+#[derive(Clone, Copy, FromZeros)]
+pub(super) struct Totals {
+    pub(super) debits: u128,
+    pub(super) credits: u128,
+}
+
+/// An amount to add to the total at an index that [`locate_total`] returned.
+pub(super) type Posting = (usize, u64);
+
+/// Returns the index of the total on `side` of the account at `row`.
+#[inline(always)]
+pub(super) fn locate_total(row: AccountRow, side: usize) -> usize {
+    2 * row as usize + side
+}
+
+/// An array of `u128`, in which only the pages that are written take memory.
+struct SparseColumn(MmapMut);
+
+impl SparseColumn {
+    fn get_values(&self) -> &[u128] {
+        FromBytes::ref_from_bytes(&self.0).expect("a mapping is aligned")
+    }
+
+    fn get_values_mut(&mut self) -> &mut [u128] {
+        FromBytes::mut_from_bytes(&mut self.0).expect("a mapping is aligned")
+    }
+}
+
+pub(super) struct TotalTable {
+    dense: Column<u64>,
+    sparse: SparseColumn,
+}
+
+impl TotalTable {
+    pub(super) fn new(account_capacity: usize) -> io::Result<Self> {
+        let total_count = 2 * account_capacity.max(1);
+        let size = total_count * size_of::<u128>();
+        let sparse = SparseColumn(MmapOptions::new().len(size).no_reserve_swap().map_anon()?);
+        Ok(Self { dense: Column::new(total_count)?, sparse })
+    }
+
+    pub(super) fn append_account(&mut self) {
+        self.dense.append_rows(2);
+    }
+
+    /// Appends `account_count` accounts to an empty table, and returns the means to set their totals.
+    pub(super) fn begin_load(
+        &mut self,
+        account_count: usize,
+        group_size: usize,
+    ) -> TotalLoader<'_> {
+        let groups = self.dense.append_rows(2 * account_count).chunks_mut(2 * group_size);
+        TotalLoader {
+            groups: groups.map(Mutex::new).collect(),
+            group_size,
+            sparse: Mutex::new(&mut self.sparse),
+        }
+    }
+
+    /// Starts loading the totals of `row`, which need not exist.
+    #[inline(always)]
+    pub(super) fn prefetch_totals(&self, row: AccountRow) {
+        prefetch(self.dense.as_ptr().wrapping_add(locate_total(row, DEBIT)));
+    }
+
+    #[inline(always)]
+    fn get_total(&self, index: usize) -> u128 {
+        match self.dense[index] {
+            WIDE => self.sparse.get_values()[index],
+            total => total.into(),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_totals(&self, row: AccountRow) -> Totals {
+        Totals {
+            debits: self.get_total(locate_total(row, DEBIT)),
+            credits: self.get_total(locate_total(row, CREDIT)),
+        }
+    }
+
+    #[cold]
+    fn set_total(&mut self, index: usize, total: u128) {
+        self.dense[index] = total.try_into().unwrap_or(WIDE);
+        if self.dense[index] == WIDE {
+            self.sparse.get_values_mut()[index] = total;
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn add_posting(&mut self, (index, amount): Posting) {
+        match self.dense[index].saturating_add(amount) {
+            WIDE => self.set_total(index, self.get_total(index) + u128::from(amount)),
+            total => self.dense[index] = total,
+        }
+    }
+
+    pub(super) fn revert_posting(&mut self, (index, amount): Posting) {
+        self.set_total(index, self.get_total(index) - u128::from(amount));
+    }
+
+    /// Adds `postings`, and overlaps their cache misses. Page walks overlap only while the loop is as
+    /// short as this one.
+    pub(super) fn add_postings(&mut self, postings: &[Posting]) {
+        let start = self.dense.as_ptr();
+        let (first, later) = postings.split_at(postings.len().min(PREFETCH_DISTANCE));
+        first.iter().for_each(|&(index, _)| prefetch(start.wrapping_add(index)));
+        for (&posting, &(later_index, _)) in postings.iter().zip(later) {
+            prefetch(start.wrapping_add(later_index));
+            self.add_posting(posting);
+        }
+        postings[later.len()..].iter().for_each(|&posting| self.add_posting(posting));
+    }
+}
+
+/// Sets the totals of a restored table, from any number of threads.
+pub(super) struct TotalLoader<'a> {
+    groups: Vec<Mutex<&'a mut [u64]>>,
+    group_size: usize,
+    sparse: Mutex<&'a mut SparseColumn>,
+}
+
+impl TotalLoader<'_> {
+    /// Sets the totals of the `group_size` accounts at `group_index`.
+    pub(super) fn set_group(&self, group_index: usize, totals: &[Totals]) {
+        let mut dense = self.groups[group_index].lock().expect("one thread loads a group");
+        let totals = totals.iter().flat_map(|totals| [totals.debits, totals.credits]);
+        for (offset, (stored, total)) in dense.iter_mut().zip(totals).enumerate() {
+            *stored = total.try_into().unwrap_or(WIDE);
+            if *stored == WIDE {
+                let mut sparse = self.sparse.lock().expect("no load thread has panicked");
+                sparse.get_values_mut()[2 * group_index * self.group_size + offset] = total;
+            }
+        }
+    }
+}
