@@ -74,7 +74,8 @@ impl Ledger {
         let window = self.history.get_window();
         for (slice, indexes) in group_by_slice(items) {
             let records = self.history.get_slice_records(slice);
-            records.prefetch_buckets(id_hashes[indexes.clone()].iter().copied());
+            records
+                .prefetch_buckets(indexes.clone().map(|index| (items[index].id, id_hashes[index])));
             for index in indexes {
                 let item = &items[index];
                 if !window.contains_id(item.id) {
@@ -99,11 +100,9 @@ impl Ledger {
             result: results[index] as u8,
             is_linked: items[index].is_linked(),
         };
-        for (slice, indexes) in group_by_slice(items) {
-            let new_indexes = indexes.filter(|&index| results[index].is_remembered());
-            let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
-            self.history.insert_records(slice, records);
-        }
+        let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
+        self.history
+            .insert_records(new_indexes.map(|index| (build_record(index), id_hashes[index])));
         self.post_transfers();
     }
 

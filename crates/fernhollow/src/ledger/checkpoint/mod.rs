@@ -8,9 +8,11 @@
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
 mod account_loader;
+mod chunk_cache;
 mod field_chunks;
 mod id_chunks;
 mod id_writer;
+mod key_sorter;
 mod packing;
 mod runs;
 mod total_chunks;
@@ -20,6 +22,7 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
+pub(super) use self::chunk_cache::ChunkCache;
 pub(super) use self::id_chunks::find_records;
 pub(super) use self::total_chunks::TotalWriter;
 use super::accounts::FieldChunks;
