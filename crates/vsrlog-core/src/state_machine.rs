@@ -1,5 +1,7 @@
 //! The interface that an application implements.
 
+use bytes::Bytes;
+
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{OpNumber, Timestamp};
@@ -111,6 +113,18 @@ pub trait StateMachine {
     /// and other replicas may not preview it.
     fn preview_request(&mut self, request: &[u8]) {
         let _ = request;
+    }
+
+    /// Does what [`StateMachine::preview_request`] does, for a state machine that passes `request` to
+    /// another thread without a copy. A replica calls this method, which by default calls that one.
+    fn preview_shared_request(&mut self, request: &Bytes) {
+        self.preview_request(request);
+    }
+
+    /// Shows several small committed requests directly before the first of them is applied, so that
+    /// their cache misses can overlap. It may change only caches, and replicas group requests differently.
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        let _ = requests;
     }
 
     /// Loads from the latest `checkpoint` whatever the following [`StateMachine::apply`] of `request`

@@ -196,7 +196,9 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     }
 
     fn preview_call(&mut self, call: CallId) {
-        self.state_machine.preview_request(&lock_tables(&self.tables).inputs[call.0]);
+        let request = lock_tables(&self.tables).inputs[call.0].clone();
+        self.state_machine.preview_small_requests(&[&request, &request]);
+        self.state_machine.preview_shared_request(&request.into());
     }
 
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {

@@ -211,6 +211,14 @@ impl StateMachine for HashChain {
         self.guest.iter_mut().for_each(|guest| guest.preview_call(get_call(request)));
     }
 
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        assert!(requests.len() > 1, "a group of {} requests was previewed", requests.len());
+        requests
+            .iter()
+            .filter(|request| !request.is_empty())
+            .for_each(|request| self.preview_request(request));
+    }
+
     fn finish_checkpoint(&mut self) {
         self.captured_changes.clear();
         self.guest.iter_mut().for_each(|guest| guest.finish_checkpoint());

@@ -104,10 +104,11 @@ impl LedgerDriver {
         }
         self.uncaptured_bytes += request.len();
         self.context.op.0 += 1;
+        let request = &vsrlog::Bytes::copy_from_slice(request);
         let mut preview_time = Duration::ZERO;
         if request.len() >= self.preview_bytes {
             let start = Instant::now();
-            self.ledger.preview_request(request);
+            self.ledger.preview_shared_request(request);
             preview_time = start.elapsed();
             std::thread::sleep(COMMIT_DELAY.saturating_sub(preview_time));
         }

@@ -12,13 +12,14 @@ mod digest;
 mod history;
 mod previews;
 mod queries;
+mod small_batches;
 mod totals;
 
 use std::io;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use vsrlog::{ApplyContext, Checkpoint, CheckpointError, OpNumber, Snapshot, StateMachine};
+use vsrlog::{ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Snapshot, StateMachine};
 
 use self::accounts::AccountTable;
 use self::batch::TransferBatch;
@@ -204,7 +205,15 @@ impl StateMachine for Ledger {
         }
     }
 
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        self.prefetch_small_batches(requests);
+    }
+
     fn preview_request(&mut self, request: &[u8]) {
+        self.preview_shared_request(&Bytes::copy_from_slice(request));
+    }
+
+    fn preview_shared_request(&mut self, request: &Bytes) {
         if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
             self.previews.preview_transfers(request, &transfers, &self.accounts);
         }

@@ -149,6 +149,10 @@ impl<'a> PackedTransfers<'a> {
         iter_wide_values(self.ids, 0..self.transfer_count)
     }
 
+    pub(crate) fn count_transfers(&self) -> usize {
+        self.transfer_count
+    }
+
     /// Returns the length of the list of account ids.
     pub(crate) fn count_account_ids(&self) -> usize {
         SIDES_PER_TRANSFER * self.transfer_count - self.references.len()

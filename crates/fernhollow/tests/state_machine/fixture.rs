@@ -92,6 +92,7 @@ impl TestLedger {
         if self.op.0.is_multiple_of(3) {
             self.ledger.preview_request(request);
         }
+        self.ledger.preview_small_requests(&[request, request]);
         let context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         let reply = self.ledger.apply(&context, request);

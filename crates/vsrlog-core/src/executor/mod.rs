@@ -31,6 +31,8 @@ use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
+/// The entries whose small requests are previewed together.
+const PREVIEW_GROUP_SIZE: usize = 64;
 
 /// The executor's part of a checkpoint: a function of the applied log and the replies to it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -166,9 +168,11 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Apply(ref entries) => {
                 let applied_count =
                     (self.state.applied.op + 1).count_since(entries.get_first_op()) as usize;
-                let result = entries[applied_count..]
-                    .iter()
-                    .try_for_each(|entry| self.apply_entry(entry, emit));
+                let result =
+                    entries[applied_count..].chunks(PREVIEW_GROUP_SIZE).try_for_each(|group| {
+                        self.preview_group(group);
+                        group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
+                    });
                 emit(self.state.report_applied());
                 result?;
             }
@@ -196,7 +200,9 @@ impl<S: StateMachine> Executor<S> {
                 self.await_replies(session, client);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
-            ExecutorCommand::Preview(ref request) => self.state_machine.preview_request(request),
+            ExecutorCommand::Preview(ref request) => {
+                self.state_machine.preview_shared_request(request)
+            }
             ExecutorCommand::Read { connection, read_id, ref query } => {
                 self.state_machine.prefetch_query(query, &self.checkpoint)?;
                 let (result, op) = (self.state_machine.read(query), self.state.applied.op);
@@ -224,6 +230,20 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Resume => {}
         }
         Ok(())
+    }
+
+    fn preview_group(&mut self, entries: &[Entry]) {
+        if entries.len() < 2 {
+            return;
+        }
+        let (mut requests, mut request_count) = ([&[][..]; PREVIEW_GROUP_SIZE], 0);
+        for entry in entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request) {
+            requests[request_count] = entry.get_body();
+            request_count += usize::from(entry.get_body().len() < self.config.large_request_bytes);
+        }
+        if request_count > 1 {
+            self.state_machine.preview_small_requests(&requests[..request_count]);
+        }
     }
 
     fn apply_entry(

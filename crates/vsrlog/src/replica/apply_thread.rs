@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
+use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::OpNumber;
@@ -93,10 +94,14 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
             .track_call("StateMachine::finish_request", None, || self.inner.finish_request());
     }
 
-    fn preview_request(&mut self, request: &[u8]) {
-        self.tracker.track_call("StateMachine::preview_request", None, || {
-            self.inner.preview_request(request)
-        });
+    fn preview_shared_request(&mut self, request: &Bytes) {
+        let call = || self.inner.preview_shared_request(request);
+        self.tracker.track_call("StateMachine::preview_request", None, call);
+    }
+
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        let call = || self.inner.preview_small_requests(requests);
+        self.tracker.track_call("StateMachine::preview_small_requests", None, call);
     }
 
     fn prefetch_request(

@@ -192,9 +192,10 @@ impl<S: StateMachine> Run<S> {
             if self.rule == Rule::Caches {
                 let other = &script[self.rng.usize(..script.len())];
                 self.answer_query(&other.query)?;
-                self.state_machine.preview_request(&step.request);
+                self.state_machine.preview_shared_request(&step.request.clone().into());
                 if self.rng.bool() {
-                    self.state_machine.preview_request(&other.request);
+                    self.state_machine.preview_shared_request(&other.request.clone().into());
+                    self.state_machine.preview_small_requests(&[&step.request, &other.request]);
                 }
             }
             let reply = self.apply_request(&step.context, &step.request)?;
@@ -239,7 +240,8 @@ impl<S: StateMachine> Run<S> {
     fn apply_malformed_inputs(&mut self, script: &[Step]) -> Result<(), String> {
         for Step { context, request, query, .. } in script {
             let (request, query) = (self.damage_input(request), self.damage_input(query));
-            self.state_machine.preview_request(&request);
+            self.state_machine.preview_shared_request(&request.clone().into());
+            self.state_machine.preview_small_requests(&[&request, &request]);
             self.apply_request(context, &request)?;
             self.answer_query(&query)?;
         }

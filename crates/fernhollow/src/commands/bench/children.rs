@@ -78,8 +78,12 @@ impl StateMachine for NextVersion {
         self.0.finish_request();
     }
 
-    fn preview_request(&mut self, request: &[u8]) {
-        self.0.preview_request(request);
+    fn preview_shared_request(&mut self, request: &vsrlog::Bytes) {
+        self.0.preview_shared_request(request);
+    }
+
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        self.0.preview_small_requests(requests);
     }
 
     fn prefetch_request(
