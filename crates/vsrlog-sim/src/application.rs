@@ -198,7 +198,7 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn preview_call(&mut self, call: CallId) {
         let request = lock_tables(&self.tables).inputs[call.0].clone();
         self.state_machine.preview_small_requests(&[&request, &request]);
-        self.state_machine.preview_shared_request(&request.into());
+        self.state_machine.preview_shared_request(&request);
     }
 
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {
