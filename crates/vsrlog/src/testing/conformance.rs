@@ -192,9 +192,9 @@ impl<S: StateMachine> Run<S> {
             if self.rule == Rule::Caches {
                 let other = &script[self.rng.usize(..script.len())];
                 self.answer_query(&other.query)?;
-                self.state_machine.preview_shared_request(&step.request.clone().into());
+                self.state_machine.preview_shared_request(&step.request);
                 if self.rng.bool() {
-                    self.state_machine.preview_shared_request(&other.request.clone().into());
+                    self.state_machine.preview_shared_request(&other.request);
                     self.state_machine.preview_small_requests(&[&step.request, &other.request]);
                 }
             }
