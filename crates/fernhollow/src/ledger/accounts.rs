@@ -138,10 +138,9 @@ impl AccountInserter<'_> {
         *self.account_count
     }
 
-    /// Starts loading what [`AccountInserter::find_account`] reads first.
-    #[inline(always)]
-    pub(super) fn prefetch_account(&self, id: u128) {
-        self.rows.prefetch_tags(id);
+    /// Loads what finding and inserting `ids` will need.
+    pub(super) fn prefetch_accounts(&self, ids: impl Iterator<Item = u128>) {
+        self.rows.prefetch_insertions(ids);
     }
 
     pub(super) fn find_account(&self, id: u128) -> Option<Account> {

@@ -17,7 +17,7 @@ impl Ledger {
         let mut results = Vec::with_capacity(accounts.len());
         let mut table = self.accounts.begin_insertions();
         for accounts in accounts.chunks(GROUP_SIZE) {
-            accounts.iter().for_each(|account| table.prefetch_account(account.get().id));
+            table.prefetch_accounts(accounts.iter().map(|account| account.get().id));
             for account in accounts.iter().map(Unalign::get) {
                 let result = check_account(&account, &table, max_account_count);
                 if result == AccountResult::Ok {

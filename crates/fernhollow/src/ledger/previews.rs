@@ -11,11 +11,11 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use vsrlog::{Bytes, MAX_PREVIEW_COUNT};
+use vsrlog::{Bytes, MAX_PREVIEW_COUNT, ThreadClass};
 
 use super::accounts::{AccountDirectory, AccountTable};
 use super::batch::{FoundAccount, TransferBatch, find_accounts};
@@ -28,8 +28,8 @@ const SHARE_SIZE: usize = 512;
 const MIN_ACCOUNTS_PER_THREAD: usize = 2_000;
 const MAX_WORKER_COUNT: usize = 3;
 const CORES_PER_WORKER: usize = 4;
-/// About two thirds of what the apply thread would need to prepare a batch from finished shares.
-const TIMEOUT_PER_TRANSFER: Duration = Duration::from_nanos(50);
+/// About half of what the apply thread would need to prepare a batch from finished shares.
+const TIMEOUT_PER_TRANSFER: Duration = Duration::from_nanos(40);
 
 /// The preparation of one request.
 struct Job {
@@ -91,6 +91,15 @@ impl Job {
         self.prepare_batch(transfers, &mut batch);
         self.prepared_batch.0.try_send(batch).expect("a job has one batch");
     }
+
+    /// Spins, because on a busy machine a thread that sleeps waits much longer than `timeout` for a core.
+    fn wait_for_batch(&self, timeout: Duration) -> Option<TransferBatch> {
+        let deadline = Instant::now() + timeout;
+        while self.prepared_batch.1.is_empty() && Instant::now() < deadline {
+            std::hint::spin_loop();
+        }
+        self.prepared_batch.1.try_recv().ok()
+    }
 }
 
 /// The jobs of the previewed requests. The workers end when it is dropped.
@@ -112,7 +121,9 @@ impl PreviewQueue {
         let (workers, jobs) = bounded::<Arc<Job>>(worker_count * MAX_PREVIEW_COUNT);
         for jobs in std::iter::repeat_n(jobs, worker_count) {
             thread::Builder::new().name("ledger-preview".into()).spawn(move || {
-                jobs.iter().for_each(|job| job.advance_work(&job.decode_transfers()))
+                // A worker must not preempt the apply thread that wakes it.
+                ThreadClass::Compute.assign_current_thread();
+                jobs.iter().for_each(|job| job.advance_work(&job.decode_transfers()));
             })?;
         }
         Ok(Self { jobs: VecDeque::new(), spare_batches: Vec::new(), workers, worker_count, hasher })
@@ -177,9 +188,9 @@ impl PreviewQueue {
         if let Some(job) = job {
             job.advance_work(transfers);
             let timeout = TIMEOUT_PER_TRANSFER * transfers.count_transfers() as u32;
-            match job.prepared_batch.1.recv_timeout(timeout) {
-                Ok(prepared) => self.spare_batches.push(std::mem::replace(batch, prepared)),
-                Err(_) => job.prepare_batch(transfers, batch),
+            match job.wait_for_batch(timeout) {
+                Some(prepared) => self.spare_batches.push(std::mem::replace(batch, prepared)),
+                None => job.prepare_batch(transfers, batch),
             }
             // An account that the job did not find may have been created since.
             if !batch.lacks_accounts || job.account_count == table.count_accounts() {

@@ -5,12 +5,11 @@
 
 use super::Ledger;
 use super::history::get_id_slice;
-use crate::table::prefetch;
+use crate::table::{CACHE_LINE_BYTES, prefetch};
 use crate::wire::Write;
 
 /// A larger request has enough lookups of its own to overlap.
 const MAX_REQUEST_BYTES: usize = 512;
-const CACHE_LINE_BYTES: usize = 64;
 
 impl Ledger {
     pub(super) fn prefetch_small_batches(&self, requests: &[&[u8]]) {

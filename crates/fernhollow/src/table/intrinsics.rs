@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline(always)]
 pub(crate) fn prefetch<T>(address: *const T) {

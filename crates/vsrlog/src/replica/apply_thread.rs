@@ -2,13 +2,15 @@
 //! directly to the checkpointer, so they do not pass through the protocol thread.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::quorum::INITIAL_VERSION;
+use vsrlog_core::state_machine::{ApplyContext, MAX_PREVIEW_COUNT, StateMachine};
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
 use vsrlog_transport::{PendingSends, ReplicaTransport};
@@ -47,9 +49,26 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
+    /// The version of the latest applied request.
+    active_version: u32,
+    /// The previewed requests that the validator accepted, and the version in which it did. Decoding
+    /// a typed request takes 0.7 ms per MB, which this keeps off the path from commit to reply.
+    valid_previews: VecDeque<(Bytes, u32)>,
 }
 
-impl<S: StateMachine> TrackedStateMachine<'_, S> {
+impl<'a, S: StateMachine> TrackedStateMachine<'a, S> {
+    fn new(inner: S, tracker: &'a CallTracker) -> Self {
+        Self { inner, tracker, active_version: INITIAL_VERSION, valid_previews: VecDeque::new() }
+    }
+
+    /// Returns whether `request` was found valid in `version` or an earlier one, and forgets its preview.
+    fn take_valid_preview(&mut self, request: &[u8], version: u32) -> bool {
+        // The queue keeps its buffers alive, so an equal address means equal bytes.
+        let index = self.valid_previews.iter().position(|it| std::ptr::eq(&*it.0, request));
+        let preview = index.and_then(|index| self.valid_previews.drain(..=index).next_back());
+        preview.is_some_and(|(_, previewed_version)| previewed_version <= version)
+    }
+
     /// Returns the reason why `request` must not be in the log while `version` is active. The primary
     /// empties such a request, so a committed one was accepted by another binary.
     fn validate_request(&self, request: &[u8], version: u32) -> Result<(), String> {
@@ -95,6 +114,14 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     }
 
     fn preview_shared_request(&mut self, request: &Bytes) {
+        if self.inner.get_request_validator().is_some()
+            && self.validate_request(request, self.active_version).is_ok()
+        {
+            if self.valid_previews.len() == MAX_PREVIEW_COUNT {
+                self.valid_previews.pop_front();
+            }
+            self.valid_previews.push_back((request.clone(), self.active_version));
+        }
         let call = || self.inner.preview_shared_request(request);
         self.tracker.track_call("StateMachine::preview_request", None, call);
     }
@@ -110,7 +137,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        if let Err(cause) = self.validate_request(request, context.version) {
+        self.active_version = context.version;
+        if !self.take_valid_preview(request, context.version)
+            && let Err(cause) = self.validate_request(request, context.version)
+        {
             let error = ReplicaError::IncompatibleRequest { op: context.op, cause };
             let error = self.tracker.validation_error.get_or_init(|| error);
             return Err(CheckpointError::from_cause(error));
@@ -140,7 +170,7 @@ pub(super) fn run_executor(
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
+    let state_machine = TrackedStateMachine::new(state_machine, &tracker);
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
@@ -203,4 +233,53 @@ pub(super) fn run_executor(
         },
         None => resume_unwind(panic),
     })?
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::{Deserialize, Serialize};
+    use vsrlog_core::checkpoint::MemoryChunkStore;
+    use vsrlog_core::typed::{TypedStateMachine, encode_input};
+    use vsrlog_core::types::Timestamp;
+
+    use super::*;
+
+    thread_local!(static VALIDATION_COUNT: Cell<usize> = const { Cell::new(0) });
+
+    /// A request is the version that it requires.
+    #[derive(Clone, Serialize, Deserialize)]
+    struct VersionedMachine;
+
+    impl TypedStateMachine for VersionedMachine {
+        type Request = u32;
+        type Reply = ();
+        type Query = ();
+        type Answer = ();
+
+        fn get_request_version(request: &u32) -> u32 {
+            VALIDATION_COUNT.set(VALIDATION_COUNT.get() + 1);
+            *request
+        }
+
+        fn apply_request(&mut self, _: &ApplyContext, _: u32) {}
+
+        fn answer_query(&self, (): ()) {}
+    }
+
+    #[test]
+    fn preview_replaces_the_validation_of_a_valid_request_only() {
+        let (tracker, checkpoint) =
+            (CallTracker::default(), Checkpoint::new(Arc::new(MemoryChunkStore::default())));
+        let mut machine = TrackedStateMachine::new(VersionedMachine, &tracker);
+        // The required version, the active one, whether it is accepted, and the validations in all.
+        let cases = [(1, 1, true, 1), (2, 1, false, 2), (2, 2, true, 2), (2, 1, false, 2)];
+        for (required, active, is_accepted, validation_count) in cases {
+            let request = Bytes::from(encode_input::<u32>(&required).unwrap());
+            let mut context = ApplyContext::new(OpNumber(1), Timestamp(0));
+            context.version = active;
+            machine.preview_shared_request(&request);
+            let result = machine.prefetch_request(&context, &request, &checkpoint);
+            assert_eq!((result.is_ok(), VALIDATION_COUNT.take()), (is_accepted, validation_count));
+        }
+    }
 }

@@ -59,6 +59,10 @@ impl<T: KeyedRow> RowLoader<'_, T> {
                     prefetch(&pages[get_page_index(&home)].0[usize::from(home.bucket_index)]);
                     prefetch(row);
                 }
+                for (home, _) in rows {
+                    pages[get_page_index(home)].0[usize::from(home.bucket_index)]
+                        .prefetch_free_row();
+                }
                 for &(home, row) in rows {
                     if !pages[get_page_index(&home)].try_store_row(home, row) {
                         let mut overflow =

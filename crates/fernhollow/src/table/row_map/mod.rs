@@ -18,7 +18,7 @@ use zerocopy::FromZeros;
 use self::addressing::{Addressing, MIN_GROUP_PAGES};
 pub(crate) use self::loader::RowLoader;
 use self::page::{BUCKET_ROWS, Bucket, Home, PAGE_BYTES, Page};
-use super::{Column, prefetch};
+use super::{CACHE_LINE_BYTES, Column, prefetch};
 
 /// At this average, at most 2% of the rows are not in their home bucket, and 0.1% not in their page.
 const ROWS_PER_PAGE: usize = 88;
@@ -50,10 +50,12 @@ impl<T: KeyedRow> RowMap<T> {
         Ok(Self { pages, addressing, row_count: 0, overflow: BTreeMap::new(), moved_rows: vec![] })
     }
 
-    /// Starts loading the tags that a search for `id` reads first.
-    #[inline(always)]
-    pub(crate) fn prefetch_tags(&self, id: u128) {
-        prefetch(self.get_home_bucket(self.addressing.compute_home(id)));
+    /// Loads what an insertion of each of `ids` reads and writes, and overlaps the cache misses.
+    pub(crate) fn prefetch_insertions(&self, ids: impl Iterator<Item = u128>) {
+        let buckets: Vec<_> =
+            ids.map(|id| self.get_home_bucket(self.addressing.compute_home(id))).collect();
+        buckets.iter().for_each(|&bucket| prefetch(bucket));
+        buckets.into_iter().for_each(Bucket::prefetch_free_row);
     }
 
     #[inline(always)]
@@ -122,6 +124,14 @@ impl<T: KeyedRow> RowMap<T> {
 
     #[inline(never)]
     fn expand_next_group(&mut self) {
+        self.pages.append_rows(1);
+        let new_page_index = self.pages.len() as u32 - 1;
+        for page_index in self.addressing.iter_next_group_pages().chain([new_page_index]) {
+            let page = std::ptr::from_ref(&self.pages[page_index as usize]);
+            (0..PAGE_BYTES)
+                .step_by(CACHE_LINE_BYTES)
+                .for_each(|offset| prefetch(page.wrapping_byte_add(offset)));
+        }
         let mut rows = std::mem::take(&mut self.moved_rows);
         for page_index in self.addressing.iter_next_group_pages() {
             for bucket in &mut self.pages[page_index as usize].0 {
@@ -130,7 +140,6 @@ impl<T: KeyedRow> RowMap<T> {
             }
             rows.extend(self.overflow.remove(&page_index).into_iter().flatten());
         }
-        self.pages.append_rows(1);
         self.addressing.set_page_count(self.pages.len());
         rows.iter().for_each(|row| self.store_row(row));
         rows.clear();

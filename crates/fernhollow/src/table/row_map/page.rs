@@ -2,7 +2,7 @@
 
 use zerocopy::FromZeros;
 
-use crate::table::intrinsics::match_tags;
+use crate::table::intrinsics::{match_tags, prefetch};
 
 pub(super) const PAGE_BYTES: usize = 4_096;
 pub(super) const PAGE_BUCKETS: usize = 4;
@@ -29,6 +29,12 @@ impl<T> Bucket<T> {
     #[inline(always)]
     pub(super) fn count_rows(&self) -> usize {
         self.tags[BUCKET_TAGS - 1].into()
+    }
+
+    /// Starts loading the row that the next insertion writes. A store that misses delays all later ones.
+    #[inline(always)]
+    pub(super) fn prefetch_free_row(&self) {
+        prefetch(self.rows.as_ptr().wrapping_add(self.count_rows()));
     }
 
     /// Returns a bit mask of the rows that have `tag`.
