@@ -15,7 +15,6 @@ const CLUSTER: ClusterId = ClusterId([7; 16]);
 const BODY_SIZE_OFFSET: usize = 48;
 const VERSION_OFFSET: usize = 60;
 const COMMAND_OFFSET: usize = 62;
-const PACKED_PREPARE: u8 = 26;
 
 fn create_entries(body_sizes: &[usize]) -> EntryRange {
     let mut head = LogHead::default();
@@ -154,6 +153,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
         Payload::ViewNotice(ViewNotice { primary: ReplicaId(2) }),
         Payload::StatusReply(StatusQuery { query_id: 1 }, body),
+        create_varied_prepare(&[3, 4]).payload,
     ];
     payloads.into_iter().map(wrap_payload).collect()
 }
@@ -179,8 +179,7 @@ fn every_message_round_trips_under_its_own_command() {
     for message in &samples {
         assert_eq!(Message::decode(message.encode(CLUSTER), CLUSTER).as_ref(), Ok(message));
     }
-    let is_unused = |command: &u8| !commands.contains(command) && *command != PACKED_PREPARE;
-    for command in (0..=u8::MAX).filter(is_unused) {
+    for command in (0..=u8::MAX).filter(|command| !commands.contains(command)) {
         let result = decode_resealed(&samples[2], |bytes| bytes[COMMAND_OFFSET] = command);
         assert_eq!(result, Err(DecodeError::UnknownCommand(command)), "a command has no sample");
     }
@@ -189,21 +188,20 @@ fn every_message_round_trips_under_its_own_command() {
 #[test]
 fn every_bit_flip_and_truncation_is_rejected() {
     for message in create_samples() {
-        for bytes in BTreeSet::from([message.encode(CLUSTER), encode_packed(&message)]) {
-            for bit_index in 0..bytes.len() * 8 {
-                let mut damaged = bytes.to_vec();
-                damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-                assert!(
-                    Message::decode(damaged.into(), CLUSTER).is_err(),
-                    "{message:?}, bit {bit_index}"
-                );
-            }
-            for size in 0..bytes.len() {
-                assert!(
-                    Message::decode(bytes.slice(..size), CLUSTER).is_err(),
-                    "{message:?}, {size} bytes"
-                );
-            }
+        let bytes = message.encode(CLUSTER);
+        for bit_index in 0..bytes.len() * 8 {
+            let mut damaged = bytes.to_vec();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(
+                Message::decode(damaged.into(), CLUSTER).is_err(),
+                "{message:?}, bit {bit_index}"
+            );
+        }
+        for size in 0..bytes.len() {
+            assert!(
+                Message::decode(bytes.slice(..size), CLUSTER).is_err(),
+                "{message:?}, {size} bytes"
+            );
         }
     }
 }
@@ -260,12 +258,6 @@ fn large_body_is_shared_instead_of_copied() {
     assert_eq!(Message::decode(chunks.concat().into(), CLUSTER), Ok(message));
 }
 
-fn encode_packed(message: &Message) -> Bytes {
-    let mut encoded = EncodedMessages::new(true);
-    encoded.push_message(message, CLUSTER);
-    encoded.take_chunks().concat().into()
-}
-
 /// Returns a `Prepare` of one entry with a body of 71 bytes for each of `views`.
 fn create_varied_prepare(views: &[u32]) -> Message {
     let mut head = LogHead { op: OpNumber(20_000_000), ..LogHead::default() };
@@ -288,7 +280,7 @@ fn create_varied_prepare(views: &[u32]) -> Message {
 #[test]
 fn packed_entries_round_trip_with_headers_of_nine_bytes() {
     let message = create_varied_prepare(&[3; 100]);
-    let bytes = encode_packed(&message);
+    let bytes = message.encode(CLUSTER);
     assert_eq!(bytes.len(), HEADER_SIZE + size_of::<LogHead>() + 100 * (9 + 71));
     assert_eq!(Message::decode(bytes, CLUSTER), Ok(message));
 }
@@ -298,7 +290,7 @@ fn entries_of_two_views_or_with_a_large_body_are_not_packed() {
     let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
     let large = wrap_payload(Payload::Prepare(prepare, create_entries(&[10, 4096])));
     for message in [create_varied_prepare(&[3, 4]), large] {
-        assert_eq!(encode_packed(&message), message.encode(CLUSTER));
+        assert_eq!(message.encode(CLUSTER).len(), message.estimate_size());
     }
 }
 
@@ -307,6 +299,6 @@ fn packed_entries_that_exceed_the_largest_body_when_unpacked_are_rejected() {
     let entries = create_entries(&vec![0; MAX_BODY_SIZE / ENTRY_HEADER_SIZE + 1]);
     let size = entries.compute_encoded_size();
     let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
-    let bytes = encode_packed(&wrap_payload(Payload::Prepare(prepare, entries)));
+    let bytes = wrap_payload(Payload::Prepare(prepare, entries)).encode(CLUSTER);
     assert_eq!(Message::decode(bytes, CLUSTER), Err(DecodeError::BodyTooLarge(size)));
 }

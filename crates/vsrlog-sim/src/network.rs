@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::message::{EncodedMessages, Lane, Message};
+use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{ClusterId, Instant, ReplicaId};
 
@@ -214,8 +214,7 @@ impl Network {
             return self.check_damage_detection(rng, &packet.message);
         }
         if rng.draw_chance(options.encode_probability) {
-            let decoded =
-                Message::decode(self.encode_message(&packet.message).into(), self.cluster_id);
+            let decoded = Message::decode(packet.message.encode(self.cluster_id), self.cluster_id);
             assert_eq!(decoded.as_ref(), Ok(&packet.message), "encoding changed a message");
             packet.message = decoded.expect("compared above");
         }
@@ -240,15 +239,8 @@ impl Network {
         schedule(*last_arrival, packet);
     }
 
-    /// Packs the entries for every other receiver, as in a cluster that is being upgraded.
-    fn encode_message(&self, message: &Message) -> Vec<u8> {
-        let mut encoded = EncodedMessages::new(message.receiver.0.is_multiple_of(2));
-        encoded.push_message(message, self.cluster_id);
-        encoded.take_chunks().concat()
-    }
-
     fn check_damage_detection(&self, rng: &mut Rng, message: &Message) {
-        let mut bytes = self.encode_message(message);
+        let mut bytes = message.encode(self.cluster_id).to_vec();
         let index = rng.usize(..bytes.len());
         if rng.draw_chance(0.9) {
             bytes[index] ^= 1 << rng.u8(..8);

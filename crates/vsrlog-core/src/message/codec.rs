@@ -21,21 +21,13 @@ const PACKED_PREPARE_COMMAND: u8 = 26;
 pub struct EncodedMessages {
     chunks: Vec<Bytes>,
     tail: BytesMut,
-    is_packing: bool,
 }
 
 impl EncodedMessages {
-    /// Creates an empty list. If `is_packing`, it packs the small entries of each `Prepare`, which
-    /// version 0.1.0 cannot decode.
-    pub fn new(is_packing: bool) -> Self {
-        Self { is_packing, ..Self::default() }
-    }
-
     /// Appends the encoding of `message`.
     pub fn push_message(&mut self, message: &Message, cluster_id: ClusterId) {
         let (mut command, fields, mut body) = split_payload(&message.payload);
-        if self.is_packing
-            && let Payload::Prepare(_, entries) = &message.payload
+        if let Payload::Prepare(_, entries) = &message.payload
             && let Some(bytes) = pack_entries(entries, MIN_SHARED_BODY_SIZE - 1)
         {
             command = PACKED_PREPARE_COMMAND;

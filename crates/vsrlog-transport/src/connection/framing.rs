@@ -55,9 +55,8 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
-    pub(super) fn new(lane: Lane, is_packing: bool) -> Self {
-        let (chunks, sent_bodies) = Default::default();
-        let encoder = EncodedMessages::new(is_packing);
+    pub(super) fn new(lane: Lane) -> Self {
+        let (encoder, chunks, sent_bodies) = Default::default();
         Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0, sent_bodies }
     }
 

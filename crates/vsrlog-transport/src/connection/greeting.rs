@@ -12,9 +12,6 @@ use vsrlog_core::types::ClusterId;
 use crate::error::ConnectionError;
 
 const GREETING_SIZE: usize = 18;
-/// A bit of the byte of features that follows the greeting. Version 0.1.0 neither sends nor reads
-/// that byte. It is written together with the greeting, so both arrive in one frame.
-const DECODES_PACKED_ENTRIES: u8 = 1;
 
 const CLOSE_NORMAL: u32 = 0;
 /// The reason phrase is the closer's greeting.
@@ -52,13 +49,7 @@ pub(super) fn send_greeting(quic: &mut quinn_proto::Connection, cluster_id: Clus
     if quic.side().is_client() {
         quic.streams().open(Dir::Bi);
     }
-    let bytes = [&encode_greeting(cluster_id)[..], &[DECODES_PACKED_ENTRIES]].concat();
-    let _ = quic.send_stream(get_greeting_stream()).write(&bytes);
-}
-
-/// Returns whether the sender of the `received` greeting can decode packed entries.
-pub(super) fn can_decode_packed_entries(received: &[u8]) -> bool {
-    received.get(GREETING_SIZE).is_some_and(|features| features & DECODES_PACKED_ENTRIES != 0)
+    let _ = quic.send_stream(get_greeting_stream()).write(&encode_greeting(cluster_id));
 }
 
 /// Appends to `received`, and returns whether it is now a complete, matching greeting.
@@ -70,7 +61,7 @@ pub(super) fn receive_greeting(
     quic.streams().accept(Dir::Bi);
     if let Ok(mut chunks) = quic.recv_stream(get_greeting_stream()).read(true) {
         while received.len() < GREETING_SIZE
-            && let Ok(Some(chunk)) = chunks.next(GREETING_SIZE + 1 - received.len())
+            && let Ok(Some(chunk)) = chunks.next(GREETING_SIZE - received.len())
         {
             received.extend_from_slice(&chunk.bytes);
         }
@@ -79,7 +70,7 @@ pub(super) fn receive_greeting(
     if received.len() < GREETING_SIZE {
         return Ok(false);
     }
-    check_greeting(&received[..GREETING_SIZE], cluster_id).map(|()| true)
+    check_greeting(received, cluster_id).map(|()| true)
 }
 
 /// Returns the close code and the reason phrase that tell the peer about `error`.

@@ -106,8 +106,6 @@ pub(crate) struct Connection {
     deferred_ack_at: Option<Instant>,
     /// Whether a part of a request was queued since the last quantum.
     has_queued_part: bool,
-    /// Whether the peer's greeting permits packed entries.
-    is_packing: bool,
 }
 
 impl Connection {
@@ -131,7 +129,6 @@ impl Connection {
             is_sending: false,
             deferred_ack_at: None,
             has_queued_part: false,
-            is_packing: false,
         }
     }
 
@@ -187,7 +184,7 @@ impl Connection {
         }
         self.has_queued_part = matches!(message.payload, Payload::RequestPart(..));
         let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
-            self.writers.push(StreamWriter::new(lane, self.is_packing));
+            self.writers.push(StreamWriter::new(lane));
             self.writers.len() - 1
         });
         self.writers[index].push_message(message, cluster_id)
@@ -340,7 +337,6 @@ impl Connection {
                 if peer.is_some()
                     && greeting::receive_greeting(&mut self.quic, greeting, cluster_id)?
                 {
-                    self.is_packing = greeting::can_decode_packed_entries(greeting);
                     return Ok(peer.take());
                 }
                 if now >= *started_at + if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT }
