@@ -49,8 +49,6 @@ pub(super) struct Candidate {
     first_quorum_at: Option<Instant>,
     nonce: u64,
     stage: Stage,
-    /// What a primary sent before it heard of this view, with its commit number, and the total size.
-    late_ranges: (Vec<(EntryRange, OpNumber)>, usize),
 }
 
 impl Candidate {
@@ -86,18 +84,6 @@ impl Replica {
         match &mut self.phase {
             Phase::Voter(voter) => voter.candidate.as_deref_mut(),
             _ => None,
-        }
-    }
-
-    /// Keeps `entries` of an earlier view until a log is selected. After a handover that is the log of
-    /// their sender, so they save the round trip of a fetch.
-    pub(super) fn keep_late_entries(&mut self, entries: &EntryRange, sender_commit: OpNumber) {
-        let max_bytes = self.config.max_queue_bytes;
-        if let Some(Candidate { late_ranges: (ranges, bytes), .. }) = self.find_candidate()
-            && *bytes < max_bytes
-        {
-            *bytes += entries.compute_encoded_size();
-            ranges.push((entries.clone(), sender_commit));
         }
     }
 
@@ -145,11 +131,7 @@ impl Replica {
         self.exclude_unavailable_holders(&mut candidate);
         self.confirm_votes(&mut candidate);
         if let Stage::Fetching { votes, head, target } = &mut candidate.stage {
-            for (entries, commit) in std::mem::take(&mut candidate.late_ranges).0 {
-                target.queue_entries(&entries, commit, &self.config, &mut self.actions);
-                // The next step moves them into the log.
-                self.has_new_events = true;
-            }
+            self.queue_held_entries(target);
             self.log.advance_commit(self.known_commit.min(target.get_matched_op()));
             if self.find_unavailable_op(target, head).is_none() {
                 return self.start_view(votes, head);

@@ -128,7 +128,7 @@ impl Replica {
             // Moving the entries on at once leaves the queue's space to those that are out of order.
             self.advance_log();
         } else if prepare.transfer_id == 0 {
-            self.keep_late_entries(entries, prepare.commit);
+            self.hold_until_target(entries, prepare.commit);
         }
     }
 

@@ -10,6 +10,7 @@ use super::normal::{Acknowledgements, Backup};
 use super::recovery::RecoveryProgress;
 use super::target::TargetLog;
 use super::{Phase, Replica, ResendTimer};
+use crate::entry::EntryRange;
 use crate::history::ViewHistory;
 use crate::message::{
     DoViewChange, Heartbeat, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
@@ -21,6 +22,9 @@ pub(super) struct Voter {
     /// The only boot of the view's primary to which this replica confirms its vote.
     confirmed_boot_id: Option<BootId>,
     resend_timer: ResendTimer,
+    /// New entries that arrived without a target log, with their sender's commit number.
+    held_ranges: Vec<(EntryRange, OpNumber)>,
+    held_bytes: usize,
     /// Present on the primary of the view.
     pub(super) candidate: Option<Box<Candidate>>,
 }
@@ -42,6 +46,8 @@ impl Replica {
             Phase::Voter(Voter {
                 confirmed_boot_id: None,
                 resend_timer: ResendTimer::default(),
+                held_ranges: Vec::new(),
+                held_bytes: 0,
                 candidate,
             })
         };
@@ -111,12 +117,34 @@ impl Replica {
         }
     }
 
+    /// Keeps `entries` until the log of this view is known, which saves the round trip of a fetch. They
+    /// are what the previous primary sent before it heard of the view, or have overtaken `StartView`.
+    pub(super) fn hold_until_target(&mut self, entries: &EntryRange, sender_commit: OpNumber) {
+        if let Phase::Voter(voter) = &mut self.phase
+            && voter.held_bytes < self.config.max_queue_bytes
+        {
+            voter.held_bytes += entries.compute_encoded_size();
+            voter.held_ranges.push((entries.clone(), sender_commit));
+        }
+    }
+
+    pub(super) fn queue_held_entries(&mut self, target: &mut TargetLog) {
+        let Phase::Voter(voter) = &mut self.phase else { return };
+        voter.held_bytes = 0;
+        for (entries, commit) in voter.held_ranges.drain(..) {
+            target.queue_entries(&entries, commit, &self.config, &mut self.actions);
+            // The next step moves them into the log.
+            self.has_new_events = true;
+        }
+    }
+
     pub(super) fn handle_start_view(&mut self, start: StartView, history: ViewHistory) {
         let describes_view = (history.get_runs().last())
             .is_some_and(|run| run.view == self.view && run.first_op == start.view_start_op);
         // A restarted primary has forgotten which ops it assigned, so it takes no part in its view.
         if describes_view && self.find_view_start().is_none() && self.get_primary() != self.id {
-            let target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
+            let mut target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
+            self.queue_held_entries(&mut target);
             self.phase =
                 Phase::Backup(Box::new(Backup { start, target, primary_heard_at: self.get_now() }));
             self.is_heartbeat_due = true;

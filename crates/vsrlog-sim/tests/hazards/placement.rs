@@ -191,7 +191,10 @@ fn placement_replaces_a_lagging_primary_when_only_four_run() {
 #[test]
 fn placement_replaces_a_slow_primary_and_not_an_overloaded_one() {
     for (slowdown_factor, view_count) in [(2_600, 1), (20_000, 2)] {
-        let (mut cluster, client) = start_with_protocol(configure_single_entry_ranges());
+        let protocol = configure_single_entry_ranges();
+        let mut options = ClusterOptions { protocol, ..Default::default() };
+        options.delays.apply = Duration::from_nanos(5_400)..=Duration::from_nanos(5_400);
+        let (mut cluster, client) = start_with_options(options);
         ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Apply, 2_000));
         cluster.slow_stage(A, Stage::Apply, slowdown_factor);
 

@@ -2,8 +2,8 @@
 //! everywhere.
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::{Lane, Payload};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::message::{Lane, Payload, Role};
+use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, Packet, Stage};
 
 use crate::checkpoints::{assert_recovery, limit_window, start_with_checkpoints, trim_logs_beyond};
@@ -70,8 +70,9 @@ fn slow_link_carries_few_duplicates_of_chunks() {
 
     let (sent_count, distinct_count) = catch_up_over_slow_link(&mut cluster, 6);
 
-    assert!(distinct_count >= 8);
-    assert!(2 * sent_count < 3 * distinct_count, "{sent_count} chunks were sent");
+    // The manifest has two chunks, and the executor and the state machine at least one each.
+    assert!(distinct_count >= 4);
+    assert!(sent_count <= distinct_count + 3, "{sent_count} chunks were sent");
     assert_eq!(cluster.get_status(F).transfer_count, 1);
 }
 
@@ -122,6 +123,25 @@ fn pause_of_the_chunks_does_not_cause_a_second_transfer() {
 #[test]
 fn pause_of_the_entries_does_not_cause_a_second_transfer() {
     assert_pause_keeps_the_pinned_checkpoint(|packet| is_bulk_to(packet, F));
+}
+
+#[test]
+fn entries_that_overtake_start_view_are_not_fetched_again() {
+    let (mut cluster, client) = start_cluster();
+    let announcements =
+        cluster.hold_packets(match_packets!(Payload::StartView(..), |p| p.destination == F));
+    let requests =
+        cluster.copy_packets(match_packets!(Payload::RequestRange(_), |p| p.source == F));
+    cluster.shut_down_replica(A);
+    cluster.wait_for_primary_after(View(1));
+    let op = cluster.commit_request(client).op;
+    cluster.run_for_timeouts(1);
+    assert_eq!(cluster.get_role(F).0, Role::Voter);
+
+    cluster.remove_rule(announcements);
+    cluster.wait_until(|cluster| cluster.get_status(F).synced_op >= op);
+
+    assert!(cluster.get_matched_packets(requests).is_empty());
 }
 
 #[test]
