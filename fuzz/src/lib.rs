@@ -8,6 +8,7 @@
 mod input;
 mod ledger;
 mod manifest;
+mod membership;
 mod message;
 mod storage;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tests;
 
 pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
+pub use membership::check_membership;
 pub use message::check_message;
 pub use storage::{check_superblock, check_wal};
 

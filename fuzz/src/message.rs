@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
 use vsrlog_core::message::{HEADER_SIZE, Message, PROTOCOL_VERSION};
-use vsrlog_core::operator::decode_result;
 use vsrlog_core::types::{Checksum, ClusterId};
 use zerocopy::IntoBytes;
 
@@ -20,7 +19,6 @@ const COMMAND_OFFSET: usize = 62;
 pub fn check_message(input: &[u8]) -> bool {
     let bytes = Bytes::from(build_message(&mut Input(input)));
     limit_allocation(4096 + 8 * bytes.len(), || {
-        let _ = decode_result(&bytes[HEADER_SIZE..]);
         let Ok(message) = Message::decode(bytes.clone(), CLUSTER) else { return false };
         assert_eq!(message.encode(CLUSTER), bytes, "{message:?}");
         assert!(message.estimate_size() <= bytes.len());

@@ -30,6 +30,11 @@ fn message_decoder_survives_random_inputs() {
 }
 
 #[test]
+fn membership_decoders_survive_random_inputs() {
+    run_seeds(check_membership, 50_000);
+}
+
+#[test]
 fn wal_recovery_survives_random_inputs() {
     run_seeds(check_wal, 5000);
 }

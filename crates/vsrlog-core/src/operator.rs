@@ -102,7 +102,8 @@ pub fn encode_command(command: &OperatorCommand) -> Bytes {
     encode_value(command)
 }
 
-pub(crate) fn decode_command(body: &[u8]) -> Result<OperatorCommand, OperatorError> {
+/// Decodes what [`encode_command`] returns.
+pub fn decode_command(body: &[u8]) -> Result<OperatorCommand, OperatorError> {
     postcard::from_bytes(body).map_err(|_| OperatorError::InvalidEncoding)
 }
 
