@@ -128,6 +128,19 @@ impl PacketSocket {
         self.write_batch(transmit, buffer);
     }
 
+    /// Sends the queued packets, and then a batch `copy_count` times. The copies of a single packet
+    /// share a system call, and so a wake-up of the receiver.
+    pub(crate) fn send_copies(&mut self, transmit: &Transmit, buffer: &[u8], copy_count: usize) {
+        self.flush_packets();
+        for _ in 0..copy_count {
+            match transmit.segment_size {
+                None if copy_count > 1 => self.queue_packet(transmit, buffer),
+                _ => self.write_batch(transmit, buffer),
+            }
+        }
+        self.flush_packets();
+    }
+
     /// If the send buffer is full, one batch is retained and further ones are lost.
     fn write_batch(&mut self, transmit: &Transmit, buffer: &[u8]) {
         let contents = &buffer[..transmit.size];

@@ -261,15 +261,13 @@ impl Connection {
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
             let Some(transmit) = transmit else { return false };
-            if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
-                socket.queue_packet(&transmit, buffer);
-            } else {
-                socket.send_batch(&transmit, buffer);
-            }
-            self.prober.handle_sent(now, &self.quic.stats());
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
-            if is_dialing || self.prober.should_duplicate(transmit.size) {
-                socket.send_batch(&transmit, buffer);
+            let copy_count = self.prober.handle_sent(now, &transmit, &self.quic.stats());
+            let copy_count = copy_count.max(1 + usize::from(is_dialing));
+            if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
+                (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
+            } else {
+                socket.send_copies(&transmit, buffer, copy_count);
             }
         }
         true

@@ -3,18 +3,22 @@
 //! While anything that QUIC must deliver is unacknowledged, the prober sends PINGs at a capped
 //! interval. The ACK of a PING makes quinn retransmit whatever was lost before it, so a lost tail
 //! costs about one round trip, and a connection resumes within one interval after an outage of
-//! any length. A restarted peer answers a PING with a stateless reset. On a lossy path the probes
-//! start earlier, and small batches are sent twice; the receiver discards duplicate packets.
+//! any length. A restarted peer answers a PING with a stateless reset.
+//!
+//! On a lossy path, a single packet is sent three times and a small batch twice; the receiver discards
+//! duplicates. A batch is followed by an early probe. A single packet is not, because one of its copies
+//! almost always arrives, and most of the cost of a small message is in the wake-ups that probes cause.
 //!
 //! An overloaded peer is silent on all of its connections at once, and probing each at the full rate
 //! would keep it overloaded. So the interval grows with the number of a driver's connections that
 //! await an ACK, and above a limit loss is attributed to the load and gets no redundancy.
 
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use quinn_proto::ConnectionStats;
+use quinn_proto::{ConnectionStats, Transmit};
 
 use crate::congestion::PathSignals;
 use crate::profile::Profile;
@@ -32,9 +36,13 @@ const INTERVAL_PER_AWAITING_CONNECTION: Duration = Duration::from_millis(2);
 const MAX_UNTHROTTLED_AWAITING_COUNT: u32 = 32;
 const MAX_LOSSY_AWAITING_COUNT: u32 = 128;
 
-const LOSS_SAMPLE_PACKET_COUNT: u64 = 16;
+const LOSS_SAMPLE_PACKET_COUNT: usize = 16;
 const LOSSY_RATIO: f32 = 0.02;
 const MAX_DUPLICATED_BATCH_BYTES: usize = 24 << 10;
+const SINGLE_PACKET_COPY_COUNT: usize = 3;
+/// quinn sees a loss only if every copy is lost. In the loss ratio, each extra copy therefore multiplies
+/// the weight of its packet by this, so that the ratio is exact on a path that loses this much.
+const COPY_WEIGHT: f32 = 0.3;
 
 pub(super) struct Prober {
     signals: Arc<PathSignals>,
@@ -48,12 +56,17 @@ pub(super) struct Prober {
     /// The later of the last ACK and the time at which the wait began.
     silent_since: Instant,
     last_sent_at: Instant,
+    /// Whether the last awaited batch or probe was a single packet with copies.
+    is_tail_redundant: bool,
     unanswered_probe_count: u32,
     /// The last values of quinn's counters.
     ack_frame_count: u64,
     reliable_frame_count: u64,
-    sampled_sent_count: u64,
+    ping_frame_count: u64,
     sampled_lost_count: u64,
+    /// The number and the total weight of the packets since the last sample of the loss.
+    sample_packet_count: usize,
+    sample_weight: f32,
     loss_ratio: f32,
 }
 
@@ -73,11 +86,14 @@ impl Prober {
             awaiting_connection_count: 0,
             silent_since: now,
             last_sent_at: now,
+            is_tail_redundant: false,
             unanswered_probe_count: 0,
             ack_frame_count: 0,
             reliable_frame_count: 0,
-            sampled_sent_count: 0,
+            ping_frame_count: 0,
             sampled_lost_count: 0,
+            sample_packet_count: 0,
+            sample_weight: 0.0,
             loss_ratio: 0.0,
         }
     }
@@ -103,20 +119,34 @@ impl Prober {
             let largest = self.signals.largest_acknowledged_packet.load(Relaxed);
             self.awaited_packet.take_if(|&mut packet| packet <= largest);
         }
-        let sent_count = statistics.path.sent_packets - self.sampled_sent_count;
-        if sent_count < LOSS_SAMPLE_PACKET_COUNT {
+        if self.sample_packet_count < LOSS_SAMPLE_PACKET_COUNT {
             return 0;
         }
         let lost_count = statistics.path.lost_packets - self.sampled_lost_count;
-        self.sampled_sent_count += sent_count;
+        self.sample_packet_count = 0;
         self.sampled_lost_count += lost_count;
-        let sample = (lost_count as f32 / sent_count as f32).min(1.0);
+        let sample = (lost_count as f32 / mem::take(&mut self.sample_weight)).min(1.0);
         self.loss_ratio += (sample - self.loss_ratio) / 8.0;
         lost_count
     }
 
-    /// Takes note of one batch of packets. Probes are not awaited, or they would never end.
-    pub(super) fn handle_sent(&mut self, now: Instant, statistics: &ConnectionStats) {
+    /// Takes note of one batch of packets, and returns how many times to send it. Probes are not
+    /// awaited, or they would never end.
+    pub(super) fn handle_sent(
+        &mut self,
+        now: Instant,
+        batch: &Transmit,
+        statistics: &ConnectionStats,
+    ) -> usize {
+        let packet_count = batch.segment_size.map_or(1, |size| batch.size.div_ceil(size));
+        let copy_count = match packet_count {
+            _ if !self.is_lossy() || batch.size > MAX_DUPLICATED_BATCH_BYTES => 1,
+            1 => SINGLE_PACKET_COPY_COUNT,
+            _ => 2,
+        };
+        self.sample_packet_count += packet_count;
+        self.sample_weight += packet_count as f32 * COPY_WEIGHT.powi(copy_count as i32 - 1);
+
         let frames = &statistics.frame_tx;
         let reliable_frame_count = frames.stream
             + frames.max_data
@@ -124,7 +154,12 @@ impl Prober {
             + frames.max_streams_uni
             + frames.stop_sending
             + frames.reset_stream;
-        if reliable_frame_count != self.reliable_frame_count || self.is_next_packet_awaited {
+        let is_awaited =
+            reliable_frame_count != self.reliable_frame_count || self.is_next_packet_awaited;
+        if mem::replace(&mut self.ping_frame_count, frames.ping) != frames.ping || is_awaited {
+            self.is_tail_redundant = copy_count == SINGLE_PACKET_COPY_COUNT;
+        }
+        if is_awaited {
             self.reliable_frame_count = reliable_frame_count;
             self.is_next_packet_awaited = false;
             self.last_sent_at = now;
@@ -132,19 +167,16 @@ impl Prober {
                 self.silent_since = now;
             }
         }
+        copy_count
     }
 
     pub(super) fn is_awaiting_ack(&self) -> bool {
         self.awaited_packet.is_some()
     }
 
-    pub(super) fn should_duplicate(&self, batch_size: usize) -> bool {
-        self.is_lossy() && batch_size <= MAX_DUPLICATED_BATCH_BYTES
-    }
-
     pub(super) fn get_deadline(&self, rtt: Duration) -> Option<Instant> {
         self.awaited_packet?;
-        let min_interval = if self.is_lossy() {
+        let min_interval = if self.is_lossy() && !self.is_tail_redundant {
             (rtt / 4).max(MIN_LOSSY_PROBE_INTERVAL)
         } else {
             compute_ack_timeout(rtt) + self.ack_delay
@@ -186,15 +218,69 @@ fn compute_ack_timeout(rtt: Duration) -> Duration {
 mod tests {
     use super::*;
 
+    const RTT: Duration = Duration::from_millis(2);
+    const PACKET_SIZE: usize = 1000;
+
+    /// A prober of a path that loses 30%, with the counters of its connection.
+    struct LossyPath {
+        prober: Prober,
+        statistics: ConnectionStats,
+        now: Instant,
+    }
+
+    impl LossyPath {
+        fn new() -> Self {
+            let now = Instant::now();
+            let mut prober = Prober::new(Arc::default(), Profile::Replica, now);
+            prober.loss_ratio = 0.3;
+            Self { prober, statistics: ConnectionStats::default(), now }
+        }
+
+        /// Returns the number of copies of the batch, and the microseconds until the next probe.
+        fn send_batch(&mut self, packet_count: usize) -> (usize, u128) {
+            let batch = Transmit {
+                destination: ([127, 0, 0, 1], 1).into(),
+                ecn: None,
+                size: packet_count * PACKET_SIZE,
+                segment_size: (packet_count > 1).then_some(PACKET_SIZE),
+                src_ip: None,
+            };
+            self.statistics.frame_tx.stream += 1;
+            let copy_count = self.prober.handle_sent(self.now, &batch, &self.statistics);
+            (copy_count, (self.prober.get_deadline(RTT).unwrap() - self.now).as_micros())
+        }
+    }
+
+    #[test]
+    fn single_packet_has_three_copies_and_only_a_batch_is_probed_early() {
+        let mut path = LossyPath::new();
+        let plans = [1, 24, 25, 1].map(|packet_count| path.send_batch(packet_count));
+        assert_eq!(plans, [(3, 4000), (2, 500), (1, 500), (3, 4000)]);
+    }
+
     #[test]
     fn many_awaiting_connections_probe_rarely_and_without_duplicates() {
-        let (now, rtt) = (Instant::now(), Duration::from_millis(2));
-        let mut prober = Prober::new(Arc::default(), Profile::ClientAcceptor, now);
-        (prober.awaited_packet, prober.loss_ratio) = (Some(1), 0.3);
-        for (count, interval_us, is_duplicated) in [(32, 500, true), (1032, 2_000_000, false)] {
-            prober.awaiting_connection_count = count;
-            assert_eq!(prober.get_deadline(rtt), Some(now + Duration::from_micros(interval_us)));
-            assert_eq!(prober.should_duplicate(100), is_duplicated);
+        let mut path = LossyPath::new();
+        for (count, expected) in [(32, (2, 500)), (1032, (1, 2_000_000))] {
+            path.prober.awaiting_connection_count = count;
+            assert_eq!(path.send_batch(2), expected);
         }
+    }
+
+    #[test]
+    fn redundancy_lasts_while_it_hides_the_loss_and_ends_after_it() {
+        let (mut path, mut random) = (LossyPath::new(), fastrand::Rng::with_seed(1));
+        let mut count_unprotected = |loss: f64| {
+            let is_unprotected = |_: &usize| {
+                let (copy_count, _) = path.send_batch(1);
+                let is_lost = (0..copy_count).all(|_| random.f64() < loss);
+                path.statistics.path.lost_packets += u64::from(is_lost);
+                path.prober.handle_received(path.now, &path.statistics);
+                copy_count == 1
+            };
+            (0..100_000).filter(is_unprotected).count()
+        };
+        assert!(count_unprotected(0.3) < 100);
+        assert!(count_unprotected(0.0) > 99_500);
     }
 }
