@@ -17,6 +17,8 @@ const CLUSTER: ClusterId = ClusterId([7; 16]);
 const BATCH_BYTES: usize = 512_000;
 /// Together these batches exceed any processor cache.
 const UNCACHED_BATCH_COUNT: usize = 2000;
+const CACHE_LINE_BYTES: usize = 64;
+const PACKET_BYTES: usize = 1400;
 const RUN_TIME: Duration = Duration::from_millis(500);
 const DAMAGED_BYTES: usize = 100_000_000_000;
 
@@ -25,11 +27,13 @@ fn main() {
     let kinds =
         [("Request", 0), ("Prepare of one batch", 1), ("Prepare of 3,200 small requests", 3200)];
     for (name, entry_count) in kinds {
-        for (state, message_count) in [("cached", 1), ("uncached", UNCACHED_BATCH_COUNT)] {
-            let messages: Vec<_> =
-                (0..message_count).map(|_| create_message(&mut random, entry_count)).collect();
-            println!("{name}, {state}: {:.1} GB/s", measure_rate(&messages) / 1e9);
-        }
+        let messages: Vec<_> =
+            (0..UNCACHED_BATCH_COUNT).map(|_| create_message(&mut random, entry_count)).collect();
+        println!("{name}, in GB/s:");
+        let (decode_rate, total_rate) = measure_receive_rates(&messages[0]);
+        println!("  as received: {decode_rate:.1}, or {total_rate:.1} with the copy from packets");
+        println!("  from memory: {:.1}", measure_rate(&messages, decode_message));
+        println!("  reading that memory alone: {:.1}", measure_rate(&messages, read_message));
     }
     let messages = [0, 0, 1, 1, 4, 50].map(|entry_count| create_message(&mut random, entry_count));
     check_damage(&mut random, &messages);
@@ -61,14 +65,42 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
     Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }.encode(CLUSTER)
 }
 
-/// Returns bytes per second.
-fn measure_rate(messages: &[Bytes]) -> f64 {
+fn decode_message(bytes: &Bytes) {
+    black_box(Message::decode(bytes.clone(), CLUSTER).expect("the message is intact"));
+}
+
+/// Loads one byte of each cache line, which is the least that any checksum has to do.
+fn read_message(bytes: &Bytes) {
+    black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+}
+
+/// Returns the GB/s at which `process` passes over `messages`.
+fn measure_rate(messages: &[Bytes], process: fn(&Bytes)) -> f64 {
     let (start, mut total_bytes) = (Instant::now(), 0);
     for bytes in messages.iter().cycle().take_while(|_| start.elapsed() < RUN_TIME) {
-        black_box(Message::decode(bytes.clone(), CLUSTER).expect("the message is intact"));
+        process(bytes);
         total_bytes += bytes.len();
     }
-    total_bytes as f64 / start.elapsed().as_secs_f64()
+    total_bytes as f64 / start.elapsed().as_nanos() as f64
+}
+
+/// Does what the transport does: copies each decrypted packet into a body that is mapped but in no
+/// cache, and then decodes that. Returns the GB/s of the decoding alone, and with the copy.
+fn measure_receive_rates(message: &[u8]) -> (f64, f64) {
+    let buffers = vec![message.to_vec(); UNCACHED_BATCH_COUNT];
+    let mut retained = Vec::with_capacity(buffers.len());
+    let (start, mut decode_time) = (Instant::now(), Duration::ZERO);
+    for mut buffer in buffers {
+        buffer.clear();
+        message.chunks(PACKET_BYTES).for_each(|packet| buffer.extend_from_slice(packet));
+        let (bytes, copied_at) = (Bytes::from(buffer), Instant::now());
+        decode_message(&bytes);
+        decode_time += copied_at.elapsed();
+        retained.push(bytes);
+    }
+    let compute_rate =
+        |time: Duration| (retained.len() * message.len()) as f64 / time.as_nanos() as f64;
+    (compute_rate(decode_time), compute_rate(start.elapsed()))
 }
 
 fn check_damage(random: &mut Rng, messages: &[Bytes]) {
