@@ -54,6 +54,9 @@ pub struct ProtocolConfig {
     /// The same limit in bytes. It also bounds what a backup has not yet synced, and what it has
     /// received ahead of a gap.
     pub max_pipeline_bytes: usize,
+    /// The share of the pipeline that one client connection gets beside others, and so the bytes by
+    /// which it can delay them. A client that is alone gets eight shares.
+    pub client_pipeline_bytes: usize,
     /// The size of each queue: requests that wait for the pipeline, reads that wait for their
     /// round, and entries that wait for the state machine.
     pub max_queue_bytes: usize,
@@ -98,6 +101,7 @@ impl Default for ProtocolConfig {
             max_retained_reply_bytes: 256 * MIB,
             max_pipeline_ops: 131_072,
             max_pipeline_bytes: 256 * MIB,
+            client_pipeline_bytes: MIB,
             max_queue_bytes: 64 * MIB,
             log_cache_bytes: 64 * MIB,
             max_range_bytes: 512 * KIB,
@@ -151,6 +155,7 @@ impl ProtocolConfig {
             max_retained_reply_bytes: 1, MAX_BYTES;
             max_pipeline_ops: 1, u32::MAX;
             max_pipeline_bytes: 1, MAX_BYTES;
+            client_pipeline_bytes: 1, MAX_BYTES;
             max_queue_bytes: 1, MAX_BYTES;
             log_cache_bytes: 0, MAX_BYTES;
             max_range_bytes: 1, MAX_PAYLOAD_SIZE;

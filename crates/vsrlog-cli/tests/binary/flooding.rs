@@ -1,45 +1,28 @@
-//! Clients that flood a replica or never read do not stop another client.
+//! Clients that flood a replica or never read do not stop another client, or delay it for long.
 
-use std::sync::mpsc;
+use vsrlog::ReplicaId;
+use vsrlog_core::message::{Payload, Read, Request, StatusQuery};
+use vsrlog_core::types::OpNumber;
+use vsrlog_transport::ClientEvent;
 
-use vsrlog::{Bytes, Config, ReplicaId};
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, Read, Request, StatusQuery};
-use vsrlog_transport::{
-    ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig, Credentials,
-};
-
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::TestCluster;
+use crate::flooder::{Flooder, Received, create_append};
 use crate::monitoring::read_metric;
 
-/// A client without the limits of the real one. Unless it reads, its messages stay in `events`.
-struct Flooder {
-    transport: ClientTransport,
-    events: mpsc::Receiver<ClientEvent>,
-}
+const STATUS_QUERY: Payload = Payload::RequestStatus(StatusQuery { query_id: 1 });
 
 impl Flooder {
-    fn connect(config: &Config, is_reading: bool) -> Self {
-        let Config { authority_certificate, client_certificate, client_key, .. } = config;
-        let credentials = Credentials::load(authority_certificate, client_certificate, client_key);
-        let address: std::net::SocketAddr = config.replicas[0].address.parse().unwrap();
-        let config =
-            ClientTransportConfig::new(config.cluster_id, vec![address], credentials.unwrap());
-        let (sender, events) = mpsc::channel();
-        let sink = move |event| {
-            if !(is_reading && matches!(event, ClientEvent::Messages(..))) {
-                let _ = sender.send(event);
-            }
-        };
-        let transport = ClientTransport::connect(&ClientSocketPool::new(1), config, sink).unwrap();
-        while !matches!(events.recv_timeout(TIMEOUT).unwrap(), ClientEvent::Connected(_)) {}
-        Self { transport, events }
+    /// Returns once the replica has handled everything that was sent before.
+    fn wait_until_handled(&self) {
+        self.send_payload(STATUS_QUERY);
+        self.wait_for(|it| matches!(it, Received::Message(Payload::StatusReply(..))).then_some(()));
     }
 
-    fn send_copies(&self, payload: &Payload, count: usize) {
-        let (epoch, view, receiver) = Default::default();
-        let message = Message { epoch, view, sender: CLIENT, receiver, payload: payload.clone() };
-        (0..count).for_each(|_| self.transport.send_to_replica(ReplicaId(0), message.clone()));
+    fn wait_for_reply(&self) -> OpNumber {
+        self.wait_for(|received| match received {
+            Received::Message(Payload::Reply(reply, _)) => Some(reply.op),
+            _ => None,
+        })
     }
 }
 
@@ -50,27 +33,65 @@ async fn client_is_served_beside_floods_and_one_that_never_reads_is_disconnected
     let processes = cluster.start_replicas();
     let client = cluster.connect_client().await;
     let [non_reader, reader] =
-        [false, true].map(|is_reading| Flooder::connect(&cluster.config, is_reading));
-    let body = Body::new(Bytes::from(vec![0; 1 << 20]));
+        [0, usize::MAX].map(|count| Flooder::connect(&cluster.config, ReplicaId(0), count));
+    let body = create_append(1_000_000);
     let (session, number, acknowledged) = Default::default();
     let floods = [
         (Payload::Request(Request { session, number, acknowledged }, body.clone()), 2),
         (Payload::Read(Read { read_id: 1 }, body), 2),
-        (Payload::RequestStatus(StatusQuery { query_id: 1 }), 2000),
+        (STATUS_QUERY, 2000),
     ];
 
     let address = &cluster.config.replicas[0].address;
     let mut round_count = 0;
     while read_metric(address, "vsrlog_slow_clients_total") == 0 {
         for (payload, count) in &floods {
-            [&non_reader, &reader].iter().for_each(|it| it.send_copies(payload, *count));
+            for flooder in [&non_reader, &reader] {
+                (0..*count).for_each(|_| flooder.send_payload(payload.clone()));
+            }
         }
         client.submit("request").await.unwrap();
         round_count += 1;
         assert!(round_count < 100_000, "the client that never reads is still connected");
     }
-    let is_disconnected = |event| matches!(event, ClientEvent::Disconnected(..));
-    while !is_disconnected(non_reader.events.recv_timeout(TIMEOUT).unwrap()) {}
+    non_reader
+        .wait_for(|it| matches!(it, Received::Event(ClientEvent::Disconnected(..))).then_some(()));
     client.submit("request").await.unwrap();
     processes.check_for_exit().unwrap();
+}
+
+/// The backup is paused while the requests arrive, so their order in the log does not depend on timing.
+#[test]
+fn request_overtakes_a_flood_of_valid_requests_that_arrived_before_it() {
+    const RECORD_SIZE: u32 = 16 << 10;
+    const FLOOD_COUNT: u64 = 500;
+    let mut cluster = TestCluster::create(2);
+    cluster.edit_config(|config| {
+        let protocol = &mut config.protocol;
+        protocol.client_pipeline_bytes = 4 * RECORD_SIZE as usize;
+        (protocol.lag_timeout_ms, protocol.handover_interval_ms) = (3_600_000, 3_600_000);
+        protocol.suspicion_timeout_ms = 3_600_000;
+    });
+    let processes = cluster.start_replicas();
+    let primary = cluster.wait_until_ready(&processes, 2);
+    let [(flooder, flood_session), (other, other_session)] = [1, 2].map(|nonce| {
+        let client = Flooder::connect(&cluster.config, ReplicaId(primary as u8), usize::MAX);
+        let session = client.register_session(nonce);
+        (client, session)
+    });
+
+    processes.set_paused(1 - primary, true);
+    let body = create_append(RECORD_SIZE);
+    (1..=FLOOD_COUNT).for_each(|number| flooder.send_request(flood_session, number, 0, &body));
+    flooder.wait_until_handled();
+    other.send_request(other_session, 1, 0, &create_append(1));
+    other.wait_until_handled();
+    processes.set_paused(1 - primary, false);
+
+    let other_op = other.wait_for_reply();
+    let flood_ops: Vec<_> = (0..FLOOD_COUNT).map(|_| flooder.wait_for_reply()).collect();
+    // One share is not charged, and the flood has at most the eight of a client that is alone.
+    let preceding_count = flood_ops.iter().filter(|&&op| op < other_op).count();
+    assert!(preceding_count <= 9 * 4, "{preceding_count} requests of the flood precede {other_op}");
+    assert!(flood_ops.is_sorted());
 }

@@ -6,6 +6,7 @@ mod damage;
 mod damage_relay;
 mod documentation;
 mod fixture;
+mod flooder;
 mod flooding;
 mod log_fixture;
 mod member;

@@ -11,13 +11,14 @@
 //! `Reconfigure` entry, so every admitted request is applied in that version. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
 use super::action::{Action, TraceEvent};
+use super::fair_queue::FairQueue;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -101,8 +102,7 @@ pub(super) struct Admission {
     sessions: Option<Sessions>,
     /// Until then, the sessions whose replies are routed already.
     early_sessions: BTreeSet<SessionId>,
-    queue: VecDeque<(ClientAddress, Submission)>,
-    queued_bytes: usize,
+    queue: FairQueue<(ClientAddress, Submission)>,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     last_checkpoint_op: OpNumber,
@@ -125,7 +125,7 @@ impl Admission {
 
     /// Returns whether a request that arrives now would wait behind others.
     pub(super) fn is_backlogged(&self) -> bool {
-        self.queued_bytes > MAX_UNDELAYED_QUEUE_BYTES
+        self.queue.get_bytes() > MAX_UNDELAYED_QUEUE_BYTES
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
@@ -150,11 +150,12 @@ impl Replica {
             Payload::CloseSession(close) => Submission::Close(close),
             _ => return,
         };
+        let now = self.get_now();
         let Phase::Primary(primary) = &mut self.phase else {
             return self.send_view_notice(client.connection);
         };
         let admission = &mut primary.admission;
-        if admission.queued_bytes >= self.config.max_queue_bytes {
+        if !admission.queue.has_room(client.connection, &self.config) {
             self.trace_event(TraceEvent::RejectedOverload);
             return self.reject_submission(client, &submission, RejectionReason::Overloaded);
         }
@@ -168,8 +169,9 @@ impl Replica {
             }
             _ => None,
         };
-        admission.queued_bytes += submission.get_size();
-        admission.queue.push_back((client, submission));
+        let (size, pipeline_bytes) = (submission.get_size(), admission.pipeline.get_bytes());
+        let item = ((client, submission), size);
+        admission.queue.push_item(now, client.connection, item, pipeline_bytes, &self.config);
         if let Some(session) = early_session {
             let view = self.view;
             self.send_session_command(ExecutorCommand::RouteEarlyReplies { view, session, client });
@@ -210,7 +212,9 @@ impl Replica {
         }
         let mut admission = std::mem::take(&mut primary.admission);
         admission.pipeline.release_through(self.get_processed_op());
+        admission.queue.release_through(self.get_now(), self.get_processed_op(), &self.config);
         self.admit_submissions(&mut admission);
+        admission.queue.record_head(self.log.get_head().op);
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission = admission;
         }
@@ -220,7 +224,6 @@ impl Replica {
         let Admission {
             sessions: Some(sessions),
             queue,
-            queued_bytes,
             pipeline,
             last_checkpoint_op,
             next_membership,
@@ -261,8 +264,7 @@ impl Replica {
             && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
         {
-            let content = if let Some((client, submission)) = queue.pop_front() {
-                *queued_bytes -= submission.get_size();
+            let content = if let Some((client, submission)) = queue.pop_item() {
                 self.judge_submission(sessions, client, submission, batch.head.op + 1)
             } else if let Some(id) = idle_sessions.next() {
                 let is_idle =

@@ -7,7 +7,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
-//! | `admission`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
+//! | `admission`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
@@ -31,6 +31,7 @@ mod clock;
 mod determinism;
 mod election;
 mod epoch;
+mod fair_queue;
 mod handover;
 mod heartbeat;
 mod local_reads;

@@ -262,6 +262,7 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         max_retained_reply_bytes: draw_limit(rng, 1, 16 << 10),
         max_pipeline_ops: draw_limit(rng, 1, 32),
         max_pipeline_bytes: draw_limit(rng, 64, 32 << 10),
+        client_pipeline_bytes: draw_limit(rng, 64, 32 << 10),
         max_queue_bytes: draw_limit(rng, 64, 32 << 10),
         log_cache_bytes: draw_limit(rng, 0, 16 << 10),
         max_range_bytes: draw_limit(rng, 64, 16 << 10),

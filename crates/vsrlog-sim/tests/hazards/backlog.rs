@@ -47,6 +47,9 @@ fn register_sessions(cluster: &mut Cluster, client: ClientId, op_count: usize) -
 /// A prepares `op_count` requests and crashes. B has synced them, E and F sync them only in the next
 /// view, and C and D have not received them. C becomes the primary.
 fn run_view_change(op_count: usize, request_size: usize, protocol: ProtocolConfig) -> RepairCost {
+    // One connection stands for all clients.
+    let protocol =
+        ProtocolConfig { client_pipeline_bytes: protocol.max_pipeline_bytes, ..protocol };
     let mut options = ClusterOptions { protocol, ..Default::default() };
     options.storage.segment_size = 4 << 20;
     let host_delay = Duration::from_micros(10)..=Duration::from_micros(10);
