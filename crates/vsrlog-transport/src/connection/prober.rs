@@ -176,12 +176,14 @@ impl Prober {
 
     pub(super) fn get_deadline(&self, rtt: Duration) -> Option<Instant> {
         self.awaited_packet?;
-        let min_interval = if self.is_lossy() && !self.is_tail_redundant {
+        let silence = self.last_sent_at.saturating_duration_since(self.silent_since);
+        // Copies are no protection during a burst of losses, which a long silence indicates.
+        let is_protected = self.is_tail_redundant && silence < compute_ack_timeout(rtt);
+        let min_interval = if self.is_lossy() && !is_protected {
             (rtt / 4).max(MIN_LOSSY_PROBE_INTERVAL)
         } else {
             compute_ack_timeout(rtt) + self.ack_delay
         };
-        let silence = self.last_sent_at.saturating_duration_since(self.silent_since);
         let interval = (silence / 4).max(min_interval).min(self.max_interval);
         let excess_count =
             self.awaiting_connection_count.saturating_sub(MAX_UNTHROTTLED_AWAITING_COUNT);
@@ -256,6 +258,8 @@ mod tests {
         let mut path = LossyPath::new();
         let plans = [1, 24, 25, 1].map(|packet_count| path.send_batch(packet_count));
         assert_eq!(plans, [(3, 4000), (2, 500), (1, 500), (3, 4000)]);
+        path.now += 2 * RTT;
+        assert_eq!(path.send_batch(1), (3, 1000), "the earlier packets are still unacknowledged");
     }
 
     #[test]
