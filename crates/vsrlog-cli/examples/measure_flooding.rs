@@ -6,12 +6,13 @@
 #[path = "../tests/binary/flooder.rs"]
 mod flooder;
 
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use flooder::{Flooder, Received, create_append};
 use rustix::process::{Pid, Signal, kill_process};
 use vsrlog::{Client, Config, ReplicaId};
+use vsrlog_core::entry::Body;
 use vsrlog_core::message::{Payload, Read};
 
 const MODES: [&str; 5] = ["none", "large requests", "small requests", "never reads", "stalls"];
@@ -34,10 +35,11 @@ async fn main() -> anyhow::Result<()> {
         let status = client.get_status(ReplicaId(0)).await?;
         let arguments = [path, mode, &status.primary.0.to_string()];
         let mut child = Command::new(std::env::current_exe()?).args(arguments).spawn()?;
-        let mut latencies = measure_latencies(&client, START_TIME, &child, mode).await?;
-        let op_count = client.get_status(ReplicaId(0)).await?.commit.count_since(status.commit);
+        let latencies = measure_latencies(&client, &child, mode).await;
         child.kill()?;
         child.wait()?;
+        let mut latencies = latencies?;
+        let op_count = client.get_status(ReplicaId(0)).await?.commit.count_since(status.commit);
         latencies.sort();
         let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
         println!("{mode}: p50 {p50:.1?}, p99 {p99:.1?}; {op_count} ops in all");
@@ -46,14 +48,13 @@ async fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Submits small requests in an open loop, and measures those after `start_time`.
+/// Submits small requests in an open loop, and measures those after [`START_TIME`].
 async fn measure_latencies(
     client: &Client,
-    start_time: Duration,
-    flooder: &std::process::Child,
+    flooder: &Child,
     mode: &str,
 ) -> anyhow::Result<Vec<Duration>> {
-    let skipped_count = start_time.div_duration_f64(REQUEST_INTERVAL) as u32;
+    let skipped_count = START_TIME.div_duration_f64(REQUEST_INTERVAL) as u32;
     let (start, request, mut calls) = (Instant::now(), create_append(64), Vec::new());
     for index in 0..skipped_count + REQUEST_COUNT {
         let send_time = start + REQUEST_INTERVAL * index;
@@ -77,7 +78,7 @@ fn run_flood(config: &Config, mode: &str, primary: ReplicaId) -> ! {
     let flooder = Flooder::connect(config, primary, read_count);
     if mode == "none" || mode == "never reads" {
         // Each query asks for the records from op 1 on, whose reply is large.
-        let query = vsrlog_core::entry::Body::new(b"vL1\0\x01".to_vec());
+        let query = Body::new(b"vL1\0\x01".to_vec());
         for read_id in 0.. {
             if mode != "none" {
                 flooder.send_payload(Payload::Read(Read { read_id }, query.clone()));

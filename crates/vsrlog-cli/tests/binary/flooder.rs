@@ -1,5 +1,6 @@
 //! A client of one replica without the limits of the real one.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -34,11 +35,10 @@ impl Flooder {
             config.replicas.iter().map(|replica| replica.address.parse().unwrap()).collect();
         let config = ClientTransportConfig::new(config.cluster_id, addresses, credentials.unwrap());
         let (sender, received) = mpsc::channel();
-        let message_count = std::sync::atomic::AtomicUsize::new(0);
+        let message_count = AtomicUsize::new(0);
         let sink = move |event| match event {
             ClientEvent::Messages(_, batch)
-                if message_count.fetch_add(batch.len(), std::sync::atomic::Ordering::Relaxed)
-                    < read_count =>
+                if message_count.fetch_add(batch.len(), Ordering::Relaxed) < read_count =>
             {
                 batch.for_each(|message| drop(sender.send(Received::Message(message.payload))));
             }

@@ -70,7 +70,8 @@ fn request_overtakes_a_flood_of_valid_requests_that_arrived_before_it() {
         let protocol = &mut config.protocol;
         protocol.client_pipeline_bytes = 4 * RECORD_SIZE as usize;
         (protocol.lag_timeout_ms, protocol.handover_interval_ms) = (3_600_000, 3_600_000);
-        protocol.suspicion_timeout_ms = 3_600_000;
+        // The pause must end before this. The first view starts after a third of it.
+        protocol.suspicion_timeout_ms = 30_000;
     });
     let processes = cluster.start_replicas();
     let primary = cluster.wait_until_ready(&processes, 2);
