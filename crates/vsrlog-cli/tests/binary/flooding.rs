@@ -61,8 +61,8 @@ async fn client_is_served_beside_floods_and_one_that_never_reads_is_disconnected
 }
 
 /// The backup is paused while the requests arrive, so their order in the log does not depend on timing.
-#[test]
-fn request_overtakes_a_flood_of_valid_requests_that_arrived_before_it() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_overtakes_a_flood_of_valid_requests_that_arrived_before_it() {
     const RECORD_SIZE: u32 = 16 << 10;
     const FLOOD_COUNT: u64 = 500;
     let mut cluster = TestCluster::create(2);
