@@ -1,0 +1,42 @@
+# Fair admission
+
+## Problem
+A client that ignores the delay-based window of `overload.md` and keeps 32 MB of valid requests in flight
+raised another client's median latency from 5 to 117 ms (`measure_flooding`, three replica processes).
+
+The first guess was the primary's first-in, first-out queue. But that queue is empty during such a flood:
+the pipeline behind it takes 256 MiB, and the log is applied in order.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Round robin over per-client queues | No effect until the pipeline is full, and then the wait is 256 MiB. |
+| A short pipeline for everybody | It limits the throughput of many clients on slow disks or distant zones, and `backlog_view_change.toml` needs a long one. |
+| A limit per session | One connection can register thousands of sessions. |
+| A limit per certificate | All processes of a service usually share one. |
+| A limit that follows the pipeline's delay | Not built. It needs a base delay, which a view change or a slow disk invalidates. |
+| **A share per connection** | Chosen. The excess waits in the connection's own queue. |
+
+Three details keep it cheap for clients that behave:
+
+- Nothing is charged while the pipeline holds less than one share, so a request normally costs one lookup in
+  an empty map. A flood can use that share too.
+- A connection that has been alone for a second gets eight shares, which is the client's default window. A
+  single producer, or the loading of accounts, is as fast as before. The first request of a second client
+  waits for up to 9 MiB.
+- A connection may defer only as many bytes as remain free in the queue. That one comparison leaves room for
+  the others with any number of floods that is small against the queue, without evicting anything.
+
+## Result
+One run each on an 8-core virtual machine. The other client's p50 / p99 in ms:
+
+| Flood | Share of 256 MiB, as before | Share of 1 MiB | The flood's requests in 3.7 s |
+|---|---|---|---|
+| None | 4.6 / 11 | 2.0 / 5.4 | |
+| 250 kB requests, 128 in flight | 117 / 227 | 6.6 / 17 | 2,900, then 2,000 |
+| 64-byte requests, 16,384 in flight | 19 / 44 | 14 / 35 | 810,000, then 930,000 |
+
+The first row shows the noise of the machine. The cost is the flood's throughput, a third here, because its
+2 MiB wait for each sync. Small requests gain little: the two shares hold 10,000 of them, and they cost more
+per byte.
