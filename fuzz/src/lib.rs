@@ -17,7 +17,7 @@ mod tests;
 pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
 pub use membership::check_membership;
-pub use message::check_message;
+pub use message::{check_message, check_packed_entries};
 pub use storage::{check_superblock, check_wal};
 
 /// Defines a libFuzzer target under `cargo fuzz`, and otherwise a program that replays input files.

@@ -1,8 +1,10 @@
 //! Messages. The offsets are those of `docs/wire-format.md`.
 
 use bytes::Bytes;
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
-use vsrlog_core::message::{HEADER_SIZE, Message, PROTOCOL_VERSION};
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_core::message::{
+    CLIENT, EncodedMessages, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare,
+};
 use vsrlog_core::types::{Checksum, ClusterId};
 use zerocopy::IntoBytes;
 
@@ -14,11 +16,17 @@ const CLUSTER_OFFSET: usize = 32;
 const BODY_SIZE_OFFSET: usize = 48;
 const VERSION_OFFSET: usize = 60;
 const COMMAND_OFFSET: usize = 62;
+const PACKED_PREPARE_COMMAND: u8 = 26;
+
+/// A packed entry takes as few as 6 bytes, and a decoded one 128, in a vector that grows and is copied.
+fn compute_allocation_limit(message: &[u8]) -> usize {
+    4096 + message.len() * if message[COMMAND_OFFSET] == PACKED_PREPARE_COMMAND { 100 } else { 8 }
+}
 
 /// Decodes a message of any command. One that is accepted must be its own only encoding.
 pub fn check_message(input: &[u8]) -> bool {
     let bytes = Bytes::from(build_message(&mut Input(input)));
-    limit_allocation(4096 + 8 * bytes.len(), || {
+    limit_allocation(compute_allocation_limit(&bytes), || {
         let Ok(message) = Message::decode(bytes.clone(), CLUSTER) else { return false };
         assert_eq!(message.encode(CLUSTER), bytes, "{message:?}");
         assert!(message.estimate_size() <= bytes.len());
@@ -26,24 +34,57 @@ pub fn check_message(input: &[u8]) -> bool {
     })
 }
 
+/// Decodes a `Prepare` whose packed entries are patched. They are unpacked before any checksum is
+/// compared, so no sealing is needed. If it is accepted, it must have the original entries.
+pub fn check_packed_entries(input: &[u8]) -> bool {
+    let mut input = Input(input);
+    let (entry_count, patch_count) = (1 + input.take_index(4), input.take_index(8));
+    let mut patches = Input(input.take_bytes(12 * patch_count));
+    let entries = EntryRange::new(build_entries(&mut input, entry_count)).unwrap();
+    let (epoch, view, commit) = Default::default();
+    let payload = Payload::Prepare(Prepare { commit, transfer_id: 0 }, entries);
+    let original = Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload };
+    let mut encoder = EncodedMessages::new(true);
+    encoder.push_message(&original, CLUSTER);
+    let mut bytes = [&encoder.take_chunks().concat(), input.0].concat();
+    assert_eq!(bytes[COMMAND_OFFSET], PACKED_PREPARE_COMMAND);
+    (0..patch_count).for_each(|_| patches.patch_bytes(&mut bytes[HEADER_SIZE..]));
+    write_body_size(&mut bytes);
+    seal_bytes(&mut bytes[..HEADER_SIZE]);
+    limit_allocation(compute_allocation_limit(&bytes), || {
+        Message::decode(bytes.into(), CLUSTER).inspect(|it| assert_eq!(*it, original)).is_ok()
+    })
+}
+
+fn build_entries(input: &mut Input<'_>, count: usize) -> Vec<Entry> {
+    let mut head = LogHead::default();
+    let build_entry = |_| {
+        let content = EntryContent::new(EntryKind::Request, Body::new(input.take_slice().to_vec()));
+        let entry = Entry::new(&head, head.epoch, head.view, head.timestamp, content);
+        head = entry.get_header().to_head();
+        entry
+    };
+    (0..count).map(build_entry).collect()
+}
+
+fn write_body_size(message: &mut [u8]) {
+    let body_size = (message.len() - HEADER_SIZE) as u32;
+    write_bytes(message, BODY_SIZE_OFFSET, &body_size.to_le_bytes());
+}
+
 fn build_message(input: &mut Input<'_>) -> Vec<u8> {
     let mut bytes = vec![0; HEADER_SIZE];
     bytes[COMMAND_OFFSET] = input.take_byte();
     let (entry_count, patch_count) = (input.take_index(4), input.take_index(8));
     let mut patches = Input(input.take_bytes(12 * patch_count));
-    let mut head = LogHead::default();
-    for _ in 0..entry_count {
-        let content = EntryContent::new(EntryKind::Request, Body::new(input.take_slice().to_vec()));
-        let entry = Entry::new(&head, head.epoch, head.view, head.timestamp, content);
+    for entry in build_entries(input, entry_count) {
         bytes.extend([entry.get_header().as_bytes(), entry.get_body()].concat());
-        head = entry.get_header().to_head();
     }
     if entry_count == 0 {
         bytes.extend(input.0);
     }
-    let body_size = (bytes.len() - HEADER_SIZE) as u32;
     write_bytes(&mut bytes, CLUSTER_OFFSET, &CLUSTER.0);
-    write_bytes(&mut bytes, BODY_SIZE_OFFSET, &body_size.to_le_bytes());
+    write_body_size(&mut bytes);
     write_bytes(&mut bytes, VERSION_OFFSET, &PROTOCOL_VERSION.to_le_bytes());
     (0..patch_count).for_each(|_| patches.patch_bytes(&mut bytes));
 

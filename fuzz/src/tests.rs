@@ -35,6 +35,11 @@ fn membership_decoders_survive_random_inputs() {
 }
 
 #[test]
+fn packed_entries_survive_random_inputs() {
+    run_seeds(check_packed_entries, 50_000);
+}
+
+#[test]
 fn wal_recovery_survives_random_inputs() {
     run_seeds(check_wal, 5000);
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{CLIENT, Message, Payload, Prepare, Request};
+use vsrlog_core::message::{CLIENT, EncodedMessages, Message, Payload, Prepare, Request};
 use vsrlog_core::types::ClusterId;
 
 const CLUSTER: ClusterId = ClusterId([7; 16]);
@@ -35,11 +35,13 @@ fn main() {
         println!("  from memory: {:.1}", measure_rate(&messages, decode_message));
         println!("  reading that memory alone: {:.1}", measure_rate(&messages, read_message));
     }
-    let messages = [0, 0, 1, 1, 4, 50].map(|entry_count| create_message(&mut random, entry_count));
+    let messages =
+        [0, 0, 1, 1, 4, 50, 200].map(|entry_count| create_message(&mut random, entry_count));
     check_damage(&mut random, &messages);
 }
 
-/// Returns a `Prepare` with `entry_count` entries, or a `Request` if that is zero.
+/// Returns a `Prepare` with `entry_count` entries, or a `Request` if that is zero. Small entries are
+/// packed.
 fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
     let mut create_body = |size| {
         let mut bytes = vec![0; size];
@@ -62,7 +64,10 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
         Payload::Prepare(Prepare { commit: Default::default(), transfer_id: 0 }, entries)
     };
     let (epoch, view) = Default::default();
-    Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }.encode(CLUSTER)
+    let mut encoder = EncodedMessages::new(true);
+    encoder
+        .push_message(&Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }, CLUSTER);
+    encoder.take_chunks().concat().into()
 }
 
 fn decode_message(bytes: &Bytes) {
