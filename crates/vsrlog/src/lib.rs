@@ -39,7 +39,7 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing};
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, RequestValidator, StateMachine, UnsupportedVersion,
+    ApplyContext, MAX_PREVIEW_COUNT, RequestValidator, StateMachine, UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
@@ -59,6 +59,8 @@ pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
     Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
+pub use vsrlog_transport::ThreadClass;
+
 pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
 pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
 pub use crate::log_reader::{LogReader, Verification, read_log};

@@ -1,21 +1,18 @@
-//! The account table: two dense columns in creation order, and an index from ids to their rows.
+//! The immutable fields of the accounts, in a hash table by id that other threads can search.
 //!
-//! The columns are the state, and are the same on every replica. Only the totals change, so a
-//! snapshot can share the other column. The index depends on the hash key, and a restore rebuilds it.
+//! Where an account is in that table depends on the hash key. What is the same on every replica is its
+//! *row*, its position in creation order, by which totals, records and checkpoints name it.
 
-use std::{io, thread};
+use std::io;
+use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use zerocopy::FromZeros;
 
-use crate::records::{Account, AccountState};
-use crate::table::{
-    AppendOnlyColumn, Column, HashIndex, IdHash, IdHasher, IndexPool, PrefetchQueue, SharedRows,
-    prefetch,
-};
+use crate::records::Account;
+use crate::table::{KeyedRow, RowLoader, RowMap};
 
-/// A lookup is a chain of dependent misses: an index bucket, sometimes the next bucket, then a row. This
-/// many lookups take each step together, and their cache lines stay in the L1 cache.
-pub(super) const GROUP_SIZE: usize = 128;
+/// The accounts whose fields a checkpoint stores in one chunk.
+pub(super) const CHUNK_ACCOUNTS: usize = 40_000;
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
@@ -30,172 +27,137 @@ pub(super) struct AccountFields {
     pub(super) flags: u16,
 }
 
-#[derive(Clone, Copy, FromZeros)]
-pub(super) struct Totals {
-    pub(super) debits: u128,
-    pub(super) credits: u128,
+impl AccountFields {
+    pub(super) fn to_account(self) -> Account {
+        let Self { id, ledger, code, flags } = self;
+        Account { id, ledger, code, flags, reserved: 0 }
+    }
 }
 
-/// What a transfer needs of an account.
-#[derive(Clone, Copy)]
-pub(super) struct FoundAccount {
+#[derive(Clone, Copy, FromZeros)]
+pub(super) struct StoredAccount {
+    pub(super) fields: AccountFields,
     pub(super) row: AccountRow,
-    pub(super) ledger: u32,
-    pub(super) is_limited: bool,
+}
+
+impl KeyedRow for StoredAccount {
+    #[inline(always)]
+    fn get_id(&self) -> u128 {
+        self.fields.id
+    }
+}
+
+/// The accounts by id. A clone shares them, and sees those that are created later.
+#[derive(Clone)]
+pub(super) struct AccountDirectory(Arc<RwLock<RowMap<StoredAccount>>>);
+
+impl AccountDirectory {
+    /// Calls `visit` with the account of each of `ids` in order, and overlaps their cache misses.
+    #[inline]
+    pub(super) fn find_accounts(&self, ids: &[u128], visit: impl FnMut(Option<&StoredAccount>)) {
+        self.0.read().expect("no insertion has panicked").find_rows(ids, visit);
+    }
+
+    fn lock_for_insertion(&self) -> RwLockWriteGuard<'_, RowMap<StoredAccount>> {
+        self.0.write().expect("no insertion has panicked")
+    }
+}
+
+/// The fields of the latest accounts in creation order. All chunks but the last have
+/// [`CHUNK_ACCOUNTS`] accounts.
+#[derive(Default)]
+pub(super) struct FieldChunks {
+    pub(super) first_index: usize,
+    pub(super) chunks: Vec<Vec<AccountFields>>,
 }
 
 pub(super) struct AccountTable {
-    fields: AppendOnlyColumn<AccountFields>,
-    totals: Column<Totals>,
-    index: HashIndex,
-    index_pool: IndexPool,
+    directory: AccountDirectory,
+    account_count: usize,
+    /// The chunks that were not full at the latest capture or restore.
+    new_fields: FieldChunks,
 }
 
 impl AccountTable {
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
-        let mut index_pool = IndexPool::new(capacity, 1)?;
-        Ok(Self {
-            fields: AppendOnlyColumn::new(capacity)?,
-            totals: Column::new(capacity)?,
-            index: HashIndex::new(&mut index_pool, capacity),
-            index_pool,
-        })
+        let directory = AccountDirectory(Arc::new(RowMap::new(capacity)?.into()));
+        Ok(Self { directory, account_count: 0, new_fields: FieldChunks::default() })
     }
 
     pub(super) fn count_accounts(&self) -> usize {
-        self.fields.len()
+        self.account_count
     }
 
-    /// Returns the fields of the current accounts, for another thread.
-    pub(super) fn share_fields(&self) -> SharedRows<AccountFields> {
-        self.fields.share_rows()
+    pub(super) fn get_directory(&self) -> &AccountDirectory {
+        &self.directory
     }
 
-    /// Fills an empty table with `account_count` accounts. The two columns are loaded in parallel with
-    /// each other and with the work on the index. After an error, the table must not be used.
-    pub(super) fn load_accounts<E: Send>(
+    /// Returns the chunks that have changed since the previous capture or restore, which had
+    /// `stored_count` accounts. Copies at most one of them.
+    pub(super) fn capture_fields(&mut self, stored_count: usize) -> FieldChunks {
+        if self.account_count == stored_count {
+            return FieldChunks::default();
+        }
+        let last_chunk = self.new_fields.chunks.last().filter(|chunk| chunk.len() < CHUNK_ACCOUNTS);
+        let remainder = FieldChunks {
+            first_index: self.account_count / CHUNK_ACCOUNTS,
+            chunks: last_chunk.cloned().into_iter().collect(),
+        };
+        std::mem::replace(&mut self.new_fields, remainder)
+    }
+
+    /// Fills an empty table with the `account_count` accounts that `load` passes to the loader.
+    /// `last_fields` are those after the last full chunk. After an error, the table must not be used.
+    pub(super) fn load_accounts<E>(
         &mut self,
         account_count: usize,
-        hasher: &IdHasher,
-        load_fields: impl FnOnce(&mut [AccountFields]) -> Result<(), E> + Send,
-        load_totals: impl FnOnce(&mut [Totals]) -> Result<(), E> + Send,
+        last_fields: Vec<AccountFields>,
+        load: impl FnOnce(RowLoader<'_, StoredAccount>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Self { fields, totals, index, index_pool, .. } = self;
-        // Memory is committed one table after the other, while the earlier tables are being read.
-        let fields = fields.append_rows(account_count);
-        thread::scope(|scope| {
-            let fields_thread = scope.spawn(|| load_fields(fields).map(|()| fields));
-            let totals = totals.append_rows(account_count);
-            let totals_thread = scope.spawn(|| load_totals(totals));
-            index.reserve_entries(index_pool, account_count);
-            let fields = fields_thread.join().expect("load_fields panicked")?;
-            index.insert_rows(index_pool, fields.iter().map(|account| hasher.hash_id(account.id)));
-            totals_thread.join().expect("load_totals panicked")
-        })
+        self.account_count = account_count;
+        self.new_fields.first_index = account_count / CHUNK_ACCOUNTS;
+        self.new_fields.chunks.extend((!last_fields.is_empty()).then_some(last_fields));
+        self.directory.lock_for_insertion().load_rows(account_count, load)
     }
 
-    /// Stores the account of each of `ids` in `accounts`, and overlaps their cache misses.
-    pub(super) fn find_accounts(
-        &self,
-        hasher: &IdHasher,
-        ids: &[u128],
-        accounts: &mut [Option<FoundAccount>],
-        prefetches_totals: bool,
-    ) {
-        let (index, pool) = (&self.index, &self.index_pool);
-        let prefetch_row = |row: AccountRow, queue: &mut PrefetchQueue| {
-            let fields = self.fields.as_ptr().wrapping_add(row as usize);
-            queue.push_address(fields);
-            // A quarter of the rows end in the next cache line.
-            queue.push_address(fields.wrapping_byte_add(size_of::<AccountFields>() - 1));
-            if prefetches_totals {
-                queue.push_address(self.totals.as_ptr().wrapping_add(row as usize));
-            }
-        };
-        // The hash of each id, and a row whose id has that hash.
-        let mut lookups = [(IdHash::default(), None); GROUP_SIZE];
-        let queue = &mut PrefetchQueue::new();
-        for (ids, accounts) in ids.chunks(GROUP_SIZE).zip(accounts.chunks_mut(GROUP_SIZE)) {
-            let lookups = &mut lookups[..ids.len()];
-            for ((hash, _), &id) in lookups.iter_mut().zip(ids) {
-                *hash = hasher.hash_id(id);
-                queue.push_address(index.locate_bucket(pool, *hash));
-            }
-            queue.issue_prefetches();
-            for (hash, candidate) in lookups.iter_mut() {
-                *candidate = index.probe_first_bucket(pool, *hash, queue, prefetch_row);
-            }
-            queue.issue_prefetches();
-            for (hash, candidate) in lookups.iter_mut().filter(|lookup| lookup.1.is_none()) {
-                *candidate = index.find_row(pool, *hash, |_| true);
-                candidate.inspect(|&row| prefetch_row(row, queue));
-            }
-            queue.issue_prefetches();
-            for ((account, &id), &(hash, candidate)) in accounts.iter_mut().zip(ids).zip(&*lookups)
-            {
-                *account = candidate.and_then(|row| self.confirm_account(id, hash, row));
-            }
-        }
+    /// Waits for the lookups that other threads have begun, and blocks further ones.
+    pub(super) fn begin_insertions(&mut self) -> AccountInserter<'_> {
+        let Self { directory, account_count, new_fields } = self;
+        AccountInserter { rows: directory.lock_for_insertion(), account_count, new_fields }
+    }
+}
+
+pub(super) struct AccountInserter<'a> {
+    rows: RwLockWriteGuard<'a, RowMap<StoredAccount>>,
+    account_count: &'a mut usize,
+    new_fields: &'a mut FieldChunks,
+}
+
+impl AccountInserter<'_> {
+    pub(super) fn count_accounts(&self) -> usize {
+        *self.account_count
     }
 
-    /// Returns the account `id`, given a row whose id has the same `hash`.
+    /// Starts loading what [`AccountInserter::find_account`] reads first.
     #[inline(always)]
-    fn confirm_account(&self, id: u128, hash: IdHash, mut row: AccountRow) -> Option<FoundAccount> {
-        if { self.get_fields(row).id } != id {
-            row = self.find_row(id, hash)?;
-        }
-        let &AccountFields { ledger, flags, .. } = self.get_fields(row);
-        let is_limited = flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
-        Some(FoundAccount { row, ledger, is_limited })
+    pub(super) fn prefetch_account(&self, id: u128) {
+        self.rows.prefetch_tags(id);
     }
 
-    /// Starts loading the index bucket of `hash`.
-    #[inline(always)]
-    pub(super) fn prefetch_bucket(&self, hash: IdHash) {
-        prefetch(self.index.locate_bucket(&self.index_pool, hash));
-    }
-
-    /// Starts loading the totals of `row`, which need not exist.
-    #[inline(always)]
-    pub(super) fn prefetch_totals(&self, row: AccountRow) {
-        prefetch(self.totals.as_ptr().wrapping_add(row as usize));
-    }
-
-    pub(super) fn find_row(&self, id: u128, hash: IdHash) -> Option<AccountRow> {
-        self.index.find_row(&self.index_pool, hash, |row| { self.get_fields(row).id } == id)
+    pub(super) fn find_account(&self, id: u128) -> Option<Account> {
+        self.rows.find_row(id).map(|account| account.fields.to_account())
     }
 
     /// Adds an account whose id is not in the table.
-    pub(super) fn insert_account(&mut self, account: &Account, hash: IdHash) {
+    pub(super) fn insert_account(&mut self, account: &Account) {
         let &Account { id, ledger, code, flags, .. } = account;
-        let row = self.count_accounts();
-        self.fields.append_rows(1)[0] = AccountFields { id, ledger, code, flags };
-        self.totals.append_rows(1);
-        self.index.insert_row(&mut self.index_pool, hash, row as AccountRow);
-    }
-
-    #[inline]
-    fn get_fields(&self, row: AccountRow) -> &AccountFields {
-        &self.fields[row as usize]
-    }
-
-    #[inline]
-    pub(super) fn get_totals(&self, row: AccountRow) -> &Totals {
-        &self.totals[row as usize]
-    }
-
-    #[inline]
-    pub(super) fn get_totals_mut(&mut self, row: AccountRow) -> &mut Totals {
-        &mut self.totals[row as usize]
-    }
-
-    pub(super) fn get_account(&self, row: AccountRow) -> Account {
-        let &AccountFields { id, ledger, code, flags } = self.get_fields(row);
-        Account { id, ledger, code, flags, reserved: 0 }
-    }
-
-    pub(super) fn get_state(&self, row: AccountRow) -> AccountState {
-        let &Totals { debits, credits } = self.get_totals(row);
-        AccountState { account: self.get_account(row), debits, credits }
+        let (row, fields) = (*self.account_count, AccountFields { id, ledger, code, flags });
+        self.rows.insert_row(&StoredAccount { fields, row: row as AccountRow });
+        let chunks = &mut self.new_fields.chunks;
+        if row.is_multiple_of(CHUNK_ACCOUNTS) {
+            chunks.push(Vec::with_capacity(CHUNK_ACCOUNTS));
+        }
+        chunks.last_mut().expect("the last chunk is not full").push(fields);
+        *self.account_count += 1;
     }
 }
