@@ -6,7 +6,7 @@ use vsrlog_core::operator::{
     MembershipChange, OperatorCommand, decode_command, decode_result, encode_command,
 };
 use vsrlog_core::quorum::{
-    MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership, MembershipRecord,
+    FirstView, MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership, MembershipRecord,
 };
 use vsrlog_core::types::{Epoch, ReplicaId, View};
 
@@ -52,16 +52,19 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
     let epoch = Epoch(input.take_byte().into());
     let mut body = match kind {
         0 => {
-            let change = MembershipChange { epoch, members, allows_zone_majority: false };
+            let change = MembershipChange { epoch, members, allows_single_point_of_failure: false };
             encode_command(&OperatorCommand::ChangeMembership(change)).to_vec()
         }
         1 => input.take_slice().to_vec(),
         _ => {
             let previous_voters =
                 (0..input.take_index(member_count) as u8).map(ReplicaId).collect();
-            let first_primary = input.take_byte().checked_sub(1).map(ReplicaId);
+            let primary = ReplicaId(input.take_byte());
+            let continued = FirstView::Continued { view: View(input.take_byte().into()), primary };
+            let first_view =
+                [FirstView::Next, FirstView::LedBy(primary), continued][input.take_index(3)];
             let record =
-                MembershipRecord { epoch, version: 1, members, previous_voters, first_primary };
+                MembershipRecord { epoch, version: 1, members, previous_voters, first_view };
             postcard::to_stdvec(&record).expect("a vector has no size limit")
         }
     };
