@@ -11,7 +11,7 @@
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use zerocopy::IntoBytes;
 
 use super::action::{Action, TraceEvent};
 use super::checkpoint_schedule::CheckpointSchedule;
+use super::fair_queue::FairQueue;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -102,8 +103,7 @@ pub(super) struct Admission {
     sessions: Option<Sessions>,
     /// Until then, the sessions whose replies are routed already.
     early_sessions: BTreeSet<SessionId>,
-    queue: VecDeque<(ClientAddress, Submission)>,
-    queued_bytes: usize,
+    queue: FairQueue<(ClientAddress, Submission)>,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     checkpoint_schedule: CheckpointSchedule,
@@ -133,7 +133,7 @@ impl Admission {
 
     /// Returns whether a request that arrives now would wait behind others.
     pub(super) fn is_backlogged(&self) -> bool {
-        self.queued_bytes > MAX_UNDELAYED_QUEUE_BYTES
+        self.queue.get_bytes() > MAX_UNDELAYED_QUEUE_BYTES
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
@@ -158,11 +158,12 @@ impl Replica {
             Payload::CloseSession(close) => Submission::Close(close),
             _ => return,
         };
+        let now = self.get_now();
         let Phase::Primary(primary) = &mut self.phase else {
             return self.send_view_notice(client.connection);
         };
         let admission = &mut primary.admission;
-        if admission.queued_bytes >= self.config.max_queue_bytes {
+        if !admission.queue.has_room(client.connection, &self.config) {
             self.trace_event(TraceEvent::RejectedOverload);
             return self.reject_submission(client, &submission, RejectionReason::Overloaded);
         }
@@ -176,8 +177,9 @@ impl Replica {
             }
             _ => None,
         };
-        admission.queued_bytes += submission.get_size();
-        admission.queue.push_back((client, submission));
+        let (size, pipeline_bytes) = (submission.get_size(), admission.pipeline.get_bytes());
+        let item = ((client, submission), size);
+        admission.queue.push_item(now, client.connection, item, pipeline_bytes, &self.config);
         if let Some(session) = early_session {
             let view = self.view;
             self.send_session_command(ExecutorCommand::RouteEarlyReplies { view, session, client });
@@ -218,7 +220,9 @@ impl Replica {
         }
         let mut admission = std::mem::take(&mut primary.admission);
         admission.pipeline.release_through(self.get_processed_op());
+        admission.queue.release_through(self.get_now(), self.get_processed_op(), &self.config);
         self.admit_submissions(&mut admission);
+        admission.queue.record_head(self.log.get_head().op);
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission = admission;
         }
@@ -228,7 +232,6 @@ impl Replica {
         let Admission {
             sessions: Some(sessions),
             queue,
-            queued_bytes,
             pipeline,
             checkpoint_schedule,
             next_membership,
@@ -277,8 +280,7 @@ impl Replica {
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
             && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
-            let content = if let Some((client, submission)) = queue.pop_front() {
-                *queued_bytes -= submission.get_size();
+            let content = if let Some((client, submission)) = queue.pop_item() {
                 self.judge_submission(sessions, client, submission, batch.head.op + 1)
             } else if let Some(id) = idle_sessions.next() {
                 let is_idle =
