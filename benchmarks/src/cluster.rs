@@ -142,3 +142,12 @@ impl Cluster {
         }
     }
 }
+
+/// A file's space is freed only once its process has ended, which must not overlap the next run.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (_, child) in &mut self.processes {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
