@@ -36,3 +36,26 @@ fn dial_of_a_removed_replica_does_not_affect_its_successor() {
         assert!(event_index < earlier_count, "{error}");
     }
 }
+
+/// Abandoned dials that time out in one turn would each enqueue the link, and its next removal would
+/// leave a copy in the queue, on which the network thread panics.
+#[test]
+fn network_thread_survives_the_repeated_reuse_of_an_id() {
+    let (cluster, socket) = (Cluster::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (id, silent_address) = (ReplicaId(0), socket.local_addr().unwrap());
+    let client = cluster.start_client(cluster.configure_client(&[silent_address]));
+    socket.set_nonblocking(true).unwrap();
+    for _ in 0..100 {
+        while socket.recv(&mut [0; 2048]).is_ok() {}
+        client.transport.remove_replica(id);
+        client.transport.set_replica_address(id, silent_address).unwrap();
+        wait_until(|| socket.recv(&mut [0; 2048]).is_ok());
+    }
+    client.wait_for_event(|event| matches!(event, ClientEvent::Disconnected(..)).then_some(()));
+
+    let replica = cluster.start_replica(0, &[]);
+    client.transport.remove_replica(id);
+    client.transport.set_replica_address(id, replica.get_address()).unwrap();
+
+    client.wait_until_connected();
+}
