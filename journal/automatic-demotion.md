@@ -28,7 +28,21 @@ safety argument needs is an intersection of two with every earlier quorum, and w
 R = V = 3, three votes have that. The quorum is now computed from the intersection. The model check of four
 replicas in two zones passes with it, and finds the lost commit with a second rollback. The table has this quorum.
 
-**Choice.** On, after 300 s. By availability alone 10 s wins, but a demotion and a promotion each start a view.
-`zone_loss.toml` (30 s down, one view change allowed) and `far_behind.toml` (over two minutes, none) count those,
-and a reboot would cost two pauses. The gain of 300 s grows with the length of an outage, which these schedules
-cap at 15 minutes. Use 10 s where a second failure matters more than two pauses of a few round trips.
+**The first choice** was 300 s, although 10 s wins by availability: a demotion and a promotion each started a view,
+which `zone_loss.toml` and `far_behind.toml` count, and a reboot would have cost two of them.
+
+**Choice.** On, after 10 s, since [a view now continues into the next epoch](continued-views.md). The promotion delay
+fell from 10 s to 200 ms with it. A zone that is back but not yet promoted is the only state in which demotion is worse
+than fixed membership, and a promoted replica that fails again is no worse than a voter that was never demoted. The
+hysteresis is the demotion timeout: a replica changes its role at most twice per 10 s. The same schedules now give:
+
+| Outages | Fixed | Demotion after 300 s | After 10 s |
+|---|--:|--:|--:|
+| Machines only | 0 | 0 | 0 |
+| + lost disks | 2,141 | 2,141 (0) | 105 (0) |
+| + zone crashes | 1,717 | 1,475 (0) | 245 (0) |
+| + zone partitions | 2,010 | 1,404 (68) | 245 (0) |
+| + short zone partitions | 1,949 | 1,837 (57) | 1,526 (261) |
+| + total power losses | 933 | 933 (0) | 365 (0) |
+
+The 261 s are the price of the policy: it leaves four voters, and another zone can fail before the promotion.

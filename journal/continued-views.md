@@ -61,6 +61,23 @@ it has selected. Stopping admission at the offer would do the same, but would al
 Admitting requests before `ViewStart` commits would save one more round trip. The session table is known only once
 that entry is applied, so it was left.
 
+## With real processes
+
+The only machine free for this had 8 cores for twelve replicas, the emulator and the clients, on a busy host. Its runs had
+gaps of up to 39 ms before any fault, so they show counts and not latency. With 10 million accounts and 60,000 transfers/s,
+`replace_all.toml` started 2 views instead of 18, with a longest gap of 48 ms instead of 66 ms, in one run each.
+
+The longest gaps fell at the moments when a replica joined or left: 30 to 47 ms with 120 clients, and up to 22 ms with 6.
+That suggests the clients' TLS handshakes with the new replica, of which one client thread does 16 at a time. Spacing the
+dials of one destination by 2 ms showed no gain here, and was not kept:
+
+| Longest gap, ms | Unpaced | Paced |
+|---|---|---|
+| `replace_all` | 49, 32 | 59, 36 |
+| `rolling_upgrade` | 31, 32 | 40, 24 |
+
+Whether a starting replica delays clients on a machine with spare cores is therefore still open.
+
 ## Smaller decisions
 
 - **The encoding.** `first_primary: Option<ReplicaId>` became an enum whose first two variants have the same bytes, so

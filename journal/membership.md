@@ -70,3 +70,4 @@ epoch and the one after. Three larger searches were stopped after four minutes; 
 | Seed 16,223 of the first 33,000 | The liveness oracle counted on a new member to repair a chunk, although the only voter could not apply the entry that added it. The oracle was wrong. |
 | The upgrade test with real sockets | The wrapper that tracks panics did not forward `get_version`, so every replica stopped at the activation. The simulator has no such wrapper. |
 | Reading the restore code | A restored log holds the old cluster's memberships, which a replica in epoch 0 would have adopted. A restored cluster now starts one epoch above them. |
+| The replacement test with real sockets, once | A network thread panicked when an id was reused while its old dial was pending. It needs two dials that time out in one turn, so the cause was first only inferred. A test with 100 reuses panics in 2 of 10 runs without the fix, and in none with it. |
