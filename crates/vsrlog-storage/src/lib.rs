@@ -36,7 +36,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod chunks;
 mod disk;
@@ -54,6 +54,7 @@ mod record;
 mod recovery;
 mod rescan;
 mod retention;
+mod ring;
 mod scan;
 mod scrubber;
 mod segment;
