@@ -155,7 +155,7 @@ impl Disk for FileDisk {
 
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let file = self.open_file(name, OFlags::empty())?;
-        crate::ring::write_all_at(&file, blocks.as_bytes(), to_byte_count(first_block))
+        file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {

@@ -36,7 +36,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 
 mod chunks;
 mod disk;
@@ -54,7 +54,6 @@ mod record;
 mod recovery;
 mod rescan;
 mod retention;
-mod ring;
 mod scan;
 mod scrubber;
 mod segment;
