@@ -194,8 +194,10 @@ impl Replica {
         workers.spawn_storage_thread("wal", move |lifecycle| {
             storage_threads::run_writer(lifecycle, writer, &write_receiver, &runner, &load)
         })?;
-        let (runner, pacer) =
-            (Arc::clone(&protocol), Pacer::new(config.storage.transfer_rate_mib_s, &disk_load));
+        let (runner, pacer) = (
+            Arc::clone(&protocol),
+            Pacer::for_log_reads(config.storage.transfer_rate_mib_s, &disk_load),
+        );
         workers.spawn_storage_thread("read", move |lifecycle| {
             storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &runner)
         })?;

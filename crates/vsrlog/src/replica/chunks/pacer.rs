@@ -16,7 +16,7 @@ const LOG_RATE_MULTIPLE: u64 = 2;
 /// A checkpoint of up to the size of the checkpoint interval finishes within one interval, at any load.
 /// A larger one becomes urgent.
 const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
-/// Multiplies the rate while the next checkpoint is due.
+/// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
@@ -73,7 +73,7 @@ impl RateMeter {
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
     log_rate_multiple: u64,
-    urgent_rate_factor: u64,
+    is_urgent: fn(&DiskLoad) -> bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
 }
@@ -84,7 +84,7 @@ impl Pacer {
         Self {
             base_bytes_per_s,
             log_rate_multiple: LOG_RATE_MULTIPLE,
-            urgent_rate_factor: 1,
+            is_urgent: |_| false,
             load: Arc::clone(load),
             next_start,
         }
@@ -99,9 +99,15 @@ impl Pacer {
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self {
             log_rate_multiple: CHECKPOINT_LOG_RATE_MULTIPLE,
-            urgent_rate_factor: URGENT_RATE_FACTOR,
+            is_urgent: |load| load.is_checkpoint_urgent.load(Ordering::Relaxed),
             ..Self::new(base_mib_s, load)
         }
+    }
+
+    /// Creates the pacer of log reads, which accelerates while the log is idle: after a restart of the
+    /// whole cluster there are no writes to protect, and clients wait for the replay.
+    pub(in crate::replica) fn for_log_reads(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        Self { is_urgent: |load| !load.is_log_growing(), ..Self::new(base_mib_s, load) }
     }
 
     /// Blocks until an operation on `bytes` may start, or until a stop is requested.
@@ -116,8 +122,8 @@ impl Pacer {
     fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
         let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
         let mut bytes_per_s = self.base_bytes_per_s + self.log_rate_multiple * log_bytes_per_s;
-        if self.load.is_checkpoint_urgent.load(Ordering::Relaxed) {
-            bytes_per_s *= self.urgent_rate_factor;
+        if (self.is_urgent)(&self.load) {
+            bytes_per_s *= URGENT_RATE_FACTOR;
         }
         let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
         let cost_s = bytes.max(MIN_COST_BYTES) as f64 / bytes_per_s as f64;
@@ -149,6 +155,17 @@ mod tests {
         assert_delay(20, 500.0);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
         assert_delay(30, 125.0);
+    }
+
+    #[test]
+    fn log_reads_accelerate_only_while_the_log_is_idle() {
+        let load = Arc::new(DiskLoad::default());
+        for (log_bytes_per_s, expected_ms) in [(0, 250.0), (32 << 20, 500.0)] {
+            load.set_log_rate(log_bytes_per_s);
+            let mut pacer = Pacer::for_log_reads(64, &load);
+            let delay = schedule_burst(&mut pacer, Instant::now() + Duration::from_secs(1));
+            assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
+        }
     }
 
     #[test]

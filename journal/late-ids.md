@@ -1,0 +1,48 @@
+# Late ids
+
+## Problem
+
+After an overload and a total power loss, the second audit saw a replay at 1,000 to 2,500 ops/s, and no commit for 21 s.
+The guess was that each small op waited for two disk reads, because its ids were not above the restored ones.
+
+This scenario reproduces it. The ids carry the time at which their batch was due, so a backlog makes them late.
+
+```toml
+duration_s = 30
+load = { accounts = 200_000, transfers_per_s = 100_000, batch_sizes = [[1, 40, 1]], clients = 20 }
+cluster = { checkpoint_interval_bytes = 16_777_216 }
+faults = [
+    { at_s = 3, kind = "load", factor = 15, for_s = 4 },
+    { at_s = 9, kind = "kill", target = "replicas", for_s = 1 },
+]
+```
+
+The guess was right but too narrow. The slow phase outlasted the replay by 100 s: every request that had waited in a client
+paid the same reads. No restart is needed either. At 2 million transfers/s the id cache covers 3 s, so a backlog longer than
+that slows apply and thereby grows. `overload.toml` on eight cores fell from 1,100,000 to 150,000 transfers/s in this way.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Load the newest ids at a restore | Not built. It lengthens every restart, and does nothing for evicted ids. |
+| Prefetch across the backlog | Not built. It needs a new method of `StateMachine`, and still costs two reads per op. |
+| Load a whole slice into a segment at its first miss | Not built. One id would cost 5 ms at the peak rate, and a scattered batch 8,000 times that. |
+| Cache a chunk as it is, at the fourth request that needs it | Chosen. It needs no decoding, and the same search serves both cases. |
+
+Four lookups take about as long as reading the chunk, so a load that never returns to it loses at most a factor of 2. A
+request loads at most four chunks. The cache holds 128 MiB, and is emptied by each checkpoint, whose merges may reuse a key.
+
+## Result
+
+Six replicas and the clients on one machine with eight cores, one run each. The second build also has the changes of
+`bounded-memory.md` and `id-index.md`.
+
+| | Before | After |
+|---|---|---|
+| Gap in commits, with 1 s without processes | 6.4 s | 2.2 s |
+| Catch-up of the slowest replica | 12.5 s | 1.5 s |
+| Requests/s while the backlog drains | 1,000 to 2,200 | 14,000 to 21,000 |
+| Longest latency | 139 s; 8,280 requests timed out | 17 s |
+
+Late ids that are spread evenly over much more than 5 million stored ones still cost two reads each.
