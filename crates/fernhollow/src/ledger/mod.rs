@@ -119,7 +119,8 @@ impl Ledger {
     }
 
     /// Sets how many of the latest transfer ids stay in memory, at about 60 bytes each, although a
-    /// checkpoint holds them. The default is 6 million. It affects no result and no checkpoint.
+    /// checkpoint holds them. The default is 6 million. Four times as many earlier ids keep an index entry of
+    /// about 17 bytes. It affects no result and no checkpoint.
     pub fn with_id_cache_size(self, id_cache_size: usize) -> Self {
         Self { id_cache_size, ..self }
     }
@@ -131,7 +132,9 @@ impl Ledger {
         let share =
             (self.accounts.count_accounts() as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
-        self.history.reserve_memory(scale_count(2 * CHECKPOINT_RECORD_COUNT));
+        let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
+        self.history
+            .reserve_memory(scale_count(2 * CHECKPOINT_RECORD_COUNT), scale_count(cache_size));
         self.posting_prefaulter.commit_rows(2 * scale_count(CHECKPOINT_RECORD_COUNT));
     }
 

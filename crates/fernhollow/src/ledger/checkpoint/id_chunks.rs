@@ -100,11 +100,16 @@ fn convert_to_row(record: &TransferRecord) -> [u64; 10] {
     ]
 }
 
+#[inline(always)]
+fn convert_to_id([time_ms, id_middle, id_low]: [u64; 3]) -> u128 {
+    compose_transfer_id(time_ms, u128::from(id_middle) << 64 | u128::from(id_low))
+}
+
 #[inline]
 fn convert_to_record(row: [u64; 10]) -> TransferRecord {
     let [time_ms, id_middle, id_low, op, amount, debit, credit, item_index, code, outcome] = row;
     TransferRecord {
-        id: compose_transfer_id(time_ms, u128::from(id_middle) << 64 | u128::from(id_low)),
+        id: convert_to_id([time_ms, id_middle, id_low]),
         op,
         amount,
         rows: [debit as u32, credit as u32],
@@ -289,7 +294,7 @@ fn plan_chunk_searches<'a>(
 
 impl BlockSearch<'_> {
     fn collect_records(&self, rows: &[u8], records: &mut Vec<TransferRecord>) {
-        let decode_id = |index| convert_to_record(self.layout.decode_row(rows, index)).id;
+        let decode_id = |index| convert_to_id(self.layout.decode_first_columns(rows, index));
         // The ids ascend, so each search starts where the previous one ended. Its step doubles, so a
         // repeated batch, whose records are adjacent, takes constant time per id.
         let mut start = 0;

@@ -114,8 +114,18 @@ impl<const N: usize> Layout<N> {
     /// Decodes the row at `index` of `rows`.
     #[inline]
     pub(super) fn decode_row(&self, rows: &[u8], index: usize) -> [u64; N] {
-        let mut bit_offset = index * self.get_row_width();
-        let mut row = self.minimums;
+        self.decode_first_columns(rows, index)
+    }
+
+    /// Decodes the first `M` columns of the row at `index` of `rows`.
+    #[inline(always)]
+    pub(super) fn decode_first_columns<const M: usize>(
+        &self,
+        rows: &[u8],
+        index: usize,
+    ) -> [u64; M] {
+        let (mut bit_offset, minimums) = (index * self.get_row_width(), self.minimums);
+        let mut row: [u64; M] = std::array::from_fn(|column| minimums[column]);
         for (value, width) in row.iter_mut().zip(self.widths) {
             if width > 0 {
                 let bits = (read_word(&rows[bit_offset / 8..]) >> (bit_offset % 8)) as u64;

@@ -1,19 +1,21 @@
 //! The id history: what was decided for each transfer id in the id window.
 //!
 //! Id time is divided into *slices* of 64 ms. A new record enters the *open* segment of its slice. A
-//! busy slice has that segment to itself, and quiet slices share one.
-//! A capture *seals* all segments and passes those that were open to the snapshot. Once the
-//! checkpoint is finished, the sealed segments with the earliest ids are *evicted*.
+//! busy slice has that segment to itself, and quiet slices share one. A capture *seals* all segments and
+//! passes those that were open to the snapshot. Once the checkpoint is finished, the sealed segments with
+//! the earliest ids are *evicted*: first their records, and later their indexes, which until then show
+//! without a read that a late id is new.
 //!
 //! A slice that names an evicted segment has *stored* records, which only the checkpoint holds.
 //! `fetch_records` loads those before the request that needs them. Where a record is differs between
-//! replicas, and affects only speed. `journal/ledger-apply.md` has the figures.
+//! replicas, and affects only speed. `journal/ledger-apply.md` and `journal/late-ids.md` have the figures.
 
 mod record;
 mod segment;
 mod window;
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -34,6 +36,8 @@ const SLICE_MS: u64 = 64;
 const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
 /// The latest segment accepts further slices while it has fewer records.
 const SHARED_SEGMENT_RECORDS: usize = 4_096;
+/// The ids whose index entries outlast their records, as a multiple of the size of the id cache.
+const EVICTED_INDEX_MULTIPLE: usize = 4;
 /// The records for which address space is reserved. They would take over 120 GB of memory.
 const MAX_MEMORY_RECORDS: usize = 1 << 31;
 /// Bounds the answers that `warm_records` keeps for later requests.
@@ -88,8 +92,13 @@ pub(crate) fn get_id_slice(id: u128) -> u64 {
 #[derive(Clone, Copy)]
 pub(super) struct SliceRecords<'a> {
     history: &'a IdHistory,
+    /// Those that have their records.
     segments: [Option<&'a Segment>; 3],
+    /// Those that have only their indexes.
+    evicted_segments: [Option<&'a Segment>; 3],
     has_stored_records: bool,
+    /// Whether some of the stored records are in no index.
+    has_unindexed_records: bool,
 }
 
 impl SliceRecords<'_> {
@@ -109,6 +118,14 @@ impl SliceRecords<'_> {
             return Some(record);
         }
         self.has_stored_records.then(|| self.history.fetched_records.get(&id).copied())?
+    }
+
+    /// Returns whether `id` may have a record that only the checkpoint holds.
+    fn may_be_stored(&self, id: u128, hash: IdHash) -> bool {
+        let contains_hash =
+            |segment: &&Segment| segment.contains_hash(&self.history.pool, id, hash);
+        (self.has_unindexed_records || self.evicted_segments.iter().flatten().any(contains_hash))
+            && self.find_resident_record(id, hash).is_none()
     }
 
     #[inline(always)]
@@ -146,9 +163,10 @@ impl IdHistory {
         })
     }
 
-    /// Commits the memory of `record_count` records in the background.
-    pub(super) fn reserve_memory(&mut self, record_count: usize) {
-        self.pool.reserve_memory(record_count);
+    /// Commits, in the background, the memory of `record_count` records and of the indexes that outlast
+    /// a cache of `cache_size`.
+    pub(super) fn reserve_memory(&mut self, record_count: usize, cache_size: usize) {
+        self.pool.reserve_memory(record_count, record_count + EVICTED_INDEX_MULTIPLE * cache_size);
     }
 
     /// Gives a new history the `window` of a checkpoint, which holds all of its records.
@@ -176,13 +194,21 @@ impl IdHistory {
 
     #[inline]
     pub(super) fn get_slice_records(&self, slice: u64) -> SliceRecords<'_> {
-        let mut has_stored_records = slice < self.restored_slice_end;
+        let mut has_unindexed_records = slice < self.restored_slice_end;
         let segments = self.get_segment_numbers(slice).map(|number| {
             let segment = (number != NO_SEGMENT).then(|| self.segments.get(&number))?;
-            has_stored_records |= segment.is_none();
+            has_unindexed_records |= segment.is_none();
             segment
         });
-        SliceRecords { history: self, segments, has_stored_records }
+        let evicted_segments = segments.map(|segment| segment.filter(|it| !it.has_records()));
+        SliceRecords {
+            history: self,
+            segments: segments.map(|segment| segment.filter(|it| it.has_records())),
+            evicted_segments,
+            has_stored_records: has_unindexed_records
+                || evicted_segments.iter().any(Option::is_some),
+            has_unindexed_records,
+        }
     }
 
     /// Remembers `records`, whose ids are in the window and not in the history.
@@ -246,7 +272,7 @@ impl IdHistory {
             let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
             if records.has_stored_records
                 && self.window.contains_id(id)
-                && records.find_resident_record(id, hasher.hash_id(id)).is_none()
+                && records.may_be_stored(id, hasher.hash_id(id))
             {
                 missing_ids.push(id);
             }
@@ -322,8 +348,12 @@ impl IdHistory {
         for (number, is_open, record_count, last_id_time_ms) in segments {
             total_count += record_count;
             if !is_open && total_count > cache_size {
-                let segment = self.segments.remove(&number).expect("the segment was just listed");
-                segment.release_pages(&mut self.pool);
+                let Entry::Occupied(mut segment) = self.segments.entry(number) else { continue };
+                if total_count > cache_size.saturating_mul(1 + EVICTED_INDEX_MULTIPLE) {
+                    segment.remove().release_pages(&mut self.pool);
+                } else if segment.get().has_records() {
+                    segment.get_mut().evict_records(&mut self.pool);
+                }
                 self.stored_slice_end = self.stored_slice_end.max(last_id_time_ms / SLICE_MS + 1);
             }
         }
@@ -339,8 +369,8 @@ mod tests {
     fn history_at_its_budget_reuses_memory() {
         let (budget, hasher) = (20_000, IdHasher::new());
         let mut history = IdHistory::new(budget as u64).unwrap();
-        // Without reuse, this pool would be exhausted after 8 of the 100 batches.
-        history.pool = SegmentPool::new(1 << 16).unwrap();
+        // Without reuse, this pool would be exhausted after 16 of the 100 batches.
+        history.pool = SegmentPool::new(1 << 17).unwrap();
         for op in 1..=100 {
             let now_ms = op * PERIOD_MS;
             let records = (0..MAX_BATCH_SIZE as u16).map(|item_index| {

@@ -36,9 +36,9 @@ impl SegmentPool {
         })
     }
 
-    /// Commits the memory of `record_count` records in the background.
-    pub(super) fn reserve_memory(&mut self, record_count: usize) {
-        self.indexes.reserve_memory(record_count);
+    /// Commits the memory of `record_count` records and `index_entry_count` entries in the background.
+    pub(super) fn reserve_memory(&mut self, record_count: usize, index_entry_count: usize) {
+        self.indexes.reserve_memory(index_entry_count);
         self.records.reserve_memory(record_count / PAGE_RECORDS);
     }
 
@@ -54,6 +54,7 @@ pub(super) struct Segment {
     indexes: Vec<HashIndex>,
     /// For each id time modulo [`SLICE_MS`], the position of its index, or one beyond all indexes.
     index_positions: [u8; SLICE_MS as usize],
+    /// Empty once the records are evicted.
     pages: RecordPages,
     record_count: usize,
     last_id_time_ms: u64,
@@ -72,10 +73,21 @@ impl Segment {
         }
     }
 
-    /// Returns the memory to `pool`. No snapshot may share the pages any more.
-    pub(super) fn release_pages(self, pool: &mut SegmentPool) {
-        pool.records.release_rows(Arc::into_inner(self.pages).expect("the snapshot is finished"));
+    /// Returns the memory of the records to `pool`. No snapshot may share their pages any more.
+    pub(super) fn evict_records(&mut self, pool: &mut SegmentPool) {
+        let pages = Arc::get_mut(&mut self.pages).expect("the snapshot is finished");
+        pool.records.release_rows(std::mem::take(pages));
+    }
+
+    /// Returns all memory to `pool`.
+    pub(super) fn release_pages(mut self, pool: &mut SegmentPool) {
+        self.evict_records(pool);
         pool.evicted_indexes.push(self.indexes);
+    }
+
+    #[inline(always)]
+    pub(super) fn has_records(&self) -> bool {
+        !self.pages.is_empty()
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -110,6 +122,15 @@ impl Segment {
         }
     }
 
+    /// Returns whether the segment has indexed `id`, or another id with the same `hash`.
+    #[inline(always)]
+    pub(super) fn contains_hash(&self, pool: &SegmentPool, id: u128, hash: IdHash) -> bool {
+        self.find_index(id)
+            .and_then(|index| index.find_row(&pool.indexes, hash, |_| true))
+            .is_some()
+    }
+
+    /// The records must not be evicted.
     #[inline(always)]
     pub(super) fn find_record(
         &self,
