@@ -1,8 +1,13 @@
 //! The interface that an application implements.
 
+use bytes::Bytes;
+
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{OpNumber, Timestamp};
+
+/// The number of requests that [`StateMachine::preview_request`] shows ahead of their `apply`.
+pub const MAX_PREVIEW_COUNT: usize = 16;
 
 /// The position and time of a request in the log. Both are the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,11 +105,26 @@ pub trait StateMachine {
     /// Work on which the reply does not depend can be left until here.
     fn finish_request(&mut self) {}
 
-    /// Shows a large request while it waits for its commit and the state machine is idle, so that
-    /// lookups can be done ahead. It may change only caches: the request may never be applied, others
-    /// may be applied before it, and other replicas may not preview it.
+    /// Shows a large request as soon as it is in the log, so that lookups can be done, preferably on
+    /// other threads, while it waits for its commit. Up to [`MAX_PREVIEW_COUNT`] requests are shown, in
+    /// log order, before the first of them is applied.
+    ///
+    /// It may change only caches: the request may never be applied, others may be applied before it,
+    /// and other replicas may not preview it.
     fn preview_request(&mut self, request: &[u8]) {
         let _ = request;
+    }
+
+    /// Does what [`StateMachine::preview_request`] does, for a state machine that passes `request` to
+    /// another thread without a copy. A replica calls this method, which by default calls that one.
+    fn preview_shared_request(&mut self, request: &Bytes) {
+        self.preview_request(request);
+    }
+
+    /// Shows several small committed requests directly before the first of them is applied, so that
+    /// their cache misses can overlap. It may change only caches, and replicas group requests differently.
+    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
+        let _ = requests;
     }
 
     /// Loads from the latest `checkpoint` whatever the following [`StateMachine::apply`] of `request`
