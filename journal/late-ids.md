@@ -36,7 +36,7 @@ request loads at most four chunks. The cache holds 128 MiB, and is emptied by ea
 ## Result
 
 Six replicas and the clients on one machine with eight cores, one run each. The second build also has the changes of
-`bounded-memory.md` and `id-index.md`.
+`bounded-memory.md`.
 
 | | Before | After |
 |---|---|---|

@@ -380,11 +380,11 @@ fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     assert_eq!(ledger.create_transfers(&[old, new, unused]), [Exists, Exists, Ok]);
 }
 
-/// A slice names only its latest three segments, although the cache holds all of them.
+/// A slice names only its latest seven segments, although the cache holds all of them.
 #[test]
 fn ids_of_one_millisecond_are_remembered_across_many_checkpoints() {
     let mut ledger = TestLedger::new();
-    let transfers: Vec<_> = (0..8).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    let transfers: Vec<_> = (0..12).map(|suffix| build_transfer(START_MS, suffix)).collect();
     for count in 1..=transfers.len() {
         let batch: Vec<_> = transfers[..count].iter().rev().copied().collect();
         let mut expected = vec![TransferResult::Exists; count];

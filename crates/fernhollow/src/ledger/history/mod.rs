@@ -49,9 +49,12 @@ const NO_SEGMENT: SegmentNumber = 0;
 /// Stands for any number of segments that count as evicted.
 const EVICTED_SEGMENTS: SegmentNumber = SegmentNumber::MAX;
 
+/// Clients drain a backlog at different speeds, so one slice can receive ids across many captures.
+const SLICE_SEGMENT_COUNT: usize = 7;
+
 /// The low bits of a slice, which tell it from an expired one with the same slot, and then its segments,
 /// the latest first. Each of those was open between a different pair of captures.
-type SliceEntry = [u32; 4];
+type SliceEntry = [u32; 1 + SLICE_SEGMENT_COUNT];
 
 /// What a snapshot needs of the history. Each capture reuses its memory.
 pub(super) struct CapturedHistory {
@@ -92,20 +95,23 @@ pub(crate) fn get_id_slice(id: u128) -> u64 {
 #[derive(Clone, Copy)]
 pub(super) struct SliceRecords<'a> {
     history: &'a IdHistory,
-    /// Those that have their records.
-    segments: [Option<&'a Segment>; 3],
-    /// Those that have only their indexes.
-    evicted_segments: [Option<&'a Segment>; 3],
+    /// Those that have at least their indexes, and then `None`.
+    segments: [Option<&'a Segment>; SLICE_SEGMENT_COUNT],
     has_stored_records: bool,
     /// Whether some of the stored records are in no index.
     has_unindexed_records: bool,
 }
 
 impl SliceRecords<'_> {
+    #[inline(always)]
+    fn iter_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().map_while(|&segment| segment)
+    }
+
     /// Starts loading the index buckets of `ids`.
     #[inline(always)]
     pub(super) fn prefetch_buckets(&self, ids: impl Iterator<Item = (u128, IdHash)> + Clone) {
-        for segment in self.segments.iter().flatten() {
+        for segment in self.iter_segments() {
             ids.clone()
                 .for_each(|(id, hash)| segment.prefetch_bucket(&self.history.pool, id, hash));
         }
@@ -122,16 +128,19 @@ impl SliceRecords<'_> {
 
     /// Returns whether `id` may have a record that only the checkpoint holds.
     fn may_be_stored(&self, id: u128, hash: IdHash) -> bool {
-        let contains_hash =
-            |segment: &&Segment| segment.contains_hash(&self.history.pool, id, hash);
-        (self.has_unindexed_records || self.evicted_segments.iter().flatten().any(contains_hash))
+        let contains_hash = |segment: &Segment| {
+            !segment.has_records() && segment.contains_hash(&self.history.pool, id, hash)
+        };
+        (self.has_unindexed_records || self.iter_segments().any(contains_hash))
             && self.find_resident_record(id, hash).is_none()
     }
 
     #[inline(always)]
     fn find_resident_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
-        for segment in self.segments.iter().flatten() {
-            if let Some(record) = segment.find_record(&self.history.pool, id, hash) {
+        for segment in self.iter_segments() {
+            if segment.has_records()
+                && let Some(record) = segment.find_record(&self.history.pool, id, hash)
+            {
                 return Some(record);
             }
         }
@@ -149,7 +158,7 @@ impl IdHistory {
         Ok(Self {
             window,
             budget,
-            slices: vec![[0; 4]; SLICE_RING_SIZE],
+            slices: vec![[0; _]; SLICE_RING_SIZE],
             segments: HashMap::default(),
             open_segments: Vec::new(),
             last_segment_number: NO_SEGMENT,
@@ -187,28 +196,29 @@ impl IdHistory {
         self.window.advance_to(now_ms, self.budget.saturating_sub(item_count as u64));
     }
 
-    fn get_segment_numbers(&self, slice: u64) -> [SegmentNumber; 3] {
+    fn get_segment_numbers(&self, slice: u64) -> [SegmentNumber; SLICE_SEGMENT_COUNT] {
         let [tag, segments @ ..] = self.slices[slice as usize % SLICE_RING_SIZE];
-        if tag == slice as u32 { segments } else { [NO_SEGMENT; 3] }
+        if tag == slice as u32 { segments } else { [NO_SEGMENT; _] }
     }
 
     #[inline]
     pub(super) fn get_slice_records(&self, slice: u64) -> SliceRecords<'_> {
         let mut has_unindexed_records = slice < self.restored_slice_end;
-        let segments = self.get_segment_numbers(slice).map(|number| {
-            let segment = (number != NO_SEGMENT).then(|| self.segments.get(&number))?;
-            has_unindexed_records |= segment.is_none();
-            segment
-        });
-        let evicted_segments = segments.map(|segment| segment.filter(|it| !it.has_records()));
-        SliceRecords {
-            history: self,
-            segments: segments.map(|segment| segment.filter(|it| it.has_records())),
-            evicted_segments,
-            has_stored_records: has_unindexed_records
-                || evicted_segments.iter().any(Option::is_some),
-            has_unindexed_records,
+        let (mut segments, mut segment_count, mut has_evicted_records) = ([None; _], 0, false);
+        for number in self.get_segment_numbers(slice) {
+            if number == NO_SEGMENT {
+                break;
+            }
+            let Some(segment) = self.segments.get(&number) else {
+                has_unindexed_records = true;
+                continue;
+            };
+            has_evicted_records |= !segment.has_records();
+            segments[segment_count] = Some(segment);
+            segment_count += 1;
         }
+        let has_stored_records = has_unindexed_records || has_evicted_records;
+        SliceRecords { history: self, segments, has_stored_records, has_unindexed_records }
     }
 
     /// Remembers `records`, whose ids are in the window and not in the history.
@@ -233,17 +243,19 @@ impl IdHistory {
 
     /// Returns the open segment of `slice`, after assigning one if there is none.
     fn open_slice(&mut self, slice: u64) -> SegmentNumber {
-        let [latest, second, third] = self.get_segment_numbers(slice);
-        if self.segments.get(&latest).is_some_and(Segment::is_open) {
-            return latest;
+        let numbers = self.get_segment_numbers(slice);
+        if self.segments.get(&numbers[0]).is_some_and(Segment::is_open) {
+            return numbers[0];
         }
         let number = self.select_segment();
-        // `second` was sealed at least two captures ago, so the latest checkpoint holds it.
-        let earlier = if third == NO_SEGMENT { second } else { EVICTED_SEGMENTS };
-        if earlier == EVICTED_SEGMENTS {
+        let entry = &mut self.slices[slice as usize % SLICE_RING_SIZE];
+        entry[..2].copy_from_slice(&[slice as u32, number]);
+        entry[2..].copy_from_slice(&numbers[..SLICE_SEGMENT_COUNT - 1]);
+        if numbers[SLICE_SEGMENT_COUNT - 1] != NO_SEGMENT {
+            // The last two were sealed at least two captures ago, so the latest checkpoint holds them.
+            entry[SLICE_SEGMENT_COUNT] = EVICTED_SEGMENTS;
             self.stored_slice_end = self.stored_slice_end.max(slice + 1);
         }
-        self.slices[slice as usize % SLICE_RING_SIZE] = [slice as u32, number, latest, earlier];
         number
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A busy millisecond of id time has an index to itself, and quiet ones share one. The ids of a batch have
 //! few distinct times, so it touches a few pages that were in use just before, and not one cold page for
-//! each id. `journal/id-index.md` has the figures.
+//! each id.
 
 use std::io;
 use std::sync::Arc;
