@@ -1,5 +1,7 @@
 # Apply at 2,000,000 transfers/s
 
+`account-pages.md` later replaced the account table and the helper threads.
+
 ## Problem
 
 Three costs had to fall: the time from commit to reply, the CPU time per transfer on six replicas, and the first

@@ -1,6 +1,7 @@
 # The ledger's tables
 
 `ledger-apply.md` later replaced the partitions of the id history, and divided apply into phases.
+`account-pages.md` replaced the account table.
 
 ## Problem
 

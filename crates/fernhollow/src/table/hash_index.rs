@@ -107,9 +107,6 @@ impl IndexPool {
 
 pub(crate) struct HashIndex {
     pages: Vec<PageId>,
-    /// Whether `pages[i] == i` throughout, as for the only index of a pool. A lookup then skips the
-    /// page list, which in a large index is a cache miss of its own.
-    is_contiguous: bool,
     /// One less than the page count at the end of the current round of splits.
     page_mask: usize,
     entry_count: usize,
@@ -129,7 +126,6 @@ impl HashIndex {
         pages.push(page);
         Self {
             pages,
-            is_contiguous: page == 0,
             page_mask: 0,
             entry_count: 0,
             split_threshold: ROUND_START_ENTRIES_PER_PAGE,
@@ -150,7 +146,7 @@ impl HashIndex {
         let index = hash.get_page_bits() & self.page_mask;
         let is_split = index < self.pages.len();
         let index = std::hint::select_unpredictable(is_split, index, index & (self.page_mask >> 1));
-        if self.is_contiguous { index as PageId } else { self.pages[index] }
+        self.pages[index]
     }
 
     /// Returns the address of the bucket at which a search for `hash` begins, for a prefetch.
@@ -224,7 +220,6 @@ impl HashIndex {
         let round_page_count = 1 << self.pages.len().ilog2();
         let old_page = self.pages[self.pages.len() - round_page_count];
         let new_page = pool.0.allocate_page();
-        self.is_contiguous &= new_page as usize == self.pages.len();
         self.pages.push(new_page);
         self.page_mask = 2 * round_page_count - 1;
         self.split_threshold = if self.pages.len().is_power_of_two() {
