@@ -11,7 +11,8 @@
 //!
 //! An overloaded peer is silent on all of its connections at once, and probing each at the full rate
 //! would keep it overloaded. So the interval grows with the number of a driver's connections that
-//! await an ACK, and above a limit loss is attributed to the load and gets no redundancy.
+//! await an ACK, and above a limit loss is attributed to the load and gets no redundancy. Likewise,
+//! probes and copies bypass the congestion window, so they back off when the RTT shows a long queue.
 
 use std::mem;
 use std::sync::Arc;
@@ -35,6 +36,11 @@ const MIN_LOSSY_PROBE_INTERVAL: Duration = Duration::from_micros(500);
 const INTERVAL_PER_AWAITING_CONNECTION: Duration = Duration::from_millis(2);
 const MAX_UNTHROTTLED_AWAITING_COUNT: u32 = 32;
 const MAX_LOSSY_AWAITING_COUNT: u32 = 128;
+
+/// Limits the probes on a path whose RTT is far above the profile's longest interval.
+const MAX_PROBES_PER_RTT: u32 = 8;
+/// With a smoothed RTT this far above its minimum, loss is attributed to an overflowing queue.
+const MAX_LOSSY_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 const LOSS_SAMPLE_PACKET_COUNT: usize = 16;
 const LOSSY_RATIO: f32 = 0.02;
@@ -68,6 +74,8 @@ pub(super) struct Prober {
     sample_packet_count: usize,
     sample_weight: f32,
     loss_ratio: f32,
+    min_rtt: Duration,
+    queue_delay: Duration,
 }
 
 pub(super) enum ProbeAction {
@@ -95,6 +103,8 @@ impl Prober {
             sample_packet_count: 0,
             sample_weight: 0.0,
             loss_ratio: 0.0,
+            min_rtt: Duration::MAX,
+            queue_delay: Duration::ZERO,
         }
     }
 
@@ -112,6 +122,8 @@ impl Prober {
 
     /// Takes note of ACKs and losses. Returns the number of newly sampled lost packets.
     pub(super) fn handle_received(&mut self, now: Instant, statistics: &ConnectionStats) -> u64 {
+        self.min_rtt = self.min_rtt.min(statistics.path.rtt);
+        self.queue_delay = statistics.path.rtt - self.min_rtt;
         if statistics.frame_rx.acks != self.ack_frame_count {
             self.ack_frame_count = statistics.frame_rx.acks;
             self.silent_since = now;
@@ -184,7 +196,8 @@ impl Prober {
         } else {
             compute_ack_timeout(rtt) + self.ack_delay
         };
-        let interval = (silence / 4).max(min_interval).min(self.max_interval);
+        let max_interval = self.max_interval.max(rtt / MAX_PROBES_PER_RTT);
+        let interval = (silence / 4).max(min_interval).min(max_interval);
         let excess_count =
             self.awaiting_connection_count.saturating_sub(MAX_UNTHROTTLED_AWAITING_COUNT);
         Some(self.last_sent_at + interval.max(INTERVAL_PER_AWAITING_CONNECTION * excess_count))
@@ -208,6 +221,7 @@ impl Prober {
     fn is_lossy(&self) -> bool {
         self.loss_ratio > LOSSY_RATIO
             && self.awaiting_connection_count <= MAX_LOSSY_AWAITING_COUNT
+            && self.queue_delay <= MAX_LOSSY_QUEUE_DELAY
             && !self.signals.is_congested.load(Relaxed)
     }
 }
@@ -235,7 +249,9 @@ mod tests {
             let now = Instant::now();
             let mut prober = Prober::new(Arc::default(), Profile::Replica, now);
             prober.loss_ratio = 0.3;
-            Self { prober, statistics: ConnectionStats::default(), now }
+            let mut statistics = ConnectionStats::default();
+            statistics.path.rtt = RTT;
+            Self { prober, statistics, now }
         }
 
         /// Returns the number of copies of the batch, and the microseconds until the next probe.
@@ -249,7 +265,8 @@ mod tests {
             };
             self.statistics.frame_tx.stream += 1;
             let copy_count = self.prober.handle_sent(self.now, &batch, &self.statistics);
-            (copy_count, (self.prober.get_deadline(RTT).unwrap() - self.now).as_micros())
+            let deadline = self.prober.get_deadline(self.statistics.path.rtt).unwrap();
+            (copy_count, (deadline - self.now).as_micros())
         }
     }
 
@@ -268,6 +285,16 @@ mod tests {
         for (count, expected) in [(32, (2, 500)), (1032, (1, 2_000_000))] {
             path.prober.awaiting_connection_count = count;
             assert_eq!(path.send_batch(2), expected);
+        }
+    }
+
+    #[test]
+    fn path_with_a_long_queue_gets_no_copies_and_few_probes() {
+        let mut path = LossyPath::new();
+        for (rtt_ms, expected) in [(2, (3, 4000)), (800, (1, 100_000)), (2, (3, 4000))] {
+            path.statistics.path.rtt = Duration::from_millis(rtt_ms);
+            path.prober.handle_received(path.now, &path.statistics);
+            assert_eq!(path.send_batch(1), expected);
         }
     }
 
