@@ -64,6 +64,38 @@ Each cell is p50 / p99 in ms, and the bytes sent per message in both directions.
 Each helps by itself, and together they halve the latency of a full batch for 6% more bytes. Sending
 everything twice gains 2 ms more for 45% more bytes, so the limit stays at 24 KiB.
 
+## Runs of `loss_30.toml` with a p99 of 300 ms
+One of two full-size runs had seconds with a p99 of up to 1,085 ms. Its report showed 0.6 cores of steal time and
+three cores of other programs, and an emulator that was 21 ms late at p99 and 319 ms at worst.
+
+The guess was again that the controller took stalls for a queue. A trace of its reductions refuted that:
+outside repair connections there were fewer than ten per run, each undone within 30 ms. With all reductions
+switched off, the p99 on a starved machine was no better (503 against 314 ms).
+
+The cause is that a large request needs five to ten round trips at this loss, and pays the lateness of the
+host in each. The transport made that lateness worse: it sent 240 small packets per request, against 50 without
+loss, and used 13 cores. Each small message drew four probes per round trip, each sent twice and acknowledged
+twice, in a system call and a wake-up of its own.
+
+| `loss_30.toml`, 10 s, 14 cores; one run each | Cores | Emulator late at p99 (ms) | p50 / p99 (ms) |
+|---|---|---|---|
+| Before | 11.6 | 2.6 | 25 / 63 |
+| The two copies of a packet share a system call | 11.0 | 1.5 | 22 / 58 |
+| Three copies | 10.8 | 1.7 | 24 / 52 |
+| **Three copies, and no early probe after them** | 8.1 | 0.6 | 20 / 45 |
+
+On 8 cores the p99 went from 121 and 200 ms to 71 and 133. With real-time threads that took a quarter of each
+core in bursts of 25 ms, it went from 378 to 271 ms: no transport hides a host that is 50 ms late.
+
+Two details followed. quinn counts a packet as lost only if all copies are, so 30% looked like 2.7%, next to the
+threshold for redundancy; packets with copies now weigh less in the ratio. And bursts of loss take all copies:
+their p99 rose to 111 ms (bursts of 10) and 295 ms (100), and returned to 79 and 215 ms once a missing ACK brought
+the early probes back.
+
+Under an emulator that was starved of processor time, a cluster kept its queues full for minutes after the
+load had ended. Probes and copies now back off when the RTT shows such a queue. That is tested only as a rule, and
+heartbeats and dials still have a fixed rate, because slowing them would delay every recovery.
+
 ## View changes without a failure
 With the throughput held, `loss_30.toml` still had up to two view changes and no gap. The guess was that
 loss made the primary look unstable. A dump of the ratings at each proposal instead showed distances of 0

@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{
-    CLIENT, EncodedMessages, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare,
-};
+use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare};
 use vsrlog_core::types::{Checksum, ClusterId};
 use zerocopy::IntoBytes;
 
@@ -23,12 +21,18 @@ fn compute_allocation_limit(message: &[u8]) -> usize {
     4096 + message.len() * if message[COMMAND_OFFSET] == PACKED_PREPARE_COMMAND { 100 } else { 8 }
 }
 
-/// Decodes a message of any command. One that is accepted must be its own only encoding.
+/// Decodes a message of any command. One that is accepted must be its own only encoding, except
+/// that small entries are packed when they are encoded again.
 pub fn check_message(input: &[u8]) -> bool {
     let bytes = Bytes::from(build_message(&mut Input(input)));
     limit_allocation(compute_allocation_limit(&bytes), || {
         let Ok(message) = Message::decode(bytes.clone(), CLUSTER) else { return false };
-        assert_eq!(message.encode(CLUSTER), bytes, "{message:?}");
+        let encoded = message.encode(CLUSTER);
+        if encoded[COMMAND_OFFSET] == PACKED_PREPARE_COMMAND {
+            assert_eq!(Message::decode(encoded, CLUSTER).as_ref(), Ok(&message));
+        } else {
+            assert_eq!(encoded, bytes, "{message:?}");
+        }
         assert!(message.estimate_size() <= bytes.len());
         true
     })
@@ -44,9 +48,7 @@ pub fn check_packed_entries(input: &[u8]) -> bool {
     let (epoch, view, commit) = Default::default();
     let payload = Payload::Prepare(Prepare { commit, transfer_id: 0 }, entries);
     let original = Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload };
-    let mut encoder = EncodedMessages::new(true);
-    encoder.push_message(&original, CLUSTER);
-    let mut bytes = [&encoder.take_chunks().concat(), input.0].concat();
+    let mut bytes = [&original.encode(CLUSTER), input.0].concat();
     assert_eq!(bytes[COMMAND_OFFSET], PACKED_PREPARE_COMMAND);
     (0..patch_count).for_each(|_| patches.patch_bytes(&mut bytes[HEADER_SIZE..]));
     write_body_size(&mut bytes);

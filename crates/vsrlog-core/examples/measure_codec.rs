@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{CLIENT, EncodedMessages, Message, Payload, Prepare, Request};
+use vsrlog_core::message::{CLIENT, Message, Payload, Prepare, Request};
 use vsrlog_core::types::ClusterId;
 
 const CLUSTER: ClusterId = ClusterId([7; 16]);
@@ -64,10 +64,7 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
         Payload::Prepare(Prepare { commit: Default::default(), transfer_id: 0 }, entries)
     };
     let (epoch, view) = Default::default();
-    let mut encoder = EncodedMessages::new(true);
-    encoder
-        .push_message(&Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }, CLUSTER);
-    encoder.take_chunks().concat().into()
+    Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }.encode(CLUSTER)
 }
 
 fn decode_message(bytes: &Bytes) {
