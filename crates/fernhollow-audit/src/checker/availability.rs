@@ -1,0 +1,69 @@
+//! Checks that writes are acknowledged whenever the documented number of replicas is present.
+//!
+//! The promise has no time limit, so the caller supplies one. It counts from the later of the last
+//! reply and the last sample without a quorum.
+
+use std::time::Duration;
+
+use vsrlog::Standing;
+
+use super::report::{Check, Report};
+use crate::history::ReplicaReport;
+
+#[derive(Default)]
+pub(super) struct Availability {
+    gap_start: Duration,
+    /// The start of the last gap that was reported, so that each is reported once.
+    reported_gap_start: Option<Duration>,
+}
+
+impl Availability {
+    pub(super) fn record_reply(&mut self, time: Duration) {
+        self.gap_start = self.gap_start.max(time);
+    }
+
+    pub(super) fn check_sample(
+        &mut self,
+        time: Duration,
+        reports: &[ReplicaReport],
+        max_gap: Duration,
+        report: &mut Report,
+    ) {
+        report.add_count("status samples", 1);
+        if !has_quorum(reports) {
+            report.add_count("status samples without a quorum", 1);
+            self.gap_start = self.gap_start.max(time);
+        }
+        let gap = time.saturating_sub(self.gap_start);
+        report
+            .record_maximum("ms without a reply despite a quorum, at most", gap.as_millis() as u64);
+        if gap > max_gap && self.reported_gap_start.replace(self.gap_start) != Some(self.gap_start)
+        {
+            let evidence = format_args!("no reply for {gap:?} at {time:?}, with {reports:?}");
+            report.add_violation(Check::Availability, evidence);
+        }
+    }
+}
+
+/// Returns whether all but two of five or more voters are caught up, or all but one have their
+/// disks, and these are all linked to each other.
+fn has_quorum(reports: &[ReplicaReport]) -> bool {
+    (1u32..1 << reports.len()).any(|selection| {
+        let group = || (0..reports.len()).filter(|i| selection >> i & 1 == 1).map(|i| &reports[i]);
+        group().all(|member| {
+            let absent_count = member.voters.len().saturating_sub(selection.count_ones() as usize);
+            let max_absent_count = match member.standing {
+                Standing::Empty => return false,
+                Standing::Verified => 2,
+                Standing::Unverified | Standing::Trusted => 1,
+            };
+            member.voters.len() >= 5
+                && absent_count <= max_absent_count
+                && !member.is_fetching_checkpoint
+                && member.voters.contains(&member.replica)
+                && group().all(|peer| {
+                    peer.replica == member.replica || member.linked_replicas.contains(&peer.replica)
+                })
+        })
+    })
+}

@@ -1,0 +1,89 @@
+//! The checks by name, and the result of a run. `docs/audit.md` maps each promise to its checks.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::print_event;
+
+const MAX_EXAMPLE_COUNT: usize = 5;
+const MAX_EXAMPLE_LENGTH: usize = 2_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Check {
+    OneOrder,
+    Durability,
+    AtMostOnce,
+    NotExecuted,
+    SessionOrder,
+    RealTimeOrder,
+    WriteResults,
+    ReadValues,
+    MinimumOp,
+    Conservation,
+    Timestamps,
+    Export,
+    Subscription,
+    Agreement,
+    Recovery,
+    Availability,
+    NoCrash,
+    Bounds,
+}
+
+#[derive(Default)]
+pub(crate) struct Report {
+    /// The number of violations of each check, and the evidence for the first ones.
+    pub(super) violations: BTreeMap<Check, (u64, Vec<String>)>,
+    figures: BTreeMap<String, u64>,
+}
+
+impl Report {
+    pub(super) fn add_violation(&mut self, check: Check, evidence: fmt::Arguments<'_>) {
+        let (count, examples) = self.violations.entry(check).or_default();
+        *count += 1;
+        if examples.len() < MAX_EXAMPLE_COUNT {
+            let example: String = evidence.to_string().chars().take(MAX_EXAMPLE_LENGTH).collect();
+            print_event(format_args!("violation of {check:?}: {example}"));
+            examples.push(example);
+        }
+    }
+
+    pub(crate) fn add_count(&mut self, name: &str, count: u64) {
+        *self.figures.entry(name.to_owned()).or_default() += count;
+    }
+
+    pub(super) fn record_maximum(&mut self, name: &str, value: u64) {
+        let maximum = self.figures.entry(name.to_owned()).or_default();
+        *maximum = value.max(*maximum);
+    }
+
+    pub(crate) fn get_figure(&self, name: &str) -> u64 {
+        self.figures.get(name).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn list_violated_checks(&self) -> Vec<Check> {
+        self.violations.keys().copied().collect()
+    }
+
+    /// Returns whether the run should end, which preserves the replicas' disks as evidence.
+    pub(crate) fn has_fatal_violation(&self) -> bool {
+        let is_tolerable =
+            |check| matches!(check, Check::Availability | Check::NoCrash | Check::Bounds);
+        !self.violations.keys().copied().all(is_tolerable)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, value) in &self.figures {
+            writeln!(formatter, "{value:>12}  {name}")?;
+        }
+        for (check, (count, examples)) in &self.violations {
+            writeln!(formatter, "{count} violations of {check:?}, starting with:")?;
+            for example in examples {
+                writeln!(formatter, "  {example}")?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! An operator's changes. At most one voter is demoted at a time, so five always remain.
+//!
+//! Other faults interrupt these calls, so each is repeated until the membership shows its effect.
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use vsrlog::{ClientError, Membership, ReplicaId, Wait};
+
+use super::{Fault, Injector, disk};
+use crate::print_event;
+
+pub(super) const FAULTS: &[Fault] = &[("handover", hand_over_primary), ("demotion", demote_voter)];
+pub(super) const REPLACEMENT: &[Fault] = &[("replacement", replace_voter)];
+
+fn hand_over_primary(injector: &Injector, rng: &mut Rng) -> Result<()> {
+    let successor = rng.choice(injector.list_members()).map(|member| member.id);
+    // Another fault may prevent it, which violates no promise.
+    let result = injector.operator.hand_over_primary(successor).wait();
+    print_event(format_args!("fault: handover to {successor:?}, with the result {result:?}"));
+    Ok(())
+}
+
+fn demote_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
+    let _lock = injector.membership_lock.lock().unwrap();
+    if injector.wait_for_turn()? {
+        let voter = injector.draw_target(rng).id;
+        // A later attempt could coincide with the demotion by another injector.
+        if injector.is_shared() {
+            let result = injector.operator.change_voters(&[], &[voter], false).wait().map(drop);
+            print_event(format_args!("the demotion has the result {result:?}"));
+        } else {
+            change_voters(injector, &[], &[voter])?;
+        }
+        injector.hold_fault(rng, format_args!("replica {} is demoted", voter.0))?;
+    }
+    promote_members(injector)
+}
+
+/// Promotes the injector's members that are standbys.
+pub(super) fn restore_voters(injector: &Injector) -> Result<()> {
+    let _lock = injector.membership_lock.lock().unwrap();
+    promote_members(injector)
+}
+
+fn promote_members(injector: &Injector) -> Result<()> {
+    injector.list_members().iter().try_for_each(|member| change_voters(injector, &[member.id], &[]))
+}
+
+/// Replaces a voter by the spare of its zone. The voter becomes that spare, so ids are reused.
+fn replace_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
+    let _lock = injector.membership_lock.lock().unwrap();
+    let old = injector.draw_target(rng);
+    let members = injector.members.lock().unwrap().clone();
+    let new = (injector.replicas.iter())
+        .find(|replica| replica.zone == old.zone && !members.contains(&replica.id))
+        .with_context(|| format!("zone {} has no spare replica", old.zone))?;
+    print_event(format_args!("fault: replica {} replaces replica {}", new.id.0, old.id.0));
+    change_membership(
+        injector,
+        &format!("replica {} is added", new.id.0),
+        |membership| membership.contains(new.id),
+        || injector.operator.add_standby(new.id, None, new.zone).wait(),
+    )?;
+    new.resume_process()?;
+    injector.members.lock().unwrap().insert(new.id);
+    change_voters(injector, &[new.id], &[old.id])?;
+
+    // A rolled-back disk counts until its replica is verified, also if that is removed meanwhile.
+    let _disk_lock = injector.disk_lock.lock().unwrap();
+    injector.members.lock().unwrap().remove(&old.id);
+    old.stop_process()?;
+    change_membership(
+        injector,
+        &format!("replica {} is removed", old.id.0),
+        |membership| !membership.contains(old.id),
+        || injector.operator.remove_standby(old.id).wait(),
+    )?;
+    disk::erase_directory(&old.data_directory)
+}
+
+fn change_voters(injector: &Injector, promoted: &[ReplicaId], demoted: &[ReplicaId]) -> Result<()> {
+    let is_done = |membership: &Membership| {
+        promoted.iter().all(|id| membership.is_voter(*id))
+            && demoted.iter().all(|id| !membership.is_voter(*id))
+    };
+    let condition = format!("{promoted:?} are voters and {demoted:?} are standbys");
+    let change = || injector.operator.change_voters(promoted, demoted, false).wait();
+    change_membership(injector, &condition, is_done, change)
+}
+
+fn change_membership(
+    injector: &Injector,
+    condition: &str,
+    is_done: impl Fn(&Membership) -> bool,
+    change: impl Fn() -> Result<Membership, ClientError>,
+) -> Result<()> {
+    injector.wait_until(condition, || {
+        let is_done =
+            |result: Result<Membership, _>| result.is_ok_and(|membership| is_done(&membership));
+        is_done(injector.operator.get_membership().wait()) || is_done(change())
+    })
+}

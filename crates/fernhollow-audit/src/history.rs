@@ -1,0 +1,143 @@
+//! What clients sent and got back, as a stream of events from the recorder to the checker.
+//!
+//! The history of a long run does not fit in memory, so [`Event::Barrier`] divides it: the checker
+//! replays and discards everything up to a barrier's op. Times count from the start of the load.
+
+use std::time::Duration;
+
+use fernhollow::{AccountState, Summary, TransferResult, TransferState};
+use vsrlog::{Execution, Standing};
+
+use crate::digest::Digest;
+use crate::workload::Batch;
+
+/// Where a call's first transfer is in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub(crate) op: u64,
+    pub(crate) item_index: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Outcome {
+    Reply {
+        position: Position,
+        timestamp_ns: u64,
+        results: Vec<TransferResult>,
+    },
+    /// `execution` is the error's claim, and `position` is what later lookups found.
+    Error {
+        execution: Execution,
+        position: Option<Position>,
+    },
+}
+
+/// A call of `create_transfers` or `submit_batch`.
+#[derive(Clone, Debug)]
+pub(crate) struct Write {
+    pub(crate) session: u64,
+    pub(crate) batch: Batch,
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+    pub(crate) outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Consistency {
+    Linearizable,
+    /// A linearizable read of one member after the last write.
+    Final,
+    /// `lookup_accounts_at`.
+    ExactOp,
+    /// `read_at` with this op, or `read_stale` with 0.
+    MinimumOp(u64),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Answer {
+    Summary(Summary),
+    Accounts { ids: Vec<u128>, states: Vec<Option<AccountState>> },
+    Transfers { ids: Vec<u128>, states: Vec<TransferState> },
+}
+
+/// An answered read of the state after `op`.
+#[derive(Clone, Debug)]
+pub(crate) struct Read {
+    pub(crate) replica: Option<u8>,
+    pub(crate) consistency: Consistency,
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+    pub(crate) op: u64,
+    pub(crate) answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Consumer {
+    /// One export from any replica.
+    Export,
+    /// An export that resumes on one replica after another.
+    ResumedExport,
+    Subscription,
+}
+
+impl Consumer {
+    pub(crate) const ALL: [Self; 3] = [Self::Export, Self::ResumedExport, Self::Subscription];
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum StreamItem {
+    /// The transfers of one op.
+    Request { op: u64, timestamp_ns: u64, digest: Digest },
+    /// The consumer got `Trimmed`, and continues at `first_op`.
+    Trimmed { first_op: u64 },
+}
+
+/// The status of a replica that the clients reach.
+#[derive(Clone, Debug)]
+pub(crate) struct ReplicaReport {
+    pub(crate) replica: u8,
+    pub(crate) standing: Standing,
+    pub(crate) is_fetching_checkpoint: bool,
+    pub(crate) has_divergence: bool,
+    pub(crate) voters: Vec<u8>,
+    pub(crate) linked_replicas: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Event {
+    Write(Write),
+    Read(Read),
+    Stream {
+        consumer: Consumer,
+        item: StreamItem,
+    },
+    /// Every call that started before a read of `op` was answered has been reported.
+    Barrier {
+        op: u64,
+    },
+    /// The replicas that answered at `time`, while writes were being submitted.
+    Sample {
+        time: Duration,
+        reports: Vec<ReplicaReport>,
+    },
+    Usage {
+        replica: u8,
+        memory_mib: u64,
+        disk_mib: u64,
+    },
+    /// A replica's process ended although no fault stopped it.
+    Exit {
+        replica: u8,
+        status: String,
+    },
+    /// `condition` was still false after the recovery timeout.
+    RecoveryTimeout {
+        condition: String,
+    },
+    /// The last event. Each of `members` has been sent the final reads, and each consumer has passed
+    /// `last_write_op`.
+    End {
+        members: Vec<u8>,
+        last_write_op: u64,
+    },
+}

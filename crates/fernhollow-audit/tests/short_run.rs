@@ -1,0 +1,36 @@
+//! A short audit with every kind of fault. Its limits on time are too wide for any machine to miss.
+
+use std::process::{Command, Output};
+
+fn run_audit(arguments: &str) -> Output {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_fernhollow-audit"));
+    command
+        .arg("local")
+        .args(arguments.split_whitespace())
+        .arg("--directory")
+        .arg(directory.path());
+    command.output().unwrap()
+}
+
+#[test]
+fn every_promise_holds_under_every_fault() {
+    let output = run_audit(
+        "--seed 1 --duration-s 10 --transfers-per-s 5000 --accounts 5000 --fault-duration-ms 300 \
+         --checkpoint-interval-mib 1 --max-gap-ms 120000 --verbose",
+    );
+    let [report, events] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{events}\n{report}");
+    assert_eq!(report.matches("faults: ").count(), 18, "{report}");
+    for figure in ["writes acknowledged", "reads, linearizable", "Subscription ops", "Export ops"] {
+        assert!(report.contains(figure), "the report lacks `{figure}`:\n{report}");
+    }
+}
+
+#[test]
+fn id_budget_below_the_load_is_refused() {
+    let output = run_audit("--transfers-per-s 5000 --id-budget 1000");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--id-budget is 1000"));
+}
