@@ -25,6 +25,10 @@ pub(crate) struct ClusterOptions {
     /// The idle time after which a session expires
     #[arg(long, default_value_t = 8_000)]
     session_timeout_ms: u64,
+    /// A factor for the heartbeat interval and the timeouts that suspect a replica. Raise it on few
+    /// cores, where the heartbeats of a view change alone saturate the emulator
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    heartbeat_scale: u64,
 }
 
 impl ClusterOptions {
@@ -36,6 +40,9 @@ impl ClusterOptions {
         config.storage.log_retention_mib = 2 * interval_mib;
         config.storage.max_log_size_mib = 64 + 16 * interval_mib;
         config.protocol.session_timeout_ms = self.session_timeout_ms;
+        config.protocol.heartbeat_interval_ms *= self.heartbeat_scale;
+        config.protocol.suspicion_timeout_ms *= self.heartbeat_scale;
+        config.protocol.lag_timeout_ms *= self.heartbeat_scale;
         // Damage that stays latent on many replicas would leave the fault model.
         config.protocol.scrub_bytes_per_s = 16 << 20;
         config.protocol.scrub_interval_ms = 5_000;
@@ -172,6 +179,7 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
         load_duration
     });
     drop(runtime);
+    injector.log_emulator_load();
     run.print_verdict(load_duration)
 }
 

@@ -142,6 +142,10 @@ impl Injector {
         Ok(())
     }
 
+    pub(crate) fn log_emulator_load(&self) {
+        self.network.iter().for_each(|network| network.lock().unwrap().log_lateness());
+    }
+
     fn run_schedule(
         &self,
         &(faults, interval): &Schedule,

@@ -10,11 +10,13 @@ use vsrlog::Config;
 use vsrlog_harness::emulator::{Emulator, EmulatorConfig, LinkRule, Node, Rules};
 
 use super::{Fault, Injector};
+use crate::print_event;
 
 const CLIENTS: Node = Node::Clients(0);
 /// The one-way delay between zones. The clients are in zone 0.
 const ZONE_DELAY: Duration = Duration::from_millis(1);
-const EMULATOR_THREAD_COUNT: usize = 4;
+/// Also on fewer cores: the emulator competes for them with the many threads of the replicas.
+const EMULATOR_THREAD_COUNT: usize = 12;
 
 pub(super) const FAULTS: &[Fault] = &[
     ("isolated replica", isolate_replica),
@@ -57,6 +59,19 @@ impl Network {
             }
         }
         config
+    }
+
+    /// Logs how late the emulator was. A saturated one is a fault that nothing undoes.
+    pub(super) fn log_lateness(&mut self) {
+        match self.emulator.take_counters() {
+            Ok(counters) => print_event(format_args!(
+                "the emulator was {} µs late at the median and {} µs at p99, and had {} unintended drops",
+                counters.lateness_p50_us,
+                counters.lateness_p99_us,
+                counters.packets.count_unintended_drops(),
+            )),
+            Err(error) => print_event(format_args!("the emulator has failed: {error}")),
+        }
     }
 
     /// Sets every link to its delay and what `change_rule` adds, given the sender and the receiver.
