@@ -2,8 +2,8 @@
 
 The simulator and the benchmark's verifier were written beside the code that they check, and run on one
 machine. This audit was done without reading the implementation: its load program, reference ledger and
-checker follow only `docs/`, rustdoc and `--help`, and use only the public clients. They are not in the
-repository.
+checker follow only `docs/`, rustdoc and `--help`, and use only the public clients. They were later rewritten
+as the crate `fernhollow-audit`; see [streaming-audit.md](streaming-audit.md).
 
 **Result.** No wrong answer and no lost write in 66 million transfers at 21a06af and fb9df60, nor in 51 million at
 6d2705d, which adds exports, handovers and reconfiguration. Availability did not pass. After an overload, one
