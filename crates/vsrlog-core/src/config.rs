@@ -43,6 +43,13 @@ pub struct ProtocolConfig {
     /// The rate below which every replica counts the acknowledgements of small requests and answers
     /// them too. Zero leaves small requests to the primary.
     pub light_load_ops_per_s: u64,
+    /// Whether the primary sends new entries to one of two backups in another zone, which passes
+    /// them on.
+    ///
+    /// With three zones of two, the primary sends three copies instead of five, and half as many bytes
+    /// cross zones. It is off because it adds up to 0.3 ms of latency (`journal/relaying.md`). Turn it
+    /// on if the primary's link is the limit, or if traffic between zones is expensive.
+    pub relays_in_zones: bool,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -68,6 +75,9 @@ pub struct ProtocolConfig {
     pub transfer_window_bytes: usize,
     /// The size of the entries between two checkpoints.
     pub checkpoint_interval_bytes: usize,
+    /// The size by which that interval may be exceeded while the previous checkpoint is being written.
+    /// The primary admits these entries more and more slowly.
+    pub max_checkpoint_overrun_bytes: usize,
     /// How long a replica keeps a checkpoint for a peer that it no longer hears.
     pub checkpoint_lease_ms: u64,
     /// The number of committed views whose first op is remembered.
@@ -85,14 +95,15 @@ impl Default for ProtocolConfig {
             suspicion_timeout_ms: 60,
             lag_timeout_ms: 400,
             handover_interval_ms: 1_000,
-            demotion_timeout_ms: 300_000,
-            promotion_delay_ms: 10_000,
+            demotion_timeout_ms: 10_000,
+            promotion_delay_ms: 200,
             session_timeout_ms: 300_000,
             max_clock_offset_ms: 500,
             rollback_tolerance: 1,
             max_request_bytes: MIB,
             large_request_bytes: 16 * KIB,
             light_load_ops_per_s: 2_000,
+            relays_in_zones: false,
             max_sessions: 65_536,
             max_requests_in_flight: 1024,
             max_retained_reply_bytes: 256 * MIB,
@@ -104,6 +115,7 @@ impl Default for ProtocolConfig {
             repair_window_bytes: 2 * MIB,
             transfer_window_bytes: 4 * MIB,
             checkpoint_interval_bytes: 256 * MIB,
+            max_checkpoint_overrun_bytes: 128 * MIB,
             checkpoint_lease_ms: 60_000,
             max_history_views: 16,
             scrub_bytes_per_s: 4 * MIB,
@@ -157,6 +169,7 @@ impl ProtocolConfig {
             repair_window_bytes: 1, MAX_BYTES;
             transfer_window_bytes: 1, MAX_BYTES;
             checkpoint_interval_bytes: 1, MAX_BYTES;
+            max_checkpoint_overrun_bytes: 1, MAX_BYTES;
             checkpoint_lease_ms: 1, ONE_DAY_MS;
             max_history_views: 1, 1024;
             scrub_bytes_per_s: 1, MAX_BYTES;

@@ -7,6 +7,7 @@
 mod client;
 mod codec;
 mod header;
+mod packed;
 mod replica;
 
 pub use client::*;
@@ -63,6 +64,8 @@ pub enum Payload {
     ChunkUnavailable(ChunkRequest),
     RequestMembership(NoFields),
     Membership(NoFields, Body),
+    ConfirmEpoch(NoFields),
+    ConfirmEpochOk(NoFields),
     Relay(Relay, Body),
     // From a client.
     Register(Register),
@@ -132,6 +135,8 @@ impl Payload {
             | Self::ChunkUnavailable(_)
             | Self::RequestMembership(_)
             | Self::Membership(..)
+            | Self::ConfirmEpoch(_)
+            | Self::ConfirmEpochOk(_)
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)

@@ -7,8 +7,8 @@
 //! log never contains it twice. A client that resends its requests meanwhile gets the replies to those
 //! in the backlog as they are applied.
 //!
-//! The executor reports the state machine's version together with the table. Admission ends with a
-//! `Reconfigure` entry, so every admitted request is applied in that version. Requests are validated
+//! The executor reports the state machine's version together with the table. Admission pauses from a
+//! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +18,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::action::{Action, TraceEvent};
+use super::checkpoint_schedule::CheckpointSchedule;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -105,12 +106,14 @@ pub(super) struct Admission {
     queued_bytes: usize,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
-    last_checkpoint_op: OpNumber,
+    checkpoint_schedule: CheckpointSchedule,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
-    /// Whether this view ends with its epoch. Submissions then wait, so that the view change into the
-    /// next epoch finds equal logs.
+    /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
+    /// commits by the quorum of the next epoch.
     is_reconfiguring: bool,
+    /// Whether the `EpochStart` entry may be appended.
+    is_epoch_confirmed: bool,
 }
 
 impl Admission {
@@ -121,6 +124,11 @@ impl Admission {
 
     pub(super) fn queue_membership(&mut self, membership: Membership) {
         (self.next_membership, self.is_reconfiguring) = (Some(membership), true);
+    }
+
+    /// Returns whether the entry was not queued already.
+    pub(super) fn queue_epoch_start(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_epoch_confirmed, true)
     }
 
     /// Returns whether a request that arrives now would wait behind others.
@@ -222,21 +230,22 @@ impl Replica {
             queue,
             queued_bytes,
             pipeline,
-            last_checkpoint_op,
+            checkpoint_schedule,
             next_membership,
             is_reconfiguring,
+            is_epoch_confirmed,
             ..
         } = admission
         else {
             return;
         };
         let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
-        let is_checkpoint_due =
-            self.apply_feed.get_sent_op() >= *last_checkpoint_op && self.is_checkpoint_due();
+        let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
         if queue.is_empty()
             && idle_sessions.len() == 0
             && !is_checkpoint_due
             && next_membership.is_none()
+            && !*is_epoch_confirmed
         {
             return;
         }
@@ -249,17 +258,24 @@ impl Replica {
                 EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())),
                 pipeline,
             );
-            *last_checkpoint_op = batch.head.op;
+            checkpoint_schedule.record_checkpoint(batch.head.op);
         }
         if let Some(membership) = next_membership.take() {
             let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
             self.push_entry(&mut batch, content, pipeline);
+        }
+        if std::mem::take(is_epoch_confirmed) {
+            let content = EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new()));
+            self.push_entry(&mut batch, content, pipeline);
+            sessions.active_version = sessions.active_version.max(self.membership.get_version());
+            *is_reconfiguring = false;
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
             && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
+            && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
             let content = if let Some((client, submission)) = queue.pop_front() {
                 *queued_bytes -= submission.get_size();
@@ -274,6 +290,8 @@ impl Replica {
                 break;
             };
             if let Some(content) = content {
+                checkpoint_schedule
+                    .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
                 self.push_entry(&mut batch, content, pipeline);
             }
         }

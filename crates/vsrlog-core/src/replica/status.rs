@@ -51,7 +51,7 @@ pub struct ReplicaStatus {
     pub checkpoint: CheckpointDescriptor,
     /// The number of checkpoints that it has taken since it started.
     pub checkpoint_count: u64,
-    /// Whether applying waits for the previous checkpoint to be written.
+    /// Whether the next checkpoint is due, and waits for the previous one to be written.
     pub is_waiting_for_checkpoint: bool,
     /// The checkpoint that it is fetching from its peers.
     pub transfer: Option<TransferProgress>,
@@ -115,6 +115,11 @@ pub enum WaitReason {
     StateTransfer,
     #[error("view {view} is being started by replica {primary}")]
     ViewChange { view: View, primary: ReplicaId },
+    #[error(
+        "the new membership needs confirmations from {required_count} verified previous voters, and \
+         has {confirmed_count}"
+    )]
+    EpochConfirmations { confirmed_count: usize, required_count: usize },
     #[error("the new primary is fetching the log up to op {op}, which may have committed")]
     SelectedLog { op: OpNumber },
     #[error(
@@ -150,7 +155,7 @@ impl Replica {
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
             checkpoint_count: self.checkpoints.completed_count,
-            is_waiting_for_checkpoint: self.apply_feed.is_waiting_for_checkpoint(),
+            is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
             transfer: self.state_transfer.find_progress(self.get_now()),
             transfer_count: self.state_transfer.begun_count,
             divergence: self.determinism.find_divergence(),
@@ -206,6 +211,10 @@ impl Replica {
         }
         if self.find_view_start().is_none() {
             return Some(WaitReason::ViewChange { view: self.view, primary: self.get_primary() });
+        }
+        if self.is_epoch_pending() {
+            let (confirmed_count, required_count) = self.count_epoch_confirmations();
+            return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }
         if self.standing == Standing::Verified {
             return (!self.has_space).then_some(WaitReason::LogSpace);

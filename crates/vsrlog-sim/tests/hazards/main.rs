@@ -9,6 +9,7 @@
 
 mod agreement;
 mod backlog;
+mod checkpoint_overrun;
 mod checkpoints;
 mod clients;
 mod detection;
@@ -18,3 +19,4 @@ mod progress;
 mod script;
 mod sizes;
 mod storage;
+mod transfers;

@@ -10,13 +10,14 @@ use vsrlog_core::types::OpNumber;
 
 use super::ReplicaError;
 use super::chunks::Pacer;
-use super::lifecycle::{Lifecycle, describe_panic, lower_thread_priority};
+use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 
 pub(super) enum CheckpointerCommand {
     Write(CheckpointJob),
     Resume,
+    Finish { job_id: u64, must_rewrite: bool },
 }
 
 pub(super) fn run_checkpointer(
@@ -24,7 +25,6 @@ pub(super) fn run_checkpointer(
     commands: &Receiver<CheckpointerCommand>,
     protocol: &ProtocolRunner,
 ) -> Result<(), ReplicaError> {
-    lower_thread_priority();
     let mut checkpointer = Checkpointer::default();
     let mut op = OpNumber(0);
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
@@ -34,6 +34,9 @@ pub(super) fn run_checkpointer(
                 Some(checkpointer.handle_job(job))
             }
             CheckpointerCommand::Resume => checkpointer.resume_job(),
+            CheckpointerCommand::Finish { job_id, must_rewrite } => {
+                checkpointer.finish_job(job_id, must_rewrite)
+            }
         }));
         let event = event.map_err(|panic| ReplicaError::StateMachinePanic {
             method: "Snapshot::write_to",
@@ -55,7 +58,6 @@ pub(super) fn run_chunk_worker(
     commands: &Receiver<ChunkCommand>,
     protocol: &ProtocolRunner,
 ) {
-    lower_thread_priority();
     let mut worker = ChunkWorker::new(Arc::clone(store));
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         match &command {

@@ -7,9 +7,11 @@
 //! Every chunk is a function of the previous checkpoint and those changes, so it is the same on every
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
+mod chunk_cache;
 mod field_chunks;
 mod id_chunks;
 mod id_writer;
+mod key_sorter;
 mod packing;
 mod runs;
 mod total_chunks;
@@ -21,6 +23,7 @@ use std::thread;
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
+pub(super) use self::chunk_cache::ChunkCache;
 pub(super) use self::id_chunks::find_records;
 pub(super) use self::total_chunks::TotalWriter;
 use super::accounts::AccountFields;
