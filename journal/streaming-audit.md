@@ -33,6 +33,8 @@ As a test from end to end, all six disks were replaced by copies that were 8 s o
    Heartbeats and probes do not seem to slow down for such a queue, so it never drains. Whether a real link with a deep buffer
    can hold a cluster in that state was not tested. The short run now uses heartbeats and suspicion timeouts that are five times as long,
    and the emulator has 12 threads instead of 4; the two changes were not measured apart. On the same cores, 12 of 12 runs then passed.
+3. **A false `NoCrash` violation.** A paused replica got SIGHUP when the shell that had started the audit ended. Each replica
+   now has a process group of its own.
 
 ## Not chosen
 

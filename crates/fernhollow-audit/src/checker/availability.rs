@@ -45,8 +45,8 @@ impl Availability {
     }
 }
 
-/// Returns whether all but two of five or more voters are caught up, or all but one have their
-/// disks, and these are all linked to each other.
+/// Returns whether all but two of five or more voters are caught up, or all but one of four or
+/// more have their disks, and these are all linked to each other.
 fn has_quorum(reports: &[ReplicaReport]) -> bool {
     (1u32..1 << reports.len()).any(|selection| {
         let group = || (0..reports.len()).filter(|i| selection >> i & 1 == 1).map(|i| &reports[i]);
@@ -54,10 +54,10 @@ fn has_quorum(reports: &[ReplicaReport]) -> bool {
             let absent_count = member.voters.len().saturating_sub(selection.count_ones() as usize);
             let max_absent_count = match member.standing {
                 Standing::Empty => return false,
-                Standing::Verified => 2,
-                Standing::Unverified | Standing::Trusted => 1,
+                Standing::Verified if member.voters.len() >= 5 => 2,
+                Standing::Verified | Standing::Unverified | Standing::Trusted => 1,
             };
-            member.voters.len() >= 5
+            member.voters.len() >= 4
                 && absent_count <= max_absent_count
                 && !member.is_fetching_checkpoint
                 && member.voters.contains(&member.replica)

@@ -1,10 +1,11 @@
-//! An operator's changes. At most one voter is demoted at a time, so five always remain.
+//! An operator's changes. A voter is demoted only while there are six, so that four remain even
+//! with the automatic demotions. Three would not survive an erased disk and a power loss together.
 //!
-//! Other faults interrupt these calls, so each is repeated until the membership shows its effect.
+//! Other faults interrupt these calls, so all but the demotion are repeated until they have an effect.
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use vsrlog::{ClientError, Membership, ReplicaId, Wait};
+use vsrlog::{ClientError, MemberRole, Membership, ReplicaId, Wait};
 
 use super::{Fault, Injector, disk};
 use crate::print_event;
@@ -22,21 +23,27 @@ fn hand_over_primary(injector: &Injector, rng: &mut Rng) -> Result<()> {
 
 fn demote_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
     let _lock = injector.membership_lock.lock().unwrap();
-    if injector.wait_for_turn()? {
-        let voter = injector.draw_target(rng).id;
-        // A later attempt could coincide with the demotion by another injector.
-        if injector.is_shared() {
-            let result = injector.operator.change_voters(&[], &[voter], false).wait().map(drop);
-            print_event(format_args!("the demotion has the result {result:?}"));
-        } else {
-            change_voters(injector, &[], &[voter])?;
-        }
-        injector.hold_fault(rng, format_args!("replica {} is demoted", voter.0))?;
+    let voter = injector.draw_target(rng).id;
+    let may_demote = if injector.is_shared() {
+        injector.wait_for_turn()?
+    } else {
+        let members: Vec<_> = injector.list_members().iter().map(|member| member.id).collect();
+        injector.wait_until("all members are verified voters", || {
+            injector.are_verified_voters(&members)
+        })?;
+        true
+    };
+    if may_demote {
+        let result = injector.operator.change_voters(&[], &[voter], false).wait().map(drop);
+        injector.hold_fault(
+            rng,
+            format_args!("replica {} is demoted, with the result {result:?}", voter.0),
+        )?;
     }
     promote_members(injector)
 }
 
-/// Promotes the injector's members that are standbys.
+/// Promotes the injector's members that are standbys. The primary promotes those that it has demoted.
 pub(super) fn restore_voters(injector: &Injector) -> Result<()> {
     let _lock = injector.membership_lock.lock().unwrap();
     promote_members(injector)
@@ -80,8 +87,11 @@ fn replace_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
 
 fn change_voters(injector: &Injector, promoted: &[ReplicaId], demoted: &[ReplicaId]) -> Result<()> {
     let is_done = |membership: &Membership| {
-        promoted.iter().all(|id| membership.is_voter(*id))
-            && demoted.iter().all(|id| !membership.is_voter(*id))
+        let is_standby = |id: &ReplicaId| {
+            membership.find_member(*id).map(|member| member.role == MemberRole::Standby)
+        };
+        promoted.iter().all(|id| is_standby(id) == Some(false))
+            && demoted.iter().all(|id| is_standby(id) == Some(true))
     };
     let condition = format!("{promoted:?} are voters and {demoted:?} are standbys");
     let change = || injector.operator.change_voters(promoted, demoted, false).wait();

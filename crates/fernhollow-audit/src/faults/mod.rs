@@ -239,6 +239,14 @@ impl Injector {
             .is_ok_and(|status| status.standing == Standing::Verified)
     }
 
+    fn are_verified_voters(&self, replicas: &[ReplicaId]) -> bool {
+        replicas.iter().all(|&replica| {
+            self.operator.get_status(replica).wait().is_ok_and(|status| {
+                status.standing == Standing::Verified && status.membership.is_voter(replica)
+            })
+        })
+    }
+
     /// Returns whether no other injector may start a disk fault or a demotion now. The second half of
     /// each turn is unused, which allows for the offsets between the clocks.
     fn has_turn(&self) -> bool {
@@ -258,15 +266,9 @@ impl Injector {
         while !self.has_turn() {
             self.sleep_until(Instant::now() + POLL_INTERVAL)?;
         }
+        let replicas: Vec<_> = (0..crate::VOTER_COUNT as u8).map(ReplicaId).collect();
         while self.has_turn() {
-            let is_verified_voter = |replica| {
-                self.operator.with_timeout(STATUS_TIMEOUT).get_status(replica).wait().is_ok_and(
-                    |status| {
-                        status.standing == Standing::Verified && status.membership.is_voter(replica)
-                    },
-                )
-            };
-            if (0..crate::VOTER_COUNT as u8).map(ReplicaId).all(is_verified_voter) {
+            if self.are_verified_voters(&replicas) {
                 return Ok(self.has_turn());
             }
             self.sleep_until(Instant::now() + POLL_INTERVAL)?;

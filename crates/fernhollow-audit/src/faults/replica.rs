@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Mutex;
@@ -134,6 +135,8 @@ impl ReplicaProcess {
                 ])
                 .arg("--config")
                 .arg(&self.config_path)
+                // If the group of a paused process loses its parent, such as a shell, it gets SIGHUP.
+                .process_group(0)
                 .stdin(Stdio::piped())
                 .stdout(log.try_clone()?)
                 .stderr(log)
@@ -148,7 +151,7 @@ impl ReplicaProcess {
 
 impl Drop for ReplicaProcess {
     fn drop(&mut self) {
-        // The child also ends when its standard input closes, unless it is paused.
+        // After an error here, the child still ends when its standard input closes.
         let _ = self.stop_process();
     }
 }

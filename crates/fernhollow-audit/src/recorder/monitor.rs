@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
-use vsrlog::{Client, ReplicaId, ReplicaStatus, Standing};
+use vsrlog::{Client, MemberRole, ReplicaId, ReplicaStatus, Standing};
 
 use super::{Recorder, join_tasks, sleep_ms};
 use crate::history::{Event, ReplicaReport};
@@ -79,6 +79,10 @@ fn count_changes(recorder: &Recorder, previous: &ReplicaStatus, status: &Replica
             status.standing == Standing::Empty && previous.standing != Standing::Empty,
         ),
         ("damaged replicas", has_damage(status) && !has_damage(previous)),
+        (
+            "epochs, summed over the replicas",
+            status.membership.get_epoch() != previous.membership.get_epoch(),
+        ),
         ("new primaries", status.role == vsrlog::Role::Primary && previous.role != status.role),
     ];
     for (name, _) in changes.iter().filter(|(_, has_changed)| *has_changed) {
@@ -117,8 +121,8 @@ fn create_report(status: &ReplicaStatus) -> ReplicaReport {
     }
 }
 
-/// Waits until every member is verified and has repaired the damage that it knows of, and returns
-/// the members.
+/// Waits until every member is verified, has repaired the damage that it knows of and is no longer
+/// demoted automatically, and returns the members.
 pub(super) async fn wait_for_recovery(
     recorder: &Recorder,
     client: &Client,
@@ -129,10 +133,13 @@ pub(super) async fn wait_for_recovery(
             client.get_status(member).await.ok().filter(|status| {
                 status.standing == Standing::Verified
                     && !has_damage(status)
+                    && membership
+                        .find_member(member)
+                        .is_some_and(|member| member.role != MemberRole::Demoted)
                     && status.membership.get_epoch() == membership.get_epoch()
             })?;
         }
         Some(membership.iter_replicas().collect())
     };
-    recorder.retry_until("every member is verified and undamaged", attempt).await
+    recorder.retry_until("every member is verified, undamaged and promoted", attempt).await
 }
