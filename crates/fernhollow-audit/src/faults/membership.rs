@@ -23,6 +23,8 @@ fn hand_over_primary(injector: &Injector, rng: &mut Rng) -> Result<()> {
 
 fn demote_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
     let _lock = injector.membership_lock.lock().unwrap();
+    // The previous demotion may have taken effect after its timeout.
+    promote_members(injector)?;
     let voter = injector.draw_target(rng).id;
     let may_demote = if injector.is_shared() {
         injector.wait_for_turn()?
