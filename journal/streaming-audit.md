@@ -35,6 +35,9 @@ As a test from end to end, all six disks were replaced by copies that were 8 s o
    and the emulator has 12 threads instead of 4; the two changes were not measured apart. On the same cores, 12 of 12 runs then passed.
 3. **A false `NoCrash` violation.** A paused replica got SIGHUP when the shell that had started the audit ended. Each replica
    now has a process group of its own.
+4. **A demotion that waited for all six replicas** timed out in four of twelve short runs, and a replacement in a fifth, with a recovery
+   timeout of 100 s, a load average of 260 and a host that took up to 45% of the processors' time. A state transfer of a few MiB took 30 s or more there, probably
+   because the threads that serve chunks have a low priority. Nothing promises a moment at which all six are up between overlapping faults, so it now waits for five.
 
 ## Not chosen
 

@@ -1,5 +1,5 @@
-//! An operator's changes. A voter is demoted only while there are six, so that four remain even
-//! with the automatic demotions. Three would not survive an erased disk and a power loss together.
+//! An operator's changes. A voter is demoted only while five are verified, so that four remain even
+//! with an automatic demotion. Three would not survive an erased disk and a power loss together.
 //!
 //! Other faults interrupt these calls, so all but the demotion are repeated until they have an effect.
 
@@ -30,9 +30,8 @@ fn demote_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
         injector.wait_for_turn()?
     } else {
         let members: Vec<_> = injector.list_members().iter().map(|member| member.id).collect();
-        injector.wait_until("all members are verified voters", || {
-            injector.are_verified_voters(&members)
-        })?;
+        let has_enough_voters = || injector.count_verified_voters(&members) + 1 >= members.len();
+        injector.wait_until("five members are verified voters", has_enough_voters)?;
         true
     };
     if may_demote {

@@ -30,7 +30,7 @@ use crate::{get_unix_time, print_event};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Injectors that share a cluster take turns of this length, by their wall clocks.
 const TURN_DURATION_S: u64 = 10;
 
@@ -239,12 +239,15 @@ impl Injector {
             .is_ok_and(|status| status.standing == Standing::Verified)
     }
 
-    fn are_verified_voters(&self, replicas: &[ReplicaId]) -> bool {
-        replicas.iter().all(|&replica| {
-            self.operator.get_status(replica).wait().is_ok_and(|status| {
-                status.standing == Standing::Verified && status.membership.is_voter(replica)
-            })
-        })
+    fn count_verified_voters(&self, replicas: &[ReplicaId]) -> usize {
+        let client = self.operator.with_timeout(STATUS_TIMEOUT);
+        let is_verified_voter = |status: ReplicaStatus| {
+            status.standing == Standing::Verified && status.membership.is_voter(status.id)
+        };
+        replicas
+            .iter()
+            .filter(|id| client.get_status(**id).wait().is_ok_and(is_verified_voter))
+            .count()
     }
 
     /// Returns whether no other injector may start a disk fault or a demotion now. The second half of
@@ -268,7 +271,7 @@ impl Injector {
         }
         let replicas: Vec<_> = (0..crate::VOTER_COUNT as u8).map(ReplicaId).collect();
         while self.has_turn() {
-            if self.are_verified_voters(&replicas) {
+            if self.count_verified_voters(&replicas) == replicas.len() {
                 return Ok(self.has_turn());
             }
             self.sleep_until(Instant::now() + POLL_INTERVAL)?;
