@@ -38,6 +38,7 @@ As a test from end to end, all six disks were replaced by copies that were 8 s o
 4. **A demotion that waited for all six replicas** timed out in four of twelve short runs, and a replacement in a fifth, with a recovery
    timeout of 100 s, a load average of 260 and a host that took up to 45% of the processors' time. A state transfer of a few MiB took 30 s or more there, probably
    because the threads that serve chunks have a low priority. Nothing promises a moment at which all six are up between overlapping faults, so it now waits for five.
+   Twelve of twelve runs then passed in 18 to 36 s on two shared cores, with a timeout of 600 s.
 
 ## Not chosen
 
