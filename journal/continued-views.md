@@ -69,12 +69,14 @@ gaps of up to 39 ms before any fault, so they show counts and not latency. With 
 
 The longest gaps fell at the moments when a replica joined or left: 30 to 47 ms with 120 clients, and up to 22 ms with 6.
 That suggests the clients' TLS handshakes with the new replica, of which one client thread does 16 at a time. Spacing the
-dials of one destination by 2 ms showed no gain here, and was not kept:
+dials of one destination by 2 ms showed no gain beyond the noise, and was not kept:
 
 | Longest gap, ms | Unpaced | Paced |
 |---|---|---|
 | `replace_all` | 49, 32 | 59, 36 |
 | `rolling_upgrade` | 31, 32 | 40, 24 |
+| Replacement, 100,000 accounts and 1,000 single transfers/s | 64, 71, 81 | 64, 41, 59 |
+| Upgrade, likewise | 35, 23, 37 | 31, 27, 31 |
 
 Whether a starting replica delays clients on a machine with spare cores is therefore still open.
 
