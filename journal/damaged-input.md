@@ -20,9 +20,9 @@ is 18,000 events in the protocol's one queue. A client now has at most 512 unpro
 ## The speed of verification
 Decoding from memory had measured 4 to 6 GB/s on a saturated machine, against a goal of 10. But the transport never
 decodes from memory: it has just copied the body from decrypted packets, which leaves it in the core's cache.
-`measure_codec` now does the same and gets 14 GB/s, and a timer inside a running primary gave 13.6 GB/s over 312
+`measure_codec` now does the same and gets 14 to 18 GB/s, and a timer inside a running primary gave 13.6 GB/s over 312
 full batches. Hashing each packet as it arrives was therefore not built. On a quiet core, a body in no cache is
-verified at 10 GB/s, where one load per cache line reaches 18.
+verified at 10 to 18 GB/s, where one load per cache line reaches 18 to 26.
 
 ## Fuzzing
 Random bytes never pass a checksum, so the targets patch valid bytes and seal them again. That models

@@ -40,3 +40,7 @@ One run each on an 8-core virtual machine. The other client's p50 / p99 in ms:
 The first row shows the noise of the machine. The cost is the flood's throughput, a third here, because its
 2 MiB wait for each sync. Small requests gain little: the two shares hold 10,000 of them, and they cost more
 per byte.
+
+`overload.toml` on 8 cores first seemed to suffer: three of five runs had a view change or a gap above 500 ms, and
+none of four without shares. Eleven more runs showed no such difference (gaps of 55 to 122 ms with shares and 46 to
+235 without). Its clients keep less than a share in flight, so the shares hardly act there.
