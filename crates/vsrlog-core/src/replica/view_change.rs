@@ -4,6 +4,8 @@
 //! A replica syncs the new view number and then votes with `DoViewChange`. Its log does not change
 //! until it sees `StartView`, after which it follows the log of the new view (see `target`).
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use super::action::TraceEvent;
 use super::candidate::Candidate;
 use super::normal::{Acknowledgements, Backup};
@@ -22,8 +24,9 @@ pub(super) struct Voter {
     /// The only boot of the view's primary to which this replica confirms its vote.
     confirmed_boot_id: Option<BootId>,
     resend_timer: ResendTimer,
-    /// New entries that arrived without a target log, with their sender's commit number.
-    held_ranges: Vec<(EntryRange, OpNumber)>,
+    /// New entries that arrived without a target log, by their first viewstamp, with their sender's
+    /// commit number.
+    held_ranges: BTreeMap<(View, OpNumber), (EntryRange, OpNumber)>,
     held_bytes: usize,
     /// Present on the primary of the view.
     pub(super) candidate: Option<Box<Candidate>>,
@@ -46,7 +49,7 @@ impl Replica {
             Phase::Voter(Voter {
                 confirmed_boot_id: None,
                 resend_timer: ResendTimer::default(),
-                held_ranges: Vec::new(),
+                held_ranges: BTreeMap::new(),
                 held_bytes: 0,
                 candidate,
             })
@@ -122,16 +125,18 @@ impl Replica {
     pub(super) fn hold_until_target(&mut self, entries: &EntryRange, sender_commit: OpNumber) {
         if let Phase::Voter(voter) = &mut self.phase
             && voter.held_bytes < self.config.max_queue_bytes
+            && let Entry::Vacant(slot) =
+                voter.held_ranges.entry(entries[0].get_header().to_head().get_viewstamp())
         {
             voter.held_bytes += entries.compute_encoded_size();
-            voter.held_ranges.push((entries.clone(), sender_commit));
+            slot.insert((entries.clone(), sender_commit));
         }
     }
 
     pub(super) fn queue_held_entries(&mut self, target: &mut TargetLog) {
         let Phase::Voter(voter) = &mut self.phase else { return };
         voter.held_bytes = 0;
-        for (entries, commit) in voter.held_ranges.drain(..) {
+        for (entries, commit) in std::mem::take(&mut voter.held_ranges).into_values() {
             target.queue_entries(&entries, commit, &self.config, &mut self.actions);
             // The next step moves them into the log.
             self.has_new_events = true;
