@@ -47,6 +47,21 @@ In the simulator, a link that delivers one range per two timeouts carried 969 ra
 At full size with 16 clients, one transfer took 15.5 s, and its chunks arrived at 40 MB/s. That run had 14 cores on an
 overloaded machine. It replayed only 200,000 entries/s, and the cluster fell behind its load before the replica had caught up.
 
+## After a short outage
+
+A zone of two replicas was down for 25 s, with 40 million accounts and 150,000 transfers/s in batches. One run, beside builds:
+
+| Phase | Time (s) |
+|---|---|
+| Start of the process and scan of the log | 2.1 |
+| Restore of the checkpoint | 8.3 |
+| Fetch of the missed entries, during the restore | 1.7 |
+| Replay of 24,000 entries since the checkpoint | 4.2 |
+| Catch-up | 14.6 |
+
+The protocol adds nothing: the replicas were verified after 3.8 s, and then acknowledged entries. The replay follows the age
+of the checkpoint more than the outage, so a lower `checkpoint_interval_mib` shortens it.
+
 ## Not done
 
 - Packing the log on disk would save as much there, and needs a new disk format.

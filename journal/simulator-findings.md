@@ -458,3 +458,23 @@ Fix: the checker looks for a reset directly. As before, it discounts only entrie
 when progress was expected, and none of a replica that has reset its log.
 
 Test: `trimming_beyond_the_damaged_checkpoint_counts_for_the_entries_before_it` in `src/driver/expectation.rs`.
+
+## 32. Open: a reset, and a chunk that is damaged everywhere
+
+Seeds 311,674 and 748,300 at commit `d9d4868`; no progress. At `6d25ebd`, seeds 0 to 999,999 had all passed.
+
+A chunk of the pinned checkpoint was damaged on every holder, but a replication quorum still applied new entries, so
+lagging replicas reset their logs. With their old logs they could have computed it. Guarantee 6 states this limit, and the
+checker does not excuse it. This reading is from the states and the resets, not from the whole traces.
+
+In 311,674 the only holder already knew of its damage. A heartbeat that announces a damaged checkpoint would have
+prevented that reset. Latent damage needs the old log to stay beside the new one until the last chunk has arrived.
+
+## 33. Open: a session outlived the rejection that ended it
+
+Seed 907,071 at commit `d9d4868`; a request executed after a later one of the same client.
+
+The primary rejected a request because of an `Expire` entry that had not committed, and a view change dropped that
+entry. The client had reported an unknown outcome and registered again. A copy of the old request, delayed by over 2 s, then
+executed in the old session. Guarantee 3 allows this, and the checker, which orders by client and not by session, does not.
+Rejecting only after the `Expire` entry has committed would make the stricter rule hold.
