@@ -108,7 +108,7 @@ impl Default for ProtocolConfig {
             light_load_ops_per_s: 2_000,
             relays_in_zones: false,
             max_sessions: 65_536,
-            max_requests_in_flight: 1024,
+            max_requests_in_flight: 16_384,
             max_retained_reply_bytes: 256 * MIB,
             max_pipeline_ops: 131_072,
             max_pipeline_bytes: 256 * MIB,

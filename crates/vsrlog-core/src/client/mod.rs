@@ -301,7 +301,7 @@ impl Client {
             }
             Payload::Reply(reply, body) => {
                 let result = to_reply(reply.op, body);
-                self.requests.set_min_awaited_bytes(reply.min_awaited_bytes);
+                self.requests.set_min_awaited_bytes(context, reply.min_awaited_bytes);
                 self.requests.handle_result(context, reply.session, reply.number, result);
             }
             Payload::ReadReply(reply, body) => {

@@ -21,6 +21,14 @@ use crate::message::{
 };
 use crate::types::{Instant, RegistrationNonce, RequestNumber, SessionId};
 
+/// While the primary is connected, only every so many timeouts probe all replicas, and a relay is tried
+/// from then on. An overloaded primary makes all of its clients time out at once, and probes and relays
+/// would multiply the work.
+const RETRIES_PER_BROADCAST: u32 = 3;
+/// An older report of a light load is no reason to send `AwaitReply`. Otherwise, when many idle clients
+/// start at once, each would write to every replica.
+const MAX_LOAD_REPORT_AGE: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Debug, Default)]
 enum Session {
     #[default]
@@ -202,9 +210,12 @@ impl RequestPipeline {
         }
     }
 
-    pub(super) fn set_min_awaited_bytes(&mut self, size: u64) {
+    pub(super) fn set_min_awaited_bytes(&mut self, context: &mut Context, size: u64) {
         if let Session::Active { registered, .. } = &mut self.session {
             registered.min_awaited_bytes = size.try_into().unwrap_or(u32::MAX);
+            if size == 0 {
+                context.await_backup_replies(registered.session);
+            }
         }
     }
 
@@ -220,6 +231,7 @@ impl RequestPipeline {
         let request = &mut self.numbered[index];
         let call = request.call.take().expect("the request is unanswered");
         context.release_call(&call);
+        self.window.record_reply_size(result.as_ref().map_or(0, |reply| reply.body.len()));
         request.report_result(context, result);
         let size = call.get_message_size();
         if index < self.send_index {
@@ -329,19 +341,24 @@ impl RequestPipeline {
         }
     }
 
-    /// Repeats the registration to every replica. It is small and idempotent, and each replica
-    /// answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`. If the primary
-    /// `is_unreachable`, one more copy tries a backup as a relay.
+    /// Repeats the registration, to the primary or to every replica. It is small and idempotent, and each
+    /// replica answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`. If the
+    /// primary `is_unreachable`, one more copy tries a backup as a relay.
     fn probe_replicas(&self, context: &mut Context, is_unreachable: bool) {
         if let Session::Registering(nonce)
         | Session::Active { registered: Registered { nonce, .. }, .. } = self.session
         {
-            for replica in context.primary.get_membership().iter_replicas() {
-                context.send(replica, Payload::Register(Register { nonce }));
-            }
             let (primary, next_hop) =
                 (context.primary.get_replica(), context.primary.get_next_hop());
-            let new_relay = is_unreachable.then(|| context.draw_relay()).flatten();
+            let has_no_path = self.get_session().is_none() || !context.is_connected(next_hop);
+            let is_for_all = has_no_path || self.retry_count.is_multiple_of(RETRIES_PER_BROADCAST);
+            let needs_relay =
+                is_unreachable && (has_no_path || self.retry_count >= RETRIES_PER_BROADCAST);
+            let replicas = context.primary.get_membership().iter_replicas();
+            for replica in replicas.filter(|&replica| is_for_all || replica == primary) {
+                context.send(replica, Payload::Register(Register { nonce }));
+            }
+            let new_relay = needs_relay.then(|| context.draw_relay()).flatten();
             for relay in (next_hop != primary).then_some(next_hop).into_iter().chain(new_relay) {
                 context.send_through(relay, primary, Payload::Register(Register { nonce }));
             }
@@ -402,6 +419,7 @@ impl RequestPipeline {
     /// Returns whether a waiting request got the next number.
     fn number_next_request(&mut self, context: &mut Context, registered: &Registered) -> bool {
         while self.numbered.len() < registered.max_requests_in_flight.max(1) as usize
+            && self.window.has_reply_room(self.numbered.len(), context.config.max_in_flight_bytes)
             && let Some(call) = self.waiting.pop_front()
         {
             let (size, limit) =
@@ -426,14 +444,18 @@ impl RequestPipeline {
     }
 
     fn transmit_request(&self, context: &mut Context, index: usize) {
-        if let (Session::Active { registered, .. }, Some(call)) =
+        if let (Session::Active { registered, last_answer_time }, Some(call)) =
             (&self.session, &self.numbered[index].call)
         {
             let (session, acknowledged) = (registered.session, self.acknowledged);
             let number = acknowledged + (index as u64 + 1);
             let request = Request { session, number, acknowledged };
             context.send_to_primary(Payload::Request(request, call.body.clone()));
-            if call.body.get_bytes().len() >= registered.min_awaited_bytes as usize {
+            let is_awaited = match registered.min_awaited_bytes {
+                0 => context.now - *last_answer_time <= MAX_LOAD_REPORT_AGE,
+                min_size => call.body.get_bytes().len() >= min_size as usize,
+            };
+            if is_awaited {
                 context.await_backup_replies(session);
             }
         }

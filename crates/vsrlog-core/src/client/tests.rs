@@ -160,6 +160,34 @@ fn window_advances_with_cumulative_acknowledgement() {
 }
 
 #[test]
+fn only_a_recent_report_of_a_light_load_makes_the_client_await_backups() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.sent.clear();
+    for number in 1..=2 {
+        let Payload::Reply(reply, body) = create_reply(number) else { unreachable!() };
+        let reply = message::Reply { min_awaited_bytes: 0, ..reply };
+        fixture.deliver_from_primary(1, Payload::Reply(reply, body));
+        assert!(fixture.sent.iter().all(|(_, payload)| matches!(payload, Payload::AwaitReply(_))));
+        assert_eq!(fixture.take_receivers(), [0, 1, 2]);
+        fixture.now = fixture.now + Duration::from_secs(100);
+        fixture.submit_request(1);
+        assert_eq!(fixture.take_receivers(), [0], "request {}", number + 1);
+    }
+}
+
+#[test]
+fn timeouts_at_a_connected_primary_involve_the_backups_from_the_third_on() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.sent.clear();
+    let backup_message_counts = [(); 6].map(|()| {
+        fixture.advance_to_deadline();
+        fixture.take_receivers().into_iter().filter(|&replica| replica != 0).count()
+    });
+    // A broadcast reaches two backups, and a relay is one of them.
+    assert_eq!(backup_message_counts, [0, 0, 3, 1, 1, 3]);
+}
+
+#[test]
 fn byte_limits_delay_and_refuse_calls() {
     let config =
         ClientConfig { max_in_flight_bytes: 1000, max_pending_bytes: 3000, ..Default::default() };

@@ -15,6 +15,8 @@ const MIN_BYTES: usize = 32 << 10;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// A delay that remains after this long at the minimum size is not this client's queue.
 const REBASE_INTERVAL: Duration = Duration::from_secs(5);
+/// The requests that may be in flight whatever the size of their replies.
+const MIN_REQUEST_COUNT: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(super) struct SendWindow {
@@ -24,6 +26,8 @@ pub(super) struct SendWindow {
     reduced_at: Instant,
     /// Since when the size has been below twice `MIN_BYTES`, and the lowest latency since then.
     minimum_period: Option<(Instant, Duration)>,
+    /// A decaying maximum of the sizes of replies.
+    reply_bytes: Option<usize>,
 }
 
 impl Default for SendWindow {
@@ -33,6 +37,7 @@ impl Default for SendWindow {
             min_latency: Duration::MAX,
             reduced_at: Instant(0),
             minimum_period: None,
+            reply_bytes: None,
         }
     }
 }
@@ -41,6 +46,18 @@ impl SendWindow {
     /// Returns whether another request may be sent. One is always allowed.
     pub(super) fn has_room(&self, in_flight_bytes: usize, max_bytes: usize) -> bool {
         in_flight_bytes == 0 || in_flight_bytes < self.bytes.min(max_bytes)
+    }
+
+    /// Returns whether `request_count` requests in flight leave room for the reply to another. A
+    /// replica disconnects a client for which it has queued too many bytes.
+    pub(super) fn has_reply_room(&self, request_count: usize, max_bytes: usize) -> bool {
+        request_count < MIN_REQUEST_COUNT
+            || self.reply_bytes.is_some_and(|size| request_count.saturating_mul(size) < max_bytes)
+    }
+
+    pub(super) fn record_reply_size(&mut self, size: usize) {
+        let decayed_size = self.reply_bytes.map_or(0, |bytes| bytes - bytes.div_ceil(256));
+        self.reply_bytes = Some(size.max(decayed_size));
     }
 
     /// Records the answer to a request of `size` bytes, which `in_flight_bytes` still includes.
@@ -110,6 +127,18 @@ mod tests {
         assert_eq!(run_rounds(&mut window, &mut now, 10, 300), MIN_BYTES);
         assert!(window.has_room(0, 0) && !window.has_room(MIN_BYTES, usize::MAX));
         assert_eq!(run_rounds(&mut window, &mut now, 4, 200), INITIAL_BYTES);
+    }
+
+    #[test]
+    fn large_replies_limit_the_request_count_until_small_ones_follow() {
+        let (mut window, max_bytes) = (SendWindow::default(), 8 << 20);
+        assert!(window.has_reply_room(1023, max_bytes) && !window.has_reply_room(1024, max_bytes));
+        window.record_reply_size(4096);
+        assert!(window.has_reply_room(2047, max_bytes) && !window.has_reply_room(2048, max_bytes));
+        window.record_reply_size(8);
+        assert!(!window.has_reply_room(4096, max_bytes));
+        (0..1024).for_each(|_| window.record_reply_size(8));
+        assert!(window.has_reply_room(16_384, max_bytes));
     }
 
     #[test]
