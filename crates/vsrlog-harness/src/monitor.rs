@@ -45,7 +45,11 @@ fn has_started_view(status: &ReplicaStatus) -> bool {
 
 impl Monitor {
     /// Starts one task per replica. They run until the returned set is dropped.
-    pub(crate) fn start_polling(client: &Client, replica_count: usize) -> (Arc<Self>, JoinSet<()>) {
+    pub(crate) fn start_polling(
+        client: &Client,
+        replica_count: usize,
+        interval: Duration,
+    ) -> (Arc<Self>, JoinSet<()>) {
         let state = State {
             latest: vec![None; replica_count],
             query_times: vec![None; replica_count],
@@ -62,7 +66,7 @@ impl Monitor {
                     let queried = Instant::now();
                     let status = client.get_status(ReplicaId(replica as u8)).await;
                     monitor.record_status(replica, queried, status.ok());
-                    tokio::time::sleep(POLL_INTERVAL).await;
+                    tokio::time::sleep(interval).await;
                 }
             });
         }

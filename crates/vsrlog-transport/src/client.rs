@@ -239,14 +239,15 @@ impl ClientTransport {
         address: SocketAddr,
     ) -> Result<(), TransportError> {
         validate_address(replica, address)?;
-        let (link, owner) = (self.links.start + LinkId::from(replica.0), self.owner.clone());
+        let link = self.find_link(replica).expect("`validate_address` checks the range of the id");
+        let owner = self.owner.clone();
         self.socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
         Ok(())
     }
 
     /// Closes the connection to `replica` and stops dialing it.
     pub fn remove_replica(&self, replica: ReplicaId) {
-        if let Some(link) = self.links.clone().nth(replica.to_index()) {
+        if let Some(link) = self.find_link(replica) {
             self.socket.0.push_command(Command::RemoveLink(link));
         }
     }
@@ -254,10 +255,14 @@ impl ClientTransport {
     /// Queues `message` for `replica`. Never blocks, and may be called from any thread. The
     /// message is dropped if the replica is not connected or its queue is full.
     pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
-        let link = self.links.clone().nth(replica.to_index());
+        let link = self.find_link(replica);
         if !link.is_some_and(|link| self.socket.0.push_command(Command::Send(link, message))) {
             self.counters.dropped_message_count.add(1);
         }
+    }
+
+    fn find_link(&self, replica: ReplicaId) -> Option<LinkId> {
+        self.links.clone().nth(replica.to_index())
     }
 }
 

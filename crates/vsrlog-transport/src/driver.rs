@@ -4,11 +4,12 @@
 //! connection that any of these touched one quantum of reading and sending, in FIFO order and up to
 //! a limit. The cost of a turn does not depend on the number of idle connections.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use quinn_proto::{
     ClientConfig, ConnectionHandle, ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig,
     Incoming, ServerConfig, Side, TransportConfig,
@@ -22,7 +23,10 @@ use crate::dialer::{DialAction, Dialer};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
-use crate::profile::{NetworkOptions, Profile};
+use crate::probe_limiter::ProbeLimiter;
+use crate::profile::{
+    DENSE_ACK_DELAY, MAX_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile,
+};
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
 use crate::statistics::Counters;
@@ -102,6 +106,9 @@ pub(crate) struct Driver {
     acceptor: Option<Acceptor>,
     dialer: Dialer,
     quic_config: Arc<TransportConfig>,
+    /// These replace the usual configurations while [`Self::is_dense`] holds.
+    dense_quic_config: Arc<TransportConfig>,
+    dense_server_config: Option<Arc<ServerConfig>>,
     route: u8,
     /// Indexed by connection handle, which quinn keeps dense.
     slots: Vec<Option<Box<Slot>>>,
@@ -111,6 +118,7 @@ pub(crate) struct Driver {
     /// The connections that wait for inbound credit. Whichever gets some moves to the back.
     blocked: Vec<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
+    probe_limiter: ProbeLimiter,
     incoming: VecDeque<Incoming>,
     handshake_count: usize,
     queued_bytes: usize,
@@ -129,7 +137,8 @@ impl Driver {
         let DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool } =
             config;
         let side = if acceptor.is_some() { Side::Server } else { Side::Client };
-        let quic_config = profile.build_quic_config(side, options);
+        let [quic_config, dense_quic_config] = [MAX_ACK_DELAY, DENSE_ACK_DELAY]
+            .map(|ack_delay| profile.build_quic_config(side, options, ack_delay));
         let mut endpoint_config = EndpointConfig::default();
         endpoint_config
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
@@ -147,6 +156,10 @@ impl Driver {
                 .max_incoming(MAX_HANDSHAKE_COUNT)
                 .incoming_buffer_size(16 << 10);
             Arc::new(server_config)
+        });
+        let dense_server_config = server_config.as_deref().cloned().map(|mut config| {
+            config.transport_config(dense_quic_config.clone());
+            Arc::new(config)
         });
         let create_budget = |client_limit| {
             let limit = if profile == Profile::ClientAcceptor { client_limit } else { usize::MAX };
@@ -168,12 +181,15 @@ impl Driver {
             acceptor,
             dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),
             quic_config,
+            dense_quic_config,
+            dense_server_config,
             route,
             slots: Vec::new(),
-            links: HashMap::new(),
+            links: HashMap::default(),
             active: VecDeque::new(),
             blocked: Vec::new(),
             timers: BTreeSet::new(),
+            probe_limiter: ProbeLimiter::default(),
             incoming: VecDeque::new(),
             handshake_count: 0,
             queued_bytes: 0,
@@ -240,7 +256,7 @@ impl Driver {
 
         while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.timers.pop_first();
-            self.activate_slot(handle).deadline = None;
+            self.fire_timer(now, handle);
         }
         for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
             let handle = self.active.pop_front().expect("counted above");
@@ -257,6 +273,18 @@ impl Driver {
         }
         let timer = self.timers.first().map(|&(deadline, _)| deadline);
         NextStep::Wait(timer.into_iter().chain(self.dialer.get_deadline()).min())
+    }
+
+    fn fire_timer(&mut self, now: Instant, handle: ConnectionHandle) {
+        let is_dense = self.is_dense();
+        let slot = get_slot(&mut self.slots, handle);
+        let is_probe = is_dense && slot.is_awaiting_ack && !slot.is_active;
+        slot.deadline = is_probe.then(|| self.probe_limiter.postpone_timer(now)).flatten();
+        if let Some(deadline) = slot.deadline {
+            self.timers.insert((deadline, handle));
+        } else {
+            self.activate_slot(handle);
+        }
     }
 
     fn handle_packet(&mut self, now: Instant, packet: Packet) {
@@ -355,7 +383,8 @@ impl Driver {
         }
         let Some(incoming) = self.incoming.pop_front() else { return false };
         self.send_buffer.clear();
-        match self.endpoint.accept(incoming, now, &mut self.send_buffer, None) {
+        let config = self.dense_server_config.clone().filter(|_| self.is_dense());
+        match self.endpoint.accept(incoming, now, &mut self.send_buffer, config) {
             Ok((handle, quic)) => {
                 let (owner, profile) = (acceptor.owner.clone(), self.context.profile);
                 self.insert_slot(handle, Connection::new(quic, owner, None, profile, now));
@@ -381,8 +410,9 @@ impl Driver {
     fn dial_target(&mut self, now: Instant, target: DialTarget) {
         let route = self.route;
         let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
+        let quic_config = if self.is_dense() { &self.dense_quic_config } else { &self.quic_config };
         config
-            .transport_config(self.quic_config.clone())
+            .transport_config(quic_config.clone())
             .initial_dst_cid_provider(Arc::new(move || RoutedIdGenerator(route).generate_cid()));
         let address = convert_address_family(target.address, self.socket.get_local_address());
         match self.endpoint.connect(now, config, address, ANY_REPLICA_NAME) {
@@ -534,7 +564,14 @@ impl Driver {
         self.activate_slot(handle);
     }
 
-    fn insert_slot(&mut self, handle: ConnectionHandle, connection: Connection) {
+    fn is_dense(&self) -> bool {
+        self.links.len() >= MIN_DENSE_CONNECTION_COUNT
+    }
+
+    fn insert_slot(&mut self, handle: ConnectionHandle, mut connection: Connection) {
+        if self.is_dense() {
+            connection.set_ack_delay(DENSE_ACK_DELAY);
+        }
         if self.slots.len() <= handle.0 {
             self.slots.resize_with(handle.0 + 1, || None);
         }

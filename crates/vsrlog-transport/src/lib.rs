@@ -21,6 +21,7 @@ mod error;
 mod link;
 mod mailbox;
 mod moderation;
+mod probe_limiter;
 mod profile;
 mod replica;
 mod routing;

@@ -2,8 +2,8 @@
 //!
 //! Waking a thread costs several times as much as handling a small message. A loop that wakes for
 //! each event batches only once it is saturated, and then has no reserve. Above a threshold rate a
-//! moderated loop instead wakes once per interval, and everything downstream of it gets batches.
-//! Below the threshold it adds no delay. See `journal/small-requests.md`.
+//! moderated loop instead polls once per interval: no sender has to wake it, and everything downstream
+//! of it gets batches. Below the threshold it adds no delay. See `journal/small-requests.md`.
 
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ pub struct WakeModerator {
 }
 
 impl WakeModerator {
-    /// From `min_events_per_s` on, pauses will end at least `interval` apart.
+    /// From `min_events_per_s` on, the loop will poll once per `interval`.
     pub fn new(min_events_per_s: u32, interval: Duration) -> Self {
         let now = Instant::now();
         Self {
@@ -40,10 +40,11 @@ impl WakeModerator {
         self.sample_event_count += event_count;
     }
 
-    /// Sleeps for the remainder of the interval if the rate is high. A loop calls this when it has
-    /// no more work, before it waits for events.
-    pub fn pause_if_active(&mut self) {
-        std::thread::sleep(self.compute_pause(Instant::now()));
+    /// Sleeps for the remainder of the interval. While the rate is high, a loop that has no more work
+    /// calls this instead of waiting for events.
+    pub fn sleep_until_next_poll(&mut self) {
+        let now = Instant::now();
+        std::thread::sleep(self.schedule_poll(now) - now);
     }
 
     /// Returns whether the rate is high.
@@ -57,13 +58,10 @@ impl WakeModerator {
         self.is_active
     }
 
-    /// Returns how long [`Self::pause_if_active`] would sleep, for a loop that sleeps by itself.
-    pub fn compute_pause(&mut self, now: Instant) -> Duration {
-        if !self.poll_active(now) {
-            return Duration::ZERO;
-        }
+    /// Returns the time of the next poll: one interval after the previous one, or `now` if that has passed.
+    pub fn schedule_poll(&mut self, now: Instant) -> Instant {
         self.resumed_at = now.max(self.resumed_at + self.interval);
-        self.resumed_at - now
+        self.resumed_at
     }
 }
 
@@ -72,16 +70,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pauses_only_while_the_rate_is_high() {
+    fn polls_once_per_interval_while_the_rate_is_high() {
         let interval = Duration::from_micros(200);
         let mut moderator = WakeModerator::new(10_000, interval);
         let mut now = moderator.sample_started_at;
         for (event_count, is_active) in [(199, false), (201, true), (199, false)] {
             moderator.record_events(event_count);
             now += SAMPLE_PERIOD;
-            assert_eq!(moderator.compute_pause(now), Duration::ZERO, "the interval has passed");
-            let expected = if is_active { interval * 3 / 4 } else { Duration::ZERO };
-            assert_eq!(moderator.compute_pause(now + interval / 4), expected);
+            assert_eq!(moderator.poll_active(now), is_active);
+            assert_eq!(moderator.schedule_poll(now), now, "the interval has passed");
+            assert_eq!(moderator.schedule_poll(now + interval / 4), now + interval);
         }
     }
 }

@@ -24,8 +24,13 @@ pub(crate) const MIN_CLIENT_WINDOW_BYTES: usize = 32 * KIB;
 
 /// On a client connection an ACK waits this long for a reply or a request to carry it, unless more
 /// than [`MAX_UNACKNOWLEDGED_PACKET_COUNT`] packets or a gap make it due at once.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
 const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 3;
+/// A driver with this many connections lets the peers of further ones wait longer, as long as quinn
+/// allows. More ACKs then need no packet, and a short stall does not make every connection probe.
+/// The first loss of a last packet is noticed that much later (`journal/small-requests.md`).
+pub(crate) const MIN_DENSE_CONNECTION_COUNT: usize = 256;
+pub(crate) const DENSE_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// Properties of the network and of the hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,8 +115,8 @@ impl Profile {
     /// Returns how often a dialer checks an idle destination for a restart.
     pub(crate) fn get_idle_probe_interval(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Replica => 25,
-            Self::ClientAcceptor | Self::ClientDialer => 100,
+            // Heartbeats, which are more frequent, usually show a restart first.
+            Self::Replica | Self::ClientAcceptor | Self::ClientDialer => 100,
             // A reconnection of the `Replica` link also triggers a probe.
             Self::Bulk => 500,
         })
@@ -129,6 +134,7 @@ impl Profile {
         self,
         side: Side,
         options: NetworkOptions,
+        ack_delay: Duration,
     ) -> Arc<TransportConfig> {
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
@@ -165,7 +171,7 @@ impl Profile {
             acknowledgements
                 .ack_eliciting_threshold(threshold.into())
                 .reordering_threshold(1u32.into())
-                .max_ack_delay(Some(MAX_ACK_DELAY));
+                .max_ack_delay(Some(ack_delay));
             config.ack_frequency_config(Some(acknowledgements));
         }
         Arc::new(config)

@@ -23,9 +23,9 @@ use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox, PushOutcome};
 use crate::moderation::WakeModerator;
 
-/// A thread that receives this many small packets per second wakes once per interval.
+/// A thread that receives this many small packets per second polls once per interval.
 const MODERATION_PACKETS_PER_S: u32 = 20_000;
-const MODERATION_INTERVAL: Duration = Duration::from_micros(200);
+const MODERATION_INTERVAL: Duration = Duration::from_micros(250);
 /// Encrypting this many bytes takes about as long as a wake-up, after which threads work in parallel.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
@@ -112,29 +112,31 @@ impl SharedDriver {
         loop {
             let mut guard = self.state.lock().expect("an inline send does not panic");
             let state = guard.as_mut().expect("only this thread removes the driver");
-            let is_idle = match state.driver.run_turn() {
-                NextStep::RunTurn => false,
-                NextStep::Wait(deadline) => {
-                    self.set_timer(state, deadline);
-                    true
-                }
-                NextStep::Stop => return,
-            };
+            let next_step = state.driver.run_turn();
             moderator.record_events(state.driver.take_small_packet_count());
             let is_send_blocked = state.driver.get_socket().is_send_blocked();
             if state.driver.take_is_inside_burst() && can_poll {
                 poll_until = Some(Instant::now() + BURST_POLL_TIME);
             }
+            let is_polling = moderator.poll_active(Instant::now()) && poll_until.is_none();
+            match next_step {
+                NextStep::Wait(deadline) if !is_polling => self.set_timer(state, deadline),
+                NextStep::Wait(_) | NextStep::RunTurn => {}
+                NextStep::Stop => return,
+            }
             drop(guard);
             if let Some(callback) = callback.get() {
                 callback();
             }
-            if is_idle {
-                moderator.pause_if_active();
-                if let Err(error) = self.wait_for_event(socket, is_send_blocked, poll_until.take())
-                {
-                    tracing::debug!(%error, "the wait for network events ended early");
-                }
+            if matches!(next_step, NextStep::RunTurn) {
+                continue;
+            }
+            if is_polling {
+                moderator.sleep_until_next_poll();
+            } else if let Err(error) =
+                self.wait_for_event(socket, is_send_blocked, poll_until.take())
+            {
+                tracing::debug!(%error, "the wait for network events ended early");
             }
         }
     }

@@ -112,6 +112,24 @@ impl TypedStateMachine for SizeEcho {
     fn answer_query(&self, (): ()) {}
 }
 
+/// Each record starts with its number, so that no two blocks of the log are equal.
+struct RecordSource {
+    record: Vec<u8>,
+    record_count: u64,
+}
+
+impl RecordSource {
+    fn new(size: usize) -> Self {
+        Self { record: vec![1; size], record_count: 0 }
+    }
+
+    fn create_record(&mut self) -> &[u8] {
+        self.record[..8].copy_from_slice(&self.record_count.to_le_bytes());
+        self.record_count += 1;
+        &self.record
+    }
+}
+
 /// One row of the output.
 struct Run<'a> {
     arguments: &'a Arguments,
@@ -138,12 +156,13 @@ impl Run<'_> {
             }
             Interface::Submit | Interface::SubmitLocal => {
                 let (_cluster, client) = self.start_cluster(|| OpEcho).await?;
-                let (request, mut last_op) = (Bytes::from(vec![1; self.size]), OpNumber(0));
+                let (mut records, mut last_op) = (RecordSource::new(self.size), OpNumber(0));
                 let check_order = |reply: vsrlog::Reply| {
                     assert!(reply.op > last_op && reply.body[..] == reply.op.0.to_le_bytes());
                     last_op = reply.op;
                 };
-                self.measure_calls(|| client.submit(request.clone()), check_order).await
+                self.measure_calls(|| client.submit(records.create_record().to_vec()), check_order)
+                    .await
             }
             _ => self.measure_reads().await,
         }
@@ -162,7 +181,6 @@ impl Run<'_> {
         }
     }
 
-    /// Each record starts with its number, so that no two blocks of the log are equal.
     async fn measure_log(&self) -> Result<Measurement, Error> {
         let (cluster, client) = self.start_cluster(PlainLog::default).await?;
         let log = LogClient::new(client);
@@ -171,11 +189,8 @@ impl Run<'_> {
                 LogClient::new(cluster.connect_client().await?).subscribe(OpNumber(1));
             tokio::spawn(async move { while subscription.next_batch().await.is_ok() {} });
         }
-        let (mut record, mut numbers) = (vec![1; self.size], 0_u64..);
-        let mut append_record = || {
-            record[..8].copy_from_slice(&numbers.next().unwrap_or(0).to_le_bytes());
-            log.append(&record)
-        };
+        let mut records = RecordSource::new(self.size);
+        let mut append_record = || log.append(records.create_record());
         let (mut subscription, mut measurement) = (log.subscribe(OpNumber(1)), Measurement::new());
         let mut receive_record = async |number: u64| {
             assert_eq!(subscription.next_record().await?.body[..8], number.to_le_bytes());

@@ -11,6 +11,11 @@ use super::socket::MAX_BATCH_SIZE;
 /// How long a packet may wait for later ones to share its batch. Shorter waits save nothing,
 /// because waking a thread takes as long.
 const COALESCING_WINDOW_NS: u64 = 20_000;
+/// The same for the packets of a short burst, which the default jitter would otherwise split into
+/// several batches. The burst ends no later for it. A long burst is passed on in parts, so that its
+/// receiver can start early.
+const SHORT_BURST_WINDOW_NS: u64 = 200_000;
+const MAX_SHORT_BURST_BYTES: usize = 24 << 10;
 
 /// Buffers have capacities that are powers of two, from this one to 64 KiB.
 const MIN_BUFFER_CAPACITY: usize = 128;
@@ -63,8 +68,10 @@ impl DeliveryQueue {
         mut packets: &[ScheduledPacket],
     ) -> u64 {
         let mut dropped_count = 0;
+        let is_short = source.len() <= MAX_SHORT_BURST_BYTES;
+        let window_ns = if is_short { SHORT_BURST_WINDOW_NS } else { COALESCING_WINDOW_NS };
         while !packets.is_empty() {
-            let (packet_count, size) = self.measure_batch(packets);
+            let (packet_count, size) = self.measure_batch(packets, window_ns);
             let batch;
             (batch, packets) = packets.split_at(packet_count);
             let Some(mut bytes) = self.allocate_buffer(size) else {
@@ -90,14 +97,14 @@ impl DeliveryQueue {
 
     /// Returns the length and byte size of the longest prefix of `packets` that can be one batch:
     /// GSO requires equal sizes, except that the last packet may be shorter, but not empty.
-    fn measure_batch(&self, packets: &[ScheduledPacket]) -> (usize, usize) {
+    fn measure_batch(&self, packets: &[ScheduledPacket], window_ns: u64) -> (usize, usize) {
         let segment_size = packets[0].range.len();
         let (mut packet_count, mut size) = (1, segment_size);
         for packet in packets.iter().take(self.max_segment_count).skip(1) {
             if size != packet_count * segment_size
                 || !(1..=segment_size).contains(&packet.range.len())
                 || size + packet.range.len() > MAX_BATCH_SIZE
-                || packet.due_ns - packets[0].due_ns > COALESCING_WINDOW_NS
+                || packet.due_ns - packets[0].due_ns > window_ns
             {
                 break;
             }

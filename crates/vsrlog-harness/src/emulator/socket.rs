@@ -46,11 +46,21 @@ impl ReceivedBatch<'_> {
 }
 
 /// Memory for one call of [`RelaySocket::receive_batches`].
-pub(super) struct ReceiveBuffer(Vec<u8>);
+pub(super) struct ReceiveBuffer {
+    slots: Vec<u8>,
+    was_full: bool,
+}
+
+impl ReceiveBuffer {
+    /// Returns whether a read since the last call may have left packets in its socket.
+    pub(super) fn take_was_full(&mut self) -> bool {
+        std::mem::take(&mut self.was_full)
+    }
+}
 
 impl Default for ReceiveBuffer {
     fn default() -> Self {
-        Self(vec![0; RECEIVE_SLOT_COUNT * RECEIVE_SLOT_SIZE])
+        Self { slots: vec![0; RECEIVE_SLOT_COUNT * RECEIVE_SLOT_SIZE], was_full: false }
     }
 }
 
@@ -110,16 +120,17 @@ impl RelaySocket {
         buffer: &'a mut ReceiveBuffer,
     ) -> io::Result<impl Iterator<Item = ReceivedBatch<'a>> + use<'a>> {
         let mut metadata = [RecvMeta::default(); RECEIVE_SLOT_COUNT];
-        let mut slots = buffer.0.chunks_mut(RECEIVE_SLOT_SIZE);
+        let mut slots = buffer.slots.chunks_mut(RECEIVE_SLOT_SIZE);
         let mut slots: [_; RECEIVE_SLOT_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
         let batch_count = match self.state.recv((&self.socket).into(), &mut slots, &mut metadata) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             result => result?,
         };
+        buffer.was_full |= batch_count == RECEIVE_SLOT_COUNT;
         // Receive timestamps are wall-clock times, so only their age is used.
         let (wall_time, now_ns) = (read_clock(ClockId::Realtime), read_time_ns());
-        let slots = buffer.0.chunks_mut(RECEIVE_SLOT_SIZE).zip(metadata).take(batch_count);
+        let slots = buffer.slots.chunks_mut(RECEIVE_SLOT_SIZE).zip(metadata).take(batch_count);
         Ok(slots.map(move |(slot, metadata)| {
             let age = wall_time.saturating_sub(metadata.timestamp.unwrap_or(wall_time));
             ReceivedBatch {

@@ -6,7 +6,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, RwLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -33,10 +33,10 @@ const FIRST_FLOW_TOKEN: u64 = TIMER_TOKEN + 2;
 
 const MAX_EVENT_COUNT: usize = 64;
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A thread that relays this many small packets per second wakes once per interval. The delay is
+/// A thread that relays this many small packets per second polls once per interval. The delay is
 /// reported as lateness.
 const MODERATION_EVENTS_PER_S: u32 = 30_000;
-const MODERATION_INTERVAL: Duration = Duration::from_micros(100);
+const MODERATION_INTERVAL: Duration = Duration::from_micros(150);
 const MAX_SMALL_PACKET_BYTES: usize = 1024;
 
 /// What all threads share.
@@ -156,10 +156,16 @@ impl Worker {
         let mut moderator = WakeModerator::new(MODERATION_EVENTS_PER_S, MODERATION_INTERVAL);
         loop {
             moderator.record_events(std::mem::take(&mut self.small_packet_count));
-            moderator.pause_if_active();
+            let is_polling = moderator.poll_active(Instant::now());
+            if !buffer.take_was_full() && is_polling {
+                moderator.sleep_until_next_poll();
+            }
             self.expire_flows()?;
-            self.arm_timer()?;
-            let events = match epoll::wait(&self.epoll, &mut events, None) {
+            if !is_polling {
+                self.arm_timer()?;
+            }
+            let timeout = is_polling.then(Timespec::default);
+            let events = match epoll::wait(&self.epoll, &mut events, timeout.as_ref()) {
                 Err(Errno::INTR) => continue,
                 result => result?.0,
             };

@@ -47,7 +47,15 @@ const REQUESTS_PER_S_PER_SHARD: f64 = 40_000.0;
 const MAX_SHARD_COUNT: usize = 8;
 /// Above the request rate of one shard, a sleep per request costs more than the request. Send times
 /// are then rounded up to a multiple of this, and the delay counts as latency.
-const SEND_TICK: Duration = Duration::from_micros(250);
+const SEND_TICK: Duration = Duration::from_micros(500);
+
+/// A late sender yields after this many requests. Otherwise it would leave the clients' socket no time
+/// to send them and to read replies. What it has not sent yet counts as latency.
+const MAX_SENDS_PER_TURN: u64 = 20;
+
+/// An incomplete request occupies about 2 KiB, so this covers one second.
+const REQUESTS_PER_S_PER_PREFAULTED_MIB: f64 = 500.0;
+const MAX_PREFAULTED_MIB: usize = 512;
 
 const PRELOAD_BATCHES_IN_FLIGHT: usize = 32;
 const ID_HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
@@ -205,9 +213,12 @@ impl<D: Driver> OpenLoop<D> {
         let mut request_count = 0;
         loop {
             let elapsed = Instant::now().checked_duration_since(self.origin);
+            let max_request_count = request_count + MAX_SENDS_PER_TURN;
             queues.retain_mut(|queue| {
                 while queue.fetch_batch() {
-                    let is_due = |batch: &mut PreparedBatch<D>| Some(batch.0.intended) <= elapsed;
+                    let is_due = |batch: &mut PreparedBatch<D>| {
+                        Some(batch.0.intended) <= elapsed && request_count < max_request_count
+                    };
                     let Some(batch) = queue.next_batch.take_if(is_due) else { return true };
                     self.send_batch(batch);
                     request_count += 1;
@@ -224,6 +235,8 @@ impl<D: Driver> OpenLoop<D> {
             let Some(wake_time) = queues.iter().map(compute_wake_time).min() else {
                 return request_count;
             };
+            // The next turn starts with another shard, because this one may have reached the limit.
+            queues.rotate_left(1);
             if wake_time <= Instant::now() {
                 tokio::task::yield_now().await;
             }
@@ -256,6 +269,17 @@ impl<D: Driver> OpenLoop<D> {
             });
         }
     }
+}
+
+/// Makes the allocator map the memory that a short backlog of requests needs. In a virtual machine
+/// the first touch of a page takes longer than a request, so a client that fell behind while its heap
+/// grew would not catch up. This helps only if the allocator retains freed memory.
+pub(crate) fn prefault_heap(scenario: &Scenario) {
+    let requests_per_s = scenario.load.transfers_per_s / scenario.load.get_mean_batch_size();
+    let block_count = (requests_per_s / REQUESTS_PER_S_PER_PREFAULTED_MIB) as usize;
+    let blocks: Vec<_> =
+        (0..block_count.min(MAX_PREFAULTED_MIB)).map(|_| vec![1_u8; 1 << 20]).collect();
+    drop(std::hint::black_box(blocks));
 }
 
 /// Returns the highest offered transfers per second and requests per second.

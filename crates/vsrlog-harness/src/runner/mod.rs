@@ -31,9 +31,9 @@ use self::verification::{Verification, read_final_states};
 use crate::driver::Driver;
 use crate::launcher::{GIB, is_in_memory, watch_termination_signals};
 use crate::load::{ClientThreads, LOOKAHEAD, OpenLoop, Recorder, Workload};
-use crate::monitor::{Monitor, is_serving};
+use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
 use crate::report::Report;
-use crate::scenario::{Scale, Scenario};
+use crate::scenario::{Scale, Scenario, ZONE_COUNT};
 
 /// A request without a reply for this long fails, and with it the run.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -66,6 +66,9 @@ pub struct RunOptions {
     /// end with trimmed logs; implies --complete-faults
     #[arg(long)]
     pub wait_for_trimming: bool,
+    /// The pause between two status queries to a replica, if not the default of 10 ms.
+    #[arg(skip)]
+    pub status_interval: Option<Duration>,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would show the comment as the command's description")]
     pub scale: Scale,
@@ -98,7 +101,7 @@ pub fn run_scenario<D: Driver>(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let max_thread_count =
         CLIENT_THREAD_COUNT * if scaled.load.clients > MAX_CACHED_CLIENT_COUNT { 2 } else { 1 };
-    let thread_count = (core_count / 2).clamp(1, max_thread_count);
+    let thread_count = (core_count / 2 / ZONE_COUNT * ZONE_COUNT).clamp(1, max_thread_count);
     let client_threads = Arc::new(ClientThreads::start_threads(thread_count)?);
     let control_runtime = Builder::new_multi_thread()
         .worker_threads(2)
@@ -176,7 +179,9 @@ impl<D: Driver> Run<D> {
         let replica_count = self.config.replicas.len();
         self.progress.print_line("waiting until all replicas serve");
         let direct_client = create_connector(&self.config)?.connect().await?;
-        let (monitor, _polling_tasks) = Monitor::start_polling(&direct_client, replica_count);
+        let interval = self.options.status_interval.unwrap_or(POLL_INTERVAL);
+        let (monitor, _polling_tasks) =
+            Monitor::start_polling(&direct_client, replica_count, interval);
         let is_ready = || monitor.get_all_latest().filter(|all| all.iter().all(is_serving));
         monitor.wait_until("the first view", is_ready).await?;
         let driver = (self.create_driver)(direct_client);
@@ -194,6 +199,7 @@ impl<D: Driver> Run<D> {
             || is_ready().filter(|all| all.iter().all(|s| s.applied_op.0 >= preloaded_op));
         monitor.wait_until("all replicas to apply the accounts", is_preloaded).await?;
 
+        crate::load::prefault_heap(&self.scenario);
         let load = Arc::new(OpenLoop {
             scenario: Arc::clone(&self.scenario),
             workload: Arc::clone(&self.workload),

@@ -19,7 +19,7 @@ use super::verification::{Verification, read_final_states};
 use crate::driver::Driver;
 use crate::launcher::ReplicaProcesses;
 use crate::load::BatchDescription;
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::records::{Acknowledgement, ClientHistory, TransferResult};
 
 /// This many writes, spread evenly over the histories, are repeated.
@@ -52,7 +52,7 @@ impl<D: Driver> Run<D> {
         let processes = ReplicaProcesses::start_all(vec![command], &directory)?;
         let query_cluster = async {
             let client = create_connector(&config)?.connect().await?;
-            let (monitor, _polling_tasks) = Monitor::start_polling(&client, 1);
+            let (monitor, _polling_tasks) = Monitor::start_polling(&client, 1, POLL_INTERVAL);
             let driver = (self.create_driver)(client);
             let repetitions = self.repeat_writes(&driver, histories).await?;
             let states = read_final_states(&monitor, &driver, &self.workload, histories).await?;

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fmt, vec};
 
-use vsrlog_core::message::Message;
+use vsrlog_core::message::{Message, Payload};
 
 use crate::mailbox::{Command, Mailbox};
+
+/// A status query takes the protocol about as long as this many requests.
+const QUERY_WEIGHT: usize = 16;
 
 pub(crate) struct Budget {
     used_bytes: AtomicUsize,
@@ -81,7 +84,7 @@ pub struct MessageBatch {
 }
 
 impl MessageBatch {
-    /// `count_budget` is charged one byte for each message.
+    /// `count_budget` is charged one for each request, and [`QUERY_WEIGHT`] for each other message.
     pub(super) fn new(
         messages: Vec<Message>,
         encoded_size: usize,
@@ -89,7 +92,12 @@ impl MessageBatch {
         count_budget: Option<Arc<Budget>>,
     ) -> Self {
         let size = encoded_size + messages.capacity() * size_of::<Message>();
-        let _count_charge = count_budget.map(|budget| Charge::new(budget, messages.len()));
+        let get_weight = |message: &Message| match message.payload {
+            Payload::Request(..) => 1,
+            _ => QUERY_WEIGHT,
+        };
+        let _count_charge =
+            count_budget.map(|budget| Charge::new(budget, messages.iter().map(get_weight).sum()));
         Self { messages: messages.into_iter(), _charge: Charge::new(budget, size), _count_charge }
     }
 }

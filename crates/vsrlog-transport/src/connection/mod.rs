@@ -132,6 +132,11 @@ impl Connection {
         }
     }
 
+    /// Tells the prober for how long the peer has been allowed to withhold an ACK.
+    pub(crate) fn set_ack_delay(&mut self, ack_delay: Duration) {
+        self.prober.ack_delay = ack_delay;
+    }
+
     /// Returns the link if the connection is established.
     pub(crate) fn get_link(&self) -> Option<LinkId> {
         match self.phase {

@@ -53,7 +53,7 @@ const COPY_WEIGHT: f32 = 0.3;
 pub(super) struct Prober {
     signals: Arc<PathSignals>,
     max_interval: Duration,
-    ack_delay: Duration,
+    pub(super) ack_delay: Duration,
     /// The last packet that must be acknowledged, unless it or a later one has been.
     awaited_packet: Option<u64>,
     is_next_packet_awaited: bool,

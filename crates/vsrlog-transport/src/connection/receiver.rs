@@ -15,9 +15,11 @@ use crate::profile::get_lane_limits;
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
 const READ_QUANTUM_BYTES: usize = 256 << 10;
 
-/// The delivered and unprocessed messages of one client. The protocol handles all events in order, so
-/// this bounds how long a flood of small messages delays heartbeats and other clients.
-const MAX_CLIENT_MESSAGE_COUNT: usize = 512;
+/// The delivered and unprocessed messages of one client, weighted as in [`MessageBatch::new`]. The
+/// protocol handles clients' messages in order, so this bounds how long a flood delays other clients.
+const MAX_CLIENT_MESSAGE_COUNT: usize = 8192;
+/// A batch from a client ends at this many messages, because the protocol handles it in one step.
+const MAX_CLIENT_BATCH_COUNT: usize = 256;
 
 /// Reading this much in order in one turn shows that the path is fast and loses nothing.
 const MIN_BURST_BYTES: usize = 32 << 10;
@@ -136,7 +138,7 @@ impl Receiver {
             }
             let is_waiting = decoder.partial_message.as_ref().is_some_and(|it| !it.is_allocated());
             let is_batch_full = read_bytes >= READ_QUANTUM_BYTES
-                || self.count_budget.is_some() && messages.len() >= MAX_CLIENT_MESSAGE_COUNT / 2;
+                || self.count_budget.is_some() && messages.len() >= MAX_CLIENT_BATCH_COUNT;
             if !is_lane_known || is_waiting || is_batch_full {
                 break StreamState::Readable;
             }

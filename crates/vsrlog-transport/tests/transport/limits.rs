@@ -1,7 +1,7 @@
 //! Queues are bounded, and one full queue does not block another.
 
 use quinn_proto::{Dir, Side, StreamId};
-use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload};
+use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload, StatusQuery};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{MessageBatch, ReplicaEvent};
 
@@ -123,13 +123,20 @@ fn flooding_client_is_limited_to_its_share() {
 
 #[test]
 fn flood_of_small_messages_is_limited_by_their_count() {
+    let request = create_request(1, 1);
+    let payload = Payload::RequestStatus(StatusQuery { query_id: 1 });
+    check_flood_limit(&Message { payload, ..request.clone() }, 512);
+    check_flood_limit(&request, 8192);
+}
+
+fn check_flood_limit(message: &Message, max_count: usize) {
     let cluster = Cluster::new();
     let replica = start_with_one_client_thread(&cluster);
     let (flooder, _) = cluster.connect_client(&replica, replica.get_address());
     let (client, _) = cluster.connect_client(&replica, replica.get_address());
-    (0..10_000).for_each(|_| flooder.transport.send_to_replica(ReplicaId(0), create_request(1, 1)));
+    (0..10_000).for_each(|_| flooder.transport.send_to_replica(ReplicaId(0), message.clone()));
     let mut batches = Vec::new();
-    while batches.iter().map(MessageBatch::len).sum::<usize>() < 512 {
+    while batches.iter().map(MessageBatch::len).sum::<usize>() < max_count {
         batches.push(receive_batch(&replica));
     }
     for number in 2..50 {

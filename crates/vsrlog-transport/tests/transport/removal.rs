@@ -2,10 +2,23 @@
 
 use std::net::UdpSocket;
 
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ConnectionError};
 
 use crate::support::*;
+
+#[test]
+fn replica_id_beyond_the_limit_is_refused() {
+    let cluster = Cluster::new();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    let client = cluster.start_client(cluster.configure_client(&[address]));
+    let limit = MAX_REPLICA_COUNT as u8;
+    client.transport.set_replica_address(ReplicaId(limit - 1), address).unwrap();
+    let error = client.transport.set_replica_address(ReplicaId(limit), address).unwrap_err();
+    assert!(error.to_string().contains(&format!("expected one below {limit}")), "{error}");
+}
 
 #[test]
 fn dial_of_a_removed_replica_does_not_affect_its_successor() {

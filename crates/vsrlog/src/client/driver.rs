@@ -4,10 +4,10 @@
 //! mutex, passes the event in, and hands the resulting messages to the transport. So no task stands
 //! between a caller and the connection, and the order of calls is the order of locking.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
@@ -59,7 +59,8 @@ enum Link {
 struct State {
     core: CoreClient,
     transport: Option<ClientTransport>,
-    result_senders: HashMap<CallId, oneshot::Sender<CallResult>>,
+    /// Ids are consecutive, so the calls of a pipeline share cache lines, unlike in a hash table.
+    result_senders: BTreeMap<CallId, oneshot::Sender<CallResult>>,
     /// By replica id.
     links: Vec<Link>,
     peers: PeerAddresses,
@@ -102,7 +103,7 @@ impl Driver {
             state: Mutex::new(State {
                 core,
                 transport: None,
-                result_senders: HashMap::default(),
+                result_senders: BTreeMap::new(),
                 links: vec![Link::Down; MAX_REPLICA_COUNT],
                 peers: peers.clone(),
                 has_reply: false,

@@ -22,8 +22,9 @@ use super::local_clients::LocalClients;
 use super::role_watcher::RolePublisher;
 use crate::clock::Clock;
 
-/// Bounds the time for which a busy input delays timers and actions.
+/// These bound the time for which a busy input delays timers and actions.
 const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
+const MAX_CLIENT_BATCH_TIME: Duration = Duration::from_millis(1);
 /// The age that the published status may reach.
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,6 +39,20 @@ pub(super) enum Event {
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),
     Chunk(ChunkEvent),
+}
+
+impl Event {
+    /// Returns whether the event belongs to a client's connection. Such events keep their order among
+    /// themselves, but any other may overtake them.
+    pub(super) fn is_from_client(&self) -> bool {
+        use ReplicaEvent::{ClientConnected, ClientDisconnected, ClientMessages};
+        matches!(
+            self,
+            Self::Transport(ClientConnected(..) | ClientMessages(..) | ClientDisconnected(_))
+                | Self::LocalClientConnected(_)
+                | Self::LocalClientMessage(..)
+        )
+    }
 }
 
 pub(super) struct ProtocolHost {
@@ -58,11 +73,12 @@ pub(super) struct ProtocolHost {
 }
 
 impl ProtocolHost {
-    /// Handles a batch of `events` and performs the resulting actions. Returns the number of client
-    /// messages among them.
+    /// Handles a batch of `events` and one of `client_events`, and performs the resulting actions.
+    /// Returns the number of client messages.
     pub(super) fn run_step(
         &mut self,
         mut events: impl Iterator<Item = Event>,
+        mut client_events: impl Iterator<Item = Event>,
         pending: &mut PendingSends,
     ) -> Result<usize, FatalError> {
         let now = self.clock.read_both();
@@ -71,10 +87,16 @@ impl ProtocolHost {
         while message_count < MAX_BATCH_MESSAGE_COUNT
             && let Some(event) = events.next()
         {
-            if let Event::Transport(ReplicaEvent::ClientMessages(_, messages)) = &event {
-                client_message_count += messages.len();
+            message_count += self.handle_event(event, pending);
+        }
+        let client_deadline = self.clock.read_monotonic() + MAX_CLIENT_BATCH_TIME;
+        while client_message_count < MAX_BATCH_MESSAGE_COUNT
+            && let Some(event) = client_events.next()
+        {
+            client_message_count += self.handle_event(event, pending);
+            if self.clock.read_monotonic() >= client_deadline {
+                break;
             }
-            message_count += self.handle_event(event).max(1);
         }
         self.perform_actions(pending)?;
         if now.monotonic >= self.next_status_time {
@@ -104,8 +126,8 @@ impl ProtocolHost {
         }
     }
 
-    /// Returns the number of messages in `event`.
-    fn handle_event(&mut self, event: Event) -> usize {
+    /// Returns the number of messages in `event`, or 1 if it has none.
+    fn handle_event(&mut self, event: Event, pending: &mut PendingSends) -> usize {
         let mut message_count = 0;
         match event {
             Event::Transport(ReplicaEvent::ReplicaMessages(_, messages)) => {
@@ -117,7 +139,7 @@ impl ProtocolHost {
             Event::Transport(ReplicaEvent::ClientMessages(client, messages)) => {
                 for message in messages {
                     message_count += 1;
-                    self.handle_client_message(client, message);
+                    self.handle_client_message(client, message, pending);
                 }
             }
             Event::Transport(ReplicaEvent::ClientConnected(client, _)) => {
@@ -126,7 +148,7 @@ impl ProtocolHost {
             Event::Transport(_) => {}
             Event::LocalClientConnected(id) => self.replica.handle_client_connected(id),
             Event::LocalClientMessage(client, message) => {
-                self.handle_client_message(client, *message)
+                self.handle_client_message(client, *message, pending)
             }
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
@@ -136,10 +158,15 @@ impl ProtocolHost {
             Event::Chunk(event) => self.replica.handle_chunk_event(event),
             Event::Executor(event) => self.replica.handle_executor_event(event),
         }
-        message_count
+        message_count.max(1)
     }
 
-    fn handle_client_message(&mut self, client: ClientAddress, message: Message) {
+    fn handle_client_message(
+        &mut self,
+        client: ClientAddress,
+        message: Message,
+        pending: &mut PendingSends,
+    ) {
         let Payload::RequestStatus(query) = message.payload else {
             return self.replica.handle_client_message(client, message);
         };
@@ -152,7 +179,7 @@ impl ProtocolHost {
             receiver: CLIENT,
             payload: Payload::StatusReply(query, Body::new(json)),
         };
-        self.send_to_client(client.connection, reply, &mut PendingSends::default());
+        self.send_to_client(client.connection, reply, pending);
     }
 
     fn send_to_client(&self, id: ConnectionId, message: Message, pending: &mut PendingSends) {
