@@ -61,3 +61,20 @@ Each cell is the median latency of one call at a time, and the pipelined rate. O
 | Submit | 6 | 1.23 ms; 43,192/s | 1.77 ms; 39,841/s | 17.33 ms; 71/s |
 | ReadPrimary | 6 | 0.68 ms; 90,689/s | 0.59 ms; 51,744/s | 5.94 ms; 245/s |
 | ReadBackup | 6 | 1.46 ms; 50,682/s | 1.27 ms; 38,438/s | 8.14 ms; 187/s |
+
+## One op per call, again
+
+Three limits held one pipelining client down: 1,024 requests in flight, 512 unprocessed messages per client at the
+replica, and a protocol step every 500 µs. They are now 16,384 and 8,192 (a status query counts 16, and a step
+takes clients' messages for at most 1 ms). Beyond 1,024 requests the client keeps its expected replies within
+`max_in_flight_bytes`, which answers the objection above. Its table of calls became a B-tree, because the hash
+table's cache misses were a seventh of the profile of its two threads.
+
+| `submit`, 64 B, 3 replicas, thousands/s | Before | After |
+|---|---|---|
+| 14 cores of a machine at a load average of 70, tmpfs (8,192 in flight, hash table) | 248 | 440 |
+| A nested virtual machine with 8 cores, disk | 227 | 412, 271 |
+
+The goal of 1,440,000 is missed on these machines; `Append`, which coalesces, is the interface that reaches it. The
+busiest thread is the client's socket task, which encodes, encrypts, decrypts and completes every call. The next
+step would be one message for a run of requests or replies, since two thirds of their bytes are headers.

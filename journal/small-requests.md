@@ -90,3 +90,88 @@ help with entries that were queued for the executor before the clients resent th
   Making it a no-op gave nothing that could be told from the noise.
 - **Judging at most 4,096 submissions per step**, so that a new primary's first replies leave early:
   gaps of 303, 283, 152 and 242 ms against 346, 394, 232 and 150 ms. Inconclusive, and not committed.
+
+## Second pass: counts, and the collapse of 10,000 clients
+
+The figures below come from a nested virtual machine with 8 cores, on which a wake-up costs 120 to 180 µs
+and runs of one binary differ by half, and from the 32-vCPU machine at a load average of 60 to 400. Neither
+could carry 150,000 requests/s, so **the p99 of 10 ms is still not observed**, and the load is scaled down.
+Each figure is one run unless several are listed.
+
+### Roofline
+
+| Per request | Least | Counted, 400 clients at 60,000/s |
+|---|---|---|
+| Packets through the emulator | 2, and 0.5 to 0.7 between replicas | 2.7 |
+| `sendmsg`, in sender and emulator | 0.2 with one batch per socket and tick | 2.1 |
+| `recvmmsg` | 0.2 | 0.9 |
+| All system calls | about 1 | 5.0, of which 0.6 set a `timerfd` |
+| Context switches | 0.3 | 1.1 |
+
+With 10,000 clients a reply finds no request to carry its ACK, so the least is about 2.7 client packets. With warm
+caches, four passes through QUIC of 1.5 µs and six applies would need about 2 cores at 150,000/s. The measured
+costs are 25 µs per request in the client, 10 µs in the primary's client thread and 3 µs per apply. The profile is flat,
+and its top entries are the first functions to touch a connection's state. So the packets are near their bound, and
+the distance to the roofline is cache misses and wake-ups.
+
+### What collapsed
+
+10,000 clients at only 30,000 requests/s got 7% of that through, while every *backup's* client thread was busy.
+
+| Amplifier | Change |
+|---|---|
+| Every client had last heard of a light load, so its first request sent `AwaitReply` to six cold connections | Only a report of the last 100 ms counts, and a reply with such a report sends it |
+| Every timeout wrote to six replicas, and the second tried a relay, which can overtake the primary's queue and is then kept | Every third timeout writes to all; a relay is tried from the third on |
+| Each message on a connection with a 2 ms RTT estimate met a queue of seconds, and quinn probed until it was acknowledged. Uprobes counted up to 7 packets per message on backups | `ProbeLimiter`, and an ACK delay of 25 ms, both from 256 connections per socket on |
+| A late sender submitted its whole backlog before the socket's task got 200 µs. The heap grew, and page faults took half of the thread | It yields after 20 requests, and the heap is touched before the load |
+
+| Cumulative | Throughput ratio |
+|---|---|
+| Before | 0.07 |
+| All but `ProbeLimiter` | 0.19, 0.32 |
+| All | 0.63, with all 8 cores busy |
+
+### Other changes
+
+- **Clients' events have their own queue.** Only they are moderated, at 1 ms instead of 500 µs for all events. That
+  halves the `Prepare` messages for the same mean delay, because acknowledgements no longer wait for a tick.
+- **A moderated thread only polls.** It used to sleep and then wait in `poll`, which is up to two wake-ups per interval
+  and a `timerfd` setting per turn.
+- **The emulator keeps a short burst together.** Jitter had split one GSO batch into several.
+- **Send ticks of 500 µs**, and one zone per client thread, make the batches larger.
+
+They were not measured separately: a build took 2 to 4 minutes, and the noise exceeds what each would show.
+
+| 400 clients, 8 cores | Packets/s | Emulator cores | p50 | p99 |
+|---|---|---|---|---|
+| 40,000/s, before | 109,000 | 1.34 | 338 ms | 971 ms |
+| After | 93,000, 85,000 | 0.99, 1.04 | 95, 53 | 228, 154 |
+| 60,000/s, before | 132,000 | 1.17 | 471 | 1,361 |
+| With this section's first three changes | 96,000, 96,000 | 0.97, 0.99 | 222, 876 | 445, 2,335 |
+
+### An idle replica
+
+| | Wake-ups/s | Protocol thread | Peer threads |
+|---|---|---|---|
+| Before | 645 | 4.0% of a core | 6.9% |
+| With both changes | 355, 348 | 2.6%, 2.7% | 3.7%, 5.0% |
+
+Dialers probed every 25 ms although heartbeats elicit the same reset; now every 100 ms, which accounts for the peer
+threads. Sleeping from one heartbeat to the next instead of for a tick accounts for the other, but **was removed**: it
+passed 20,000 seeds, yet the scripts `placement_leaves_a_far_zone_and_does_not_return_after_a_crash` and
+`slow_link_carries_few_duplicates_of_chunks` failed in two of three merges, and the cause was not found.
+Other threads add 0.7% and 90 wake-ups, so about 590 per second remain instead of 735, of which 250 are heartbeats. That is
+8 to 10% of a core here, and would be about 4% at the 55 µs per wake-up of `transport-threads.md`.
+
+### The demo on two cores
+
+It sent about 16,000 packets/s even without replies from backups, and used 1.9 cores, half of it in the kernel. On
+fewer than 6 cores it now has no replies from backups for small requests, a tick of 10 ms and a status query every 100 ms.
+At 50,000 transfers/s that gave a p50 of 25 to 79 ms against 27 to 166 ms, with 1.7 cores: still saturated. So the rate
+on two cores is now 20,000, which gave a p50 of 16 and 24 ms on that machine.
+
+### Failed and rejected
+
+- **A backup's progress as news only to the primary** would halve the heartbeats under load. Four scripts, three of them of placement and
+  handover, failed with it. Two of them failed again without it (see above), so it is not proven to be the cause.
+- **Padding packets to one size**, for longer GSO batches, was estimated at 0.4 cores. quinn pads only to the MTU.

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use vsrlog_harness::report::{Coverage, FaultRow, Percentiles, Report};
 use vsrlog_harness::runner::RunOptions;
@@ -27,7 +28,12 @@ for_s = 3
 "#;
 
 /// Six replicas, the emulator and the clients share the cores, which caps the rate on a small machine.
-const TRANSFERS_PER_S_PER_CORE: f64 = 25_000.0;
+/// Heartbeats, reads and status queries take most of the first core at any rate.
+const TRANSFERS_PER_S_PER_FURTHER_CORE: f64 = 20_000.0;
+
+/// Small packets cost more than the transfers, so on fewer cores the demo sends fewer: only the primary
+/// answers small requests, and heartbeats and status queries are rarer (`journal/small-requests.md`).
+const MIN_DEFAULT_TUNING_CORE_COUNT: usize = 6;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -40,8 +46,13 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::parse(SCENARIO)?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let rate = &mut scenario.load.transfers_per_s;
-    *rate = rate.min(TRANSFERS_PER_S_PER_CORE * core_count as f64);
-    let options = RunOptions { directory: arguments.directory, ..RunOptions::default() };
+    *rate = rate.min(TRANSFERS_PER_S_PER_FURTHER_CORE * (core_count as f64 - 1.0).max(0.25));
+    let mut options = RunOptions { directory: arguments.directory, ..RunOptions::default() };
+    if core_count < MIN_DEFAULT_TUNING_CORE_COUNT {
+        options.status_interval = Some(Duration::from_millis(100));
+        scenario.cluster.insert("heartbeat_interval_ms".into(), 10.into());
+        scenario.cluster.insert("light_load_ops_per_s".into(), 0.into());
+    }
     let report = run_on_ledger("demo", &scenario, &options)?;
     let details = match report.coverage {
         Some(coverage) => format_details(&scenario, &report, coverage),
