@@ -40,6 +40,22 @@ As a test from end to end, all six disks were replaced by copies that were 8 s o
    because the threads that serve chunks have a low priority. Nothing promises a moment at which all six are up between overlapping faults, so it now waits for five.
    Twelve of twelve runs then passed in 18 to 36 s on two shared cores, with a timeout of 600 s.
 
+## First runs
+
+All three passed at 5264970, on a shared 32-vCPU virtual machine. The last two had three times the heartbeat interval and a gap limit of 10 s.
+
+| | `local`, 8 cores | `local`, busy cores | `supervise` and `load` on loopback |
+|---|---|---|---|
+| Load, s | 112 | 280 | 129 |
+| Transfers executed | 18,143,833 | 2,892,771 | 1,368,329 |
+| Id budget | 16 million | 1 million | 20 million |
+| Restarts observed | 42 | 113 | 39 |
+| Longest gap despite a quorum, ms | 631 | 787 | 415 |
+| Peak memory / disk of a replica, MiB | 1,194 / 528 | 404 / 39 | |
+
+At 160,000 transfers/s, each export fell behind the 64 MiB of retained log 12 times, and so covered only 53 to 57% of the
+ops. The subscription covered all of them.
+
 ## Not chosen
 
 A disk wrapper that drops unsynced writes would add little to a kill: the `Disk` trait's writes are durable on return,
