@@ -41,11 +41,16 @@ The scenario at a third of its rates and a quarter of its times, one run each, o
 | Before | 8.2 | 25 | 15.1 |
 | Packed headers | 5.6 | 17 | 9.2 |
 | Also the timeouts | 3.6 | 3 | 7.6 |
+| Also the ledger's prefetch for small requests, and other changes | 3.5 | 1 | 5.9 |
+
+In the last run, the p99 of each second was 93 to 106 ms during the transfer, and 42 to 201 ms before and after it. That
+shows no cost of the transfer, but the machine was too loaded to show one of a few milliseconds.
 
 In the simulator, a link that delivers one range per two timeouts carried 969 ranges for 50 entries, and now 62.
 
 At full size with 16 clients, one transfer took 15.5 s, and its chunks arrived at 40 MB/s. That run had 14 cores on an
 overloaded machine. It replayed only 200,000 entries/s, and the cluster fell behind its load before the replica had caught up.
+A second run there, at two thirds of the size, was overloaded from its start and gave no figure.
 
 ## After a short outage
 
