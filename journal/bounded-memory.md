@@ -43,6 +43,13 @@ disk of a virtual machine with eight cores. Three alternated runs of 4 s:
 The wrong guess was that the file system's commit for each synchronous write harms the log. The bytes do, so the writes stay
 synchronous. They moved to a second thread, and their rate at the peak load fell from 170 to 100 MiB/s, where 46 keep up.
 
+## The id index
+
+The index of a 64 ms slice had 2 MB at the peak rate, and a cold page costs about 33 ns in a virtual machine. A busy millisecond
+now has its own index, which is sized for the whole batch at once. This was not timed by itself, and gains nothing for a batch
+whose ids span many milliseconds. Memory is committed for two intervals of records, where it was for those and the id cache:
+the cache is never resident beside both.
+
 ## Encoding
 
 Replicas compare their manifests, also during an upgrade, so the bytes of a chunk cannot change; a test pins them. The ids of
@@ -58,3 +65,9 @@ machine. These three changes were measured together, and without any other.
 
 What remains is spread evenly over gathering, packing, and summing the increments. Of the 24 bytes per transfer, 10 are the
 random bits of its id.
+
+## Result
+
+With six replicas on those eight cores, loading 20 million accounts and then 50 million ids at full speed peaked at 3.7 GiB per
+replica, with a checkpoint every 900 ops throughout. The other 20 million accounts of `soak.toml` would add 1.2 GiB. The load
+reached only 1 million transfers/s there, so this run does not show the backpressure; the scripts in `checkpoint_overrun.rs` do.

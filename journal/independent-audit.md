@@ -180,6 +180,7 @@ final state was not compared with the replay.
    The probable cause, which was not profiled, is the cost that [ledger.md](../docs/ledger.md) states for an id that is not above
    the stored ones after a restart: two rounds of disk reads, here for each small op in turn. Queues in the clients
    reorder id times during an overload, and the apply threads were mostly waiting. Without the bursts, in run G, replies resumed 2 s after a total power loss.
+   `late-ids.md` reproduces this and describes its fix.
 6. **`member demote` could leave two voters without a warning.** In a first attempt at run F, two voters had been demoted
    automatically 2 to 3 s before the command demoted two more. The primary's disk was then erased. As documented for two
    replicas, the cluster stopped for good, although the five other members held the log. That history has no final reads, so it could not be

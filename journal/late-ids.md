@@ -45,4 +45,29 @@ Six replicas and the clients on one machine with eight cores, one run each. The 
 | Requests/s while the backlog drains | 1,000 to 2,200 | 14,000 to 21,000 |
 | Longest latency | 139 s; 8,280 requests timed out | 17 s |
 
-Late ids that are spread evenly over much more than 5 million stored ones still cost two reads each.
+## Late ids in large batches
+
+The cache did not suffice for `overload.toml`, whose 30 million ids lie in 2 s: the clients drain it at different speeds, so
+lookups are spread over more chunks than the cache holds. Nearly all of these ids are new, so showing that is enough.
+
+A Bloom filter would take 2 bytes per id, but a batch of 8,000 would have several false positives and still wait for the disk.
+Instead a segment's index now outlasts its records, for 24 million ids. That takes 400 MB and no work, and a false positive
+needs an equal 32-bit hash within a millisecond.
+
+The first run with it slowed down as before, from the fourth checkpoint on. A slice named only three segments, one for each
+interval in which it received ids, and the rest counted as stored. It now names seven.
+
+`overload.toml --max-accounts 5000000` on the eight cores, which it saturates, one run each. The last build also has a faster
+account table, so its gain is not that of the seven segments alone.
+
+| | p99 latency (s) | Memory (GiB) | Longest gap (ms) |
+|---|---|---|---|
+| Chunk cache | 69, 73 | 2.5, 2.3 | 731, 531 |
+| And indexes of three segments | 63 | 3.0 | 311 |
+| And indexes of seven segments | 40 | 2.6 | 405 |
+
+The second run in the first row returned freed memory to the kernel. The cause of the gaps was not found. The costs: the pause
+of a checkpoint rose from 0.5 to 1.8 ms when 30 million ids are in 7,000 small segments, and a step of the client's prefetch
+takes 5 ms, where an earlier run on another machine had 3, probably because some steps now load chunks.
+
+Late ids beyond those indexes, if spread evenly over much more than 5 million stored ones, still cost two reads per request.
