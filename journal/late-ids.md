@@ -62,7 +62,7 @@ account table, so its gain is not that of the seven segments alone.
 
 | | p99 latency (s) | Memory (GiB) | Longest gap (ms) |
 |---|---|---|---|
-| Chunk cache | 69, 73 | 2.5, 2.3 | 731, 531 |
+| Chunk cache | 69, 73 | 2.5, 2.4 | 731, 531 |
 | And indexes of three segments | 63 | 3.0 | 311 |
 | And indexes of seven segments | 40 | 2.6 | 405 |
 
