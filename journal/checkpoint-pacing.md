@@ -90,3 +90,14 @@ of the processor time, and its p99 was no better. Whether this pacing is worth i
 
 With the packed log and the reworked ledger, and on a calm host, the full scenario passes with this pacing: p99 7.8 ms, catch-up
 13.7 s, and the worst second of the restart at 22 ms. It stays. No run without it was made on that code.
+
+## A restart of all replicas
+
+The replay read the log at the base rate of transfers, 2 s for one checkpoint interval, although clients wait for it and no write
+needs protection. The log is now read four times as fast while it is idle. A checkpoint's rate is now its base rate plus the log's
+(`bounded-memory.md`).
+
+No gain was shown. `full_restart.toml --max-accounts 20000000` on eight cores had gaps of 9.4 and 7.6 s before, and 10.2 s in one run
+of a build with this and many other changes. Each time, 1 s had no processes and about 2 s verified the log. The rest was not
+profiled; six replicas touch 15 GiB of new memory in it, which took 2.4 s of CPU time per GB on a similar machine. At full size they also
+read about 12 GB, which is 6 s on a shared disk of 2 GB/s. Verifying the retained log after the start would save a quarter of that. It was not built.
