@@ -68,6 +68,8 @@ struct Session {
 struct Sessions {
     by_id: BTreeMap<SessionId, Session>,
     by_registration: BTreeMap<Registration, SessionId>,
+    /// The removed sessions whose `Expire` entries have not committed, with the ops of those entries.
+    expiring: BTreeMap<SessionId, OpNumber>,
     next_scan_at: Instant,
     /// The version of the state machine in which their next requests are applied.
     active_version: u32,
@@ -84,8 +86,10 @@ impl Sessions {
         self.by_registration.insert(registration, id);
     }
 
-    fn remove_session(&mut self, id: SessionId) -> Option<EntryContent> {
+    /// Returns the `Expire` entry for `op`, if session `id` exists.
+    fn remove_session(&mut self, id: SessionId, op: OpNumber) -> Option<EntryContent> {
         self.by_registration.remove(&self.by_id.remove(&id)?.registration);
+        self.expiring.insert(id, op);
         Some(EntryContent {
             session: id,
             ..EntryContent::new(EntryKind::Expire, Body::new(Vec::new()))
@@ -252,6 +256,7 @@ impl Replica {
         {
             return;
         }
+        sessions.expiring.retain(|_, op| *op > self.log.get_commit());
         let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());
         let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
         // It is exempt from the limits, because it is what frees a full log.
@@ -285,9 +290,11 @@ impl Replica {
             } else if let Some(id) = idle_sessions.next() {
                 let is_idle =
                     sessions.by_id.get(&id).is_some_and(|session| self.is_session_idle(session));
-                is_idle.then(|| sessions.remove_session(id)).flatten().inspect(|_| {
-                    self.trace_event(TraceEvent::ExpiredSession);
-                })
+                is_idle.then(|| sessions.remove_session(id, batch.head.op + 1)).flatten().inspect(
+                    |_| {
+                        self.trace_event(TraceEvent::ExpiredSession);
+                    },
+                )
             } else {
                 break;
             };
@@ -364,7 +371,7 @@ impl Replica {
             }
             Submission::Close(close) => {
                 sessions.find_owned(close.session, client)?;
-                Ok(sessions.remove_session(close.session))
+                Ok(sessions.remove_session(close.session, op))
             }
         };
         result.inspect_err(|&reason| self.reject_submission(client, &submission, reason)).ok()?
@@ -410,6 +417,11 @@ impl Replica {
         op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
         let Request { session: id, number, acknowledged } = request;
+        if sessions.expiring.contains_key(&id) {
+            // A view change may still drop the `Expire` entry. After a rejection, a delayed copy of
+            // the request could then execute behind the client's next session. The client retries.
+            return Ok(None);
+        }
         let session = sessions.find_owned(id, client).ok_or(RejectionReason::SessionExpired)?;
         self.attach_session(id, session, client);
         if number <= session.last_request {

@@ -119,6 +119,29 @@ fn c04_session_that_expires_with_requests_in_flight_reports_unknown_outcomes() {
 }
 
 #[test]
+fn c04_request_is_not_rejected_for_an_expiry_that_a_view_change_drops() {
+    let (mut cluster, client) = start_with_protocol(configure_short_sessions());
+    let (session, head_op) = (cluster.get_client(client).get_session(), cluster.get_commit());
+    cluster.wait_for_convergence();
+    let entries = cluster.drop_entries_to(&[B, C, D, E, F]);
+    let submissions =
+        cluster.hold_packets(match_packets!(Payload::Register(_) | Payload::Request(..)));
+    let call = cluster.submit_request(client);
+    cluster.wait_until(|cluster| cluster.get_status(A).head.op > head_op);
+    assert_eq!(cluster.count_event(TraceEvent::ExpiredSession), 1);
+    // The request meets the uncommitted `Expire` entry.
+    cluster.remove_rule(submissions);
+    cluster.run_for_timeouts(2);
+
+    cluster.crash_replica(A);
+    cluster.wait_for_primary_after(View(1));
+    cluster.remove_rule(entries);
+
+    assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+    assert_eq!(cluster.get_client(client).get_session(), session);
+}
+
+#[test]
 fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
     let (mut cluster, client) = start_cluster();
     cluster.connect_star(C, &[D, E, F]);
