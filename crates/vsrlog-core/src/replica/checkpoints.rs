@@ -8,11 +8,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Replica;
 use super::action::{Action, FatalError, TraceEvent};
+use super::{Phase, Replica};
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointerEvent};
 use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
+use crate::message::Standing;
 use crate::types::Instant;
 
 /// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
@@ -34,7 +35,7 @@ enum Stage {
     /// The executor switches to the saved checkpoint, or restores it.
     Adopting,
     /// The chunks of earlier checkpoints are garbage.
-    Uncollected,
+    Uncollected { adopted_at: Instant },
     /// The log no longer continues the saved checkpoint, so only a transferred one can follow.
     AwaitingTransfer,
 }
@@ -174,7 +175,7 @@ impl Replica {
         self.checkpoints.executor_blocker = None;
         self.chunk_repair = Default::default();
         if matches!(self.checkpoints.stage, Stage::Adopting) {
-            self.checkpoints.stage = Stage::Uncollected;
+            self.checkpoints.stage = Stage::Uncollected { adopted_at: self.get_now() };
         }
     }
 
@@ -234,13 +235,31 @@ impl Replica {
                 self.is_heartbeat_due = true;
             }
             // A transfer's chunks belong to no stored manifest yet.
-            Stage::Uncollected if !self.state_transfer.is_active() => {
+            &Stage::Uncollected { adopted_at }
+                if !self.state_transfer.is_active() && !self.must_defer_collection(adopted_at) =>
+            {
                 let is_collected = self.collect_chunks(None);
                 self.checkpoints.stage =
-                    if is_collected { Stage::Idle } else { Stage::Uncollected };
+                    if is_collected { Stage::Idle } else { Stage::Uncollected { adopted_at } };
             }
             _ => {}
         }
+    }
+
+    /// Returns whether a peer may have a checkpoint beyond the local log. Its lease protects nothing until
+    /// a transfer has fetched its manifest, and the local garbage may be the last copy of one of its
+    /// chunks. The deferral ends one lease after `adopted_at`, and never delays a capture.
+    fn must_defer_collection(&self, adopted_at: Instant) -> bool {
+        let (now, lease) = (self.get_now(), Duration::from_millis(self.config.checkpoint_lease_ms));
+        // A backup that is still recovering may not have received the heartbeat of such a peer yet.
+        let may_be_behind = matches!(self.phase, Phase::Backup(_))
+            && self.standing != Standing::Verified
+            || (self.peers.iter_recent(now, lease))
+                .any(|heartbeat| !self.log.contains_entry(&heartbeat.checkpoint.head));
+        may_be_behind
+            && now - adopted_at < lease
+            && self.has_space
+            && !self.apply_feed.is_waiting_for_checkpoint()
     }
 
     fn finish_checkpoint_job(&mut self, must_rewrite: bool) {
@@ -260,7 +279,7 @@ impl Replica {
     pub(super) fn collect_chunks(&mut self, fetched: Option<ChunkId>) -> bool {
         let is_stable = matches!(
             self.checkpoints.stage,
-            Stage::Idle | Stage::Uncollected | Stage::AwaitingTransfer
+            Stage::Idle | Stage::Uncollected { .. } | Stage::AwaitingTransfer
         );
         if !is_stable || self.checkpoints.is_collecting || self.log.is_saving_checkpoint() {
             return false;

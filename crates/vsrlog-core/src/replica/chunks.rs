@@ -86,6 +86,10 @@ impl ChunkFetcher {
         self.missing.contains(&id)
     }
 
+    pub(super) fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
     /// Returns for how long chunks have been missing and none has been stored.
     pub(super) fn get_idle_time(&self, now: Instant) -> Duration {
         if self.missing.is_empty() { Duration::ZERO } else { now - self.progress_at }

@@ -36,6 +36,7 @@ pub(super) enum Reader {
     Scrubber,
     Retry,
     Successor,
+    Parent,
     Subscriber,
     Peer { replica: ReplicaId, slot: usize },
 }

@@ -381,6 +381,7 @@ impl Replica {
             Some((Reader::Subscriber, entries)) => self.send_stored_entries(&entries),
             Some((Reader::Retry, entries)) => self.handle_retried_read(&entries),
             Some((Reader::Successor, entries)) => self.handle_successor_read(&entries),
+            Some((Reader::Parent, entries)) => self.handle_parent_read(&entries),
             Some((Reader::Peer { replica, slot }, entries)) => {
                 self.send_range(replica, slot, &entries)
             }

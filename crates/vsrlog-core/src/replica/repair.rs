@@ -10,8 +10,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::action::TraceEvent;
+use super::log::Reader;
 use super::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
 use super::{Phase, Replica, ResendTimer};
+use crate::entry::EntryRange;
 use crate::message::{Payload, RangeUnavailable, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -159,7 +161,8 @@ impl Replica {
     }
 
     /// The local log may hold the op at which the extension is stalled, unmatched. A peer's first
-    /// retained entry shows that if it is at most one op after the local head.
+    /// retained entry shows that if it is at most one op after the local head. If the local log
+    /// differs at that entry, its parent is read and compared.
     fn request_overlapping_entry(&mut self) {
         let Some(stalled_op) = self.repair.find_stalled_extension() else { return };
         let unmatched_ops = stalled_op..=self.log.get_head().op;
@@ -172,6 +175,17 @@ impl Replica {
             && self.repair.overlap_timer.poll_due(self.get_now(), self.peers.get_timeout())
         {
             self.request_from_all(trimmed_op + 1);
+            if let Some(op) = self.phase.find_target().and_then(|it| it.find_unmatched_parent_op())
+                && !self.log.is_reading(Reader::Parent)
+            {
+                self.log.start_read(Reader::Parent, op, op, &mut self.actions);
+            }
+        }
+    }
+
+    pub(super) fn handle_parent_read(&mut self, entries: &EntryRange) {
+        if let Some(target) = self.phase.find_target() {
+            target.match_parent(entries.get_head());
         }
     }
 

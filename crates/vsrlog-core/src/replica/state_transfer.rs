@@ -11,7 +11,8 @@
 //!
 //! If a chunk of the pinned checkpoint is damaged everywhere, the old log may be the only way to
 //! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
-//! seen to apply new entries without this replica. Only then is there a live log to follow.
+//! seen to apply new entries without this replica. Only then is there a live log to follow. Even
+//! then it waits while a peer extends the old log, or while a source refuses a chunk and none arrives.
 
 use std::time::Duration;
 
@@ -121,9 +122,7 @@ impl Replica {
                 transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
             }
         }
-        let processed_ops =
-            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
-        if self.membership.find_replicated_value(processed_ops) > transfer.initial_commit {
+        if self.must_follow_live_log(&transfer) {
             self.extend_log_to(transfer.checkpoint);
         }
         if transfer.total_bytes > 0 && !transfer.has_collected {
@@ -144,6 +143,16 @@ impl Replica {
             self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest }));
         }
         self.state_transfer.transfer = Some(transfer);
+    }
+
+    /// Returns whether the log must continue after the checkpoint of `transfer` before all chunks are here.
+    fn must_follow_live_log(&self, transfer: &Transfer) -> bool {
+        let processed_ops =
+            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
+        let is_old_log_needed =
+            self.repair.find_stalled_extension().is_none() || transfer.fetcher.is_refused();
+        self.membership.find_replicated_value(processed_ops) > transfer.initial_commit
+            && (self.log.contains_entry(&transfer.checkpoint.head) || !is_old_log_needed)
     }
 
     fn get_stall_timeout(&self) -> Duration {

@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use super::action::{Action, Actions, TraceEvent};
 use super::log::Log;
 use crate::config::ProtocolConfig;
-use crate::entry::EntryRange;
+use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::message::Heartbeat;
-use crate::types::OpNumber;
+use crate::types::{Checksum, OpNumber};
 
 /// Returns the prefix of `entries` that belongs to the log with viewstamps `history`.
 ///
@@ -37,6 +37,9 @@ pub(super) struct TargetLog {
     last_op: OpNumber,
     /// The local log is known to equal the target up to this op.
     matched_op: OpNumber,
+    /// The op and checksum of the parent of the lowest target entry that differs from the local one.
+    /// Only a read shows whether the local log holds that parent.
+    divergence_parent: Option<(OpNumber, Checksum)>,
     /// Entries of the target above `matched_op`, by their first op.
     queued_ranges: BTreeMap<OpNumber, EntryRange>,
     queued_bytes: usize,
@@ -49,7 +52,8 @@ impl TargetLog {
         assert!(commit <= last_op, "the selected log ends at op {last_op}, below commit {commit}");
         let common_op = log.get_history().find_last_common_op(log.get_head().op, &history, last_op);
         let matched_op = common_op.unwrap_or_default().max(commit);
-        Self { history, last_op, matched_op, queued_ranges: BTreeMap::new(), queued_bytes: 0 }
+        let (divergence_parent, queued_ranges, queued_bytes) = Default::default();
+        Self { history, last_op, matched_op, divergence_parent, queued_ranges, queued_bytes }
     }
 
     pub(super) fn get_history(&self) -> &ViewHistory {
@@ -93,18 +97,34 @@ impl TargetLog {
         log: &Log,
     ) {
         let (header, head) = (entries[0].get_header(), log.get_head());
-        if header.op <= self.matched_op + 1 || header.op > self.last_op {
+        if header.op <= self.matched_op + 1 || header.op > self.last_op.min(head.op + 1) {
             return;
         }
         let has_common_parent = if header.op <= head.op {
             log.get_history().find_view(header.op) == Some(header.view)
         } else {
-            header.op == head.op + 1 && header.parent_checksum == head.checksum
+            header.parent_checksum == head.checksum
         };
-        if has_common_parent
-            && find_authentic_prefix(entries, &self.history, sender_commit).is_some()
-        {
-            self.matched_op = header.op - 1;
+        if find_authentic_prefix(entries, &self.history, sender_commit).is_none() {
+            return;
+        }
+        let parent_op = header.op - 1;
+        if has_common_parent {
+            self.matched_op = parent_op;
+        } else if parent_op < self.find_unmatched_parent_op().unwrap_or(head.op) {
+            self.divergence_parent = Some((parent_op, header.parent_checksum));
+        }
+    }
+
+    /// Returns the op of the local entry that [`TargetLog::match_parent`] needs.
+    pub(super) fn find_unmatched_parent_op(&self) -> Option<OpNumber> {
+        self.divergence_parent.map(|(op, _)| op).filter(|&op| op > self.matched_op)
+    }
+
+    /// Advances `matched_op` to the local `entry` if it is the parent of a target entry.
+    pub(super) fn match_parent(&mut self, entry: LogHead) {
+        if self.divergence_parent == Some((entry.op, entry.checksum)) {
+            self.matched_op = self.matched_op.max(entry.op);
         }
     }
 

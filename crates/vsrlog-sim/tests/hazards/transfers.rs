@@ -2,9 +2,10 @@
 //! everywhere.
 
 use vsrlog_core::TraceEvent;
+use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{Lane, Payload, Role};
 use vsrlog_core::types::{ReplicaId, View};
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, Packet, Stage};
+use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage};
 
 use crate::checkpoints::{assert_recovery, limit_window, start_with_checkpoints, trim_logs_beyond};
 use crate::script::*;
@@ -198,4 +199,144 @@ fn new_primary_fetches_entries_whose_only_holder_has_missed_their_commit() {
     cluster.resume_stage(E, Stage::Apply);
     cluster.heal_cluster();
     assert_recovery(&mut cluster, client);
+}
+
+#[test]
+fn log_is_not_reset_while_a_peer_extends_it() {
+    let (mut cluster, client) = start_with_checkpoints(|_| {});
+    // E saves no checkpoint, so it retains the entries that F lacks. F pins one before it meets E.
+    cluster.stall_stage(E, Stage::Checkpoint);
+    cluster.isolate_replicas(&[F]);
+    cluster.commit_requests(client, 10);
+    let op = cluster.commit_checkpoint(client, &[A, B, C, D]);
+    cluster.run_for_timeouts(8);
+    cluster.stall_stage(F, Stage::Chunk);
+    cluster.partition_replicas(&[&[A, B, C, D, E], &[A, B, C, D, F]]);
+    cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
+    let entries = cluster.hold_packets(|packet| packet.source == E && is_bulk_to(packet, F));
+    cluster.heal_links();
+    cluster.wait_for_packet(entries);
+
+    cluster.commit_request(client);
+    cluster.run_for_timeouts(2);
+    cluster.remove_rule(entries);
+    cluster.wait_until(|cluster| cluster.get_status(F).commit > op);
+
+    assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
+    cluster.resume_stage(E, Stage::Checkpoint);
+    cluster.resume_stage(F, Stage::Chunk);
+    assert_recovery(&mut cluster, client);
+}
+
+#[test]
+fn log_is_not_reset_for_a_checkpoint_whose_chunk_is_refused() {
+    let (mut cluster, client) = start_with_checkpoints(|_| {});
+    trim_logs_beyond(&mut cluster, client, &[F]);
+    let manifest = cluster.get_status(A).checkpoint.manifest;
+    assert!(ALL[..5].iter().all(|&replica| cluster.corrupt_chunk(replica, manifest)));
+    let refusals =
+        cluster.copy_packets(match_packets!(Payload::ChunkUnavailable(_), |p| p.destination == F));
+    end_outage(&mut cluster);
+    cluster.wait_for_packet(refusals);
+    cluster.run_for_timeouts(1);
+
+    cluster.commit_request(client);
+    cluster.run_for_timeouts(2);
+
+    assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
+    cluster.commit_checkpoint(client, &ALL[..5]);
+    assert_recovery(&mut cluster, client);
+}
+
+/// Makes F pin the checkpoint of E. F then holds the only intact copy of a chunk that this checkpoint
+/// lacks and that the later one of A to D contains. The chunk worker of F is stalled.
+fn pin_intermediate_checkpoint(is_restarted: bool) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_checkpoints(|_| {});
+    let list_chunks = |cluster: &Cluster, replica| {
+        cluster.list_checkpoint_chunks(&cluster.get_status(replica).checkpoint)
+    };
+    trim_logs_beyond(&mut cluster, client, &[F]);
+    trim_logs_beyond(&mut cluster, client, &[E, F]);
+    let mut replaced_chunks = list_chunks(&cluster, F);
+    replaced_chunks.retain(|id| !list_chunks(&cluster, E).contains(id));
+    let shared_chunk = (0..100).find_map(|_| {
+        cluster.commit_checkpoint(client, &[A, B, C, D]);
+        list_chunks(&cluster, A).into_iter().find(|id| replaced_chunks.contains(id))
+    });
+    let shared_chunk = shared_chunk.expect("the values of the cells repeat");
+    cluster.run_for_timeouts(8);
+    assert!(ALL[..5].iter().all(|&replica| cluster.corrupt_chunk(replica, shared_chunk)));
+    if is_restarted {
+        cluster.restart_replica(F);
+        cluster.run_for_timeouts(1);
+    }
+    cluster.stall_stage(F, Stage::Chunk);
+    cluster.partition_replicas(&[&[A, B, C, D], &[E, F]]);
+    cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
+    (cluster, client)
+}
+
+#[test]
+fn replaced_checkpoint_supplies_a_chunk_that_a_later_one_has_lost() {
+    for is_restarted in [false, true] {
+        let (mut cluster, client) = pin_intermediate_checkpoint(is_restarted);
+        let (pinned, latest) = (cluster.get_status(E).checkpoint, cluster.get_status(A).checkpoint);
+        // A restarted F installs the pinned checkpoint before it hears of the latest one.
+        let heartbeats = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |p| {
+            is_restarted && p.destination == F && p.source != E
+        }));
+        cluster.partition_replicas(&[&[A, B, C, D, F], &[E, F]]);
+        cluster.run_for_timeouts(2);
+
+        cluster.resume_stage(F, Stage::Chunk);
+        cluster.wait_until(|cluster| cluster.get_status(F).checkpoint == pinned);
+        cluster.run_for_timeouts(1);
+        cluster.remove_rule(heartbeats);
+
+        cluster.wait_until(|cluster| cluster.get_status(F).checkpoint == latest);
+        cluster.heal_links();
+        assert_recovery(&mut cluster, client);
+    }
+}
+
+#[test]
+fn unmatched_entries_are_matched_although_the_log_diverges_at_their_successor() {
+    let mut options = ClusterOptions::default().with_checkpoints();
+    (options.protocol.max_history_views, options.protocol.max_range_bytes) = (1, 1);
+    let (mut cluster, client) = start_with_options(options);
+    // A appends a `Checkpoint` entry and later ones. Only the entries up to it reach the backups.
+    let rule = cluster.drop_entries_to(&[B, C, D, E, F]);
+    for _ in 0..8 {
+        let head_op = cluster.get_status(A).head.op;
+        cluster.submit_request(client);
+        cluster.wait_until(|cluster| cluster.get_status(A).synced_op > head_op);
+    }
+    let mut packets = cluster.get_matched_packets(rule).to_vec();
+    let get_header = |packet: &Packet| *find_entries(packet).expect("a Prepare")[0].get_header();
+    let checkpoint_entry =
+        packets.iter().map(get_header).find(|it| it.kind == EntryKind::Checkpoint);
+    let op = checkpoint_entry.expect("eight requests exceed the checkpoint interval").op;
+    assert!(cluster.get_status(A).head.op > op);
+    cluster.isolate_replicas(&[A]);
+    cluster.remove_rule(rule);
+    packets.retain(|packet| get_header(packet).op <= op);
+    cluster.inject_packets(packets);
+    cluster.wait_until(|cluster| cluster.get_status(B).trimmed_op == op);
+    // Only B retains the entries after `op`, and two view changes remove view 1 from the history.
+    cluster.stall_stage(B, Stage::Checkpoint);
+    cluster.elect_primary(D, &[B, C, E, F]);
+    cluster.commit_request(client);
+    cluster.elect_primary(C, &[B, D, E, F]);
+    cluster.partition_replicas(&[&ALL[1..]]);
+    cluster.commit_checkpoint(client, &[C, D, E, F]);
+    cluster.drop_packets(match_packets!(Payload::Chunk(..)));
+    cluster.partition_replicas(&[&ALL[1..], &[A, C]]);
+    cluster.wait_until(|cluster| cluster.get_status(A).transfer.is_some());
+    assert!(cluster.get_status(A).commit < op);
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(8);
+
+    assert_eq!(cluster.get_status(A).commit, cluster.get_commit(), "{cluster}");
+    assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
 }
