@@ -73,6 +73,7 @@ table's cache misses were a seventh of the profile of its two threads.
 | `submit`, 64 B, 3 replicas, thousands/s | Before | After |
 |---|---|---|
 | 14 cores of a machine at a load average of 70, tmpfs (8,192 in flight, hash table) | 248 | 440 |
+| The same 14 cores at a load average of 25 | 337 | 526 |
 | A nested virtual machine with 8 cores, disk | 227 | 412, 271 |
 
 The goal of 1,440,000 is missed on these machines; `Append`, which coalesces, is the interface that reaches it. The

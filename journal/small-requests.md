@@ -94,8 +94,8 @@ help with entries that were queued for the executor before the clients resent th
 ## Second pass: counts, and the collapse of 10,000 clients
 
 The figures below come from a nested virtual machine with 8 cores, on which a wake-up costs 120 to 180 µs
-and runs of one binary differ by half, and from the 32-vCPU machine at a load average of 60 to 400. Neither
-could carry 150,000 requests/s, so **the p99 of 10 ms is still not observed**, and the load is scaled down.
+and runs of one binary differ by half, and from the 32-vCPU machine at a load average of 60 to 400. Most
+runs are therefore scaled down, and **the p99 of 10 ms is still not observed**.
 Each figure is one run unless several are listed.
 
 ### Roofline
@@ -148,6 +148,18 @@ They were not measured separately: a build took 2 to 4 minutes, and the noise ex
 | After | 93,000, 85,000 | 0.99, 1.04 | 95, 53 | 228, 154 |
 | 60,000/s, before | 132,000 | 1.17 | 471 | 1,361 |
 | With this section's first three changes | 96,000, 96,000 | 0.97, 0.99 | 222, 876 | 445, 2,335 |
+
+At 150,000 requests/s, on 24 of the 32 vCPUs beside other work, with 500,000 accounts on tmpfs, for 4 s:
+
+| Clients, their threads | Throughput ratio | p50 | p99 | Cores |
+|---|---|---|---|---|
+| 400, 6 | 1.00, 0.93 | 11, 32 ms | 53, 769 ms | 19.6, 15.9 |
+| 400, 12 | 0.83, 1.01, 1.08 | 650, 36, 231 | 1,247, 95, 592 | 12.2, 17.4, 9.3 |
+| 10,000, 12 | 0.55 | 3,881 | 6,062 | 18.3 |
+
+Only in the first run did threads rarely wait for a core. It had 2.07 packets per request, replication included, and
+used 6.1 cores for the clients, 2.7 for the emulator, 5.2 for the primary and 1.1 per backup: the goal of 12 is
+missed. Its six client threads were 90% busy, so this rate now gets twelve. The runs do not show whether that helps.
 
 ### An idle replica
 

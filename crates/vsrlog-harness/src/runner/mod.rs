@@ -41,6 +41,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CLIENT_THREAD_COUNT: usize = 6;
 /// With more clients a request costs twice as much in cache misses, so they get twice the threads.
 const MAX_CACHED_CLIENT_COUNT: usize = 2000;
+/// Above this rate those threads would be over half busy, so it doubles them too.
+const MAX_REQUESTS_PER_S: f64 = 80_000.0;
 
 /// How to run a scenario.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -99,8 +101,10 @@ pub fn run_scenario<D: Driver>(
         ..Report::default()
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let max_thread_count =
-        CLIENT_THREAD_COUNT * if scaled.load.clients > MAX_CACHED_CLIENT_COUNT { 2 } else { 1 };
+    let requests_per_s = scaled.load.transfers_per_s / scaled.load.get_mean_batch_size();
+    let is_heavy =
+        scaled.load.clients > MAX_CACHED_CLIENT_COUNT || requests_per_s > MAX_REQUESTS_PER_S;
+    let max_thread_count = CLIENT_THREAD_COUNT * if is_heavy { 2 } else { 1 };
     let thread_count = (core_count / 2 / ZONE_COUNT * ZONE_COUNT).clamp(1, max_thread_count);
     let client_threads = Arc::new(ClientThreads::start_threads(thread_count)?);
     let control_runtime = Builder::new_multi_thread()
