@@ -31,10 +31,6 @@ impl<T> Default for OrderedCalls<T> {
 }
 
 impl<T> OrderedCalls<T> {
-    pub(crate) fn get_call_count(&self) -> usize {
-        self.calls.len()
-    }
-
     /// The client must send the request whether or not `call` is polled.
     pub(crate) fn add_call(&mut self, due_time: Instant, call: impl Future<Output = T> + 'static) {
         if self.calls.is_empty() {
@@ -43,10 +39,11 @@ impl<T> OrderedCalls<T> {
         self.calls.push_back((due_time, Box::pin(call)));
     }
 
-    /// Passes the due time and the result of each complete call to `handle_result`.
-    pub(crate) fn poll_results(
+    /// Appends the due time of each complete call, and fails if `check_result` does.
+    pub(crate) fn poll_replies(
         &mut self,
-        mut handle_result: impl FnMut(Instant, T) -> anyhow::Result<()>,
+        due_times: &mut Vec<Instant>,
+        mut check_result: impl FnMut(T) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let flag = &self.needs_poll.0;
         if !(flag.load(Ordering::Relaxed) && flag.swap(false, Ordering::Acquire)) {
@@ -56,9 +53,41 @@ impl<T> OrderedCalls<T> {
         while let Some((due_time, call)) = self.calls.front_mut()
             && let Poll::Ready(result) = call.as_mut().poll(&mut Context::from_waker(&waker))
         {
-            handle_result(*due_time, result)?;
+            check_result(result)?;
+            due_times.push(*due_time);
             self.calls.pop_front();
         }
         Ok(())
+    }
+}
+
+/// Several sessions of the client type `C`, whose calls return `T`. There is at least one.
+pub(crate) struct Sessions<C, T>(Vec<(C, OrderedCalls<T>)>);
+
+impl<C, T> Sessions<C, T> {
+    pub(crate) fn connect(
+        session_count: u8,
+        connect_client: impl Fn() -> anyhow::Result<C>,
+    ) -> anyhow::Result<Self> {
+        let sessions = (0..session_count).map(|_| Ok((connect_client()?, OrderedCalls::default())));
+        sessions.collect::<anyhow::Result<_>>().map(Self)
+    }
+
+    pub(crate) fn get_first_client(&self) -> &C {
+        &self.0[0].0
+    }
+
+    /// Returns the session with the fewest incomplete calls.
+    pub(crate) fn select_session(&mut self) -> &mut (C, OrderedCalls<T>) {
+        self.0.iter_mut().min_by_key(|(_, it)| it.calls.len()).expect("there is a session")
+    }
+
+    /// Calls [`OrderedCalls::poll_replies`] for each session.
+    pub(crate) fn poll_replies(
+        &mut self,
+        due_times: &mut Vec<Instant>,
+        mut check_result: impl FnMut(T) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.0.iter_mut().try_for_each(|(_, it)| it.poll_replies(due_times, &mut check_result))
     }
 }

@@ -71,11 +71,10 @@ impl System for Log {
     }
 
     fn poll_replies(&mut self, due_times: &mut Vec<Instant>) -> anyhow::Result<()> {
-        self.calls.poll_results(|due_time, position| {
+        self.calls.poll_replies(due_times, |position| {
             let position = position?;
             let previous = self.last_position.replace(position);
             ensure!(previous < Some(position), "position {position:?} follows {previous:?}");
-            due_times.push(due_time);
             Ok(())
         })
     }

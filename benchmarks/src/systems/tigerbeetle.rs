@@ -11,7 +11,7 @@ use vsrlog::Wait;
 
 use super::{System, iter_account_batches, join_addresses};
 use crate::Arguments;
-use crate::calls::OrderedCalls;
+use crate::calls::Sessions;
 use crate::cluster::Cluster;
 use crate::workload::Payments;
 
@@ -19,10 +19,8 @@ const CLUSTER_ID: u128 = 1;
 /// What a replica logs when it starts a view.
 const VIEW_START_MARKER: &str = "transition_to_normal_from";
 
-type Calls = OrderedCalls<Result<Vec<CreateTransferResult>, tigerbeetle::Error>>;
-
 pub(super) struct TigerBeetle {
-    sessions: Vec<(Client, Calls)>,
+    sessions: Sessions<Client, Result<Vec<CreateTransferResult>, tigerbeetle::Error>>,
     payments: Payments,
     account_count: u32,
 }
@@ -46,17 +44,16 @@ impl TigerBeetle {
         }
         // The client has no timeout, so it would wait forever for replicas that failed to start.
         (0..replica_count).try_for_each(|it| cluster.wait_for_output(it, VIEW_START_MARKER))?;
-        let mut sessions = Vec::new();
-        for _ in 0..arguments.clients {
+        let sessions = Sessions::connect(arguments.clients, || {
             let client = Client::new(CLUSTER_ID, &addresses)?;
             // The first request registers the session.
             client.lookup_accounts(&[1]).wait()?;
-            sessions.push((client, Calls::default()));
-        }
+            Ok(client)
+        })?;
         for ids in iter_account_batches(arguments.accounts) {
             let create_account = |id| Account { id, ledger: 1, code: 1, ..Account::default() };
             let accounts: Vec<_> = ids.into_iter().map(create_account).collect();
-            for result in sessions[0].0.create_accounts(&accounts).wait()? {
+            for result in sessions.get_first_client().create_accounts(&accounts).wait()? {
                 let status = result.status;
                 ensure!(
                     status == CreateAccountStatus::Created,
@@ -82,24 +79,20 @@ impl System for TigerBeetle {
                 ..Transfer::default()
             })
             .collect();
-        let session = self.sessions.iter_mut().min_by_key(|(_, calls)| calls.get_call_count());
-        let (client, calls) = session.expect("--clients is at least 1");
+        let (client, calls) = self.sessions.select_session();
         calls.add_call(due_time, client.create_transfers(&transfers));
         Ok(true)
     }
 
     fn poll_replies(&mut self, due_times: &mut Vec<Instant>) -> anyhow::Result<()> {
-        self.sessions.iter_mut().try_for_each(|(_, calls)| {
-            calls.poll_results(|due_time, results| {
-                for CreateTransferResult { status, .. } in results? {
-                    ensure!(
-                        status == CreateTransferStatus::Created,
-                        "a transfer has the status {status:?}"
-                    );
-                }
-                due_times.push(due_time);
-                Ok(())
-            })
+        self.sessions.poll_replies(due_times, |results| {
+            for CreateTransferResult { status, .. } in results? {
+                ensure!(
+                    status == CreateTransferStatus::Created,
+                    "a transfer has the status {status:?}"
+                );
+            }
+            Ok(())
         })
     }
 
@@ -116,7 +109,7 @@ impl System for TigerBeetle {
     fn count_items(&mut self) -> anyhow::Result<u64> {
         let mut total_debits = 0;
         for ids in iter_account_batches(self.account_count) {
-            let accounts = self.sessions[0].0.lookup_accounts(&ids).wait()?;
+            let accounts = self.sessions.get_first_client().lookup_accounts(&ids).wait()?;
             total_debits += accounts.iter().map(|account| account.debits_posted).sum::<u128>();
         }
         Ok(total_debits.try_into()?)
