@@ -8,7 +8,7 @@ were 1 ms per full batch, 0.25 ms from commit to reply, and 120 ns per transfer 
 whole ledger, in no more memory.
 
 **Alone on a machine, the ledger now meets the first two about half of the time, in 0.55 GiB less. With six replicas on
-8 vCPUs it does not, its total CPU time did not fall, and no gain in client latency could be shown there.** No quiet
+8 vCPUs it does not, its total CPU time did not fall, and the workers make client latency worse there.** No quiet
 machine with enough cores was available for `mission.toml` and `peak.toml` at their full size.
 
 ## What a random access costs
@@ -80,12 +80,34 @@ Timers around each step show what each change gains, in ns per uniform transfer 
 | Post | 105 to 145 | 47 to 50 | The dense column and the short loop |
 | Id history | 50 to 60 | 35 to 41 | |
 
+## Six replicas on 8 vCPUs
+
+The scenarios ran for 18 s with 20 million accounts, `peak.toml` at 300,000 transfers/s, which nearly saturates that
+machine. "One thread" is the same binary with the job done inside the preview. The runs alternated.
+
+| | Workers | One thread |
+|---|---|---|
+| `mission.toml`: ns per transfer on the apply thread, preemption included | 260-310, 220-260, 250-300 | 500-530, 400-460, 380-410 |
+| Its p50 (ms) | 10.0, 9.4, 10.1 | 9.6, 9.0, 8.3 |
+| Its p99 (ms) | 28, 20, 23 | 21, 17, 20 |
+| `peak.toml`: CPU ns per transfer, apply thread + workers | 300 + 130, 300 + 130, 300 + 150 | 420, 400 |
+| Its p50 (ms) | 24, 18, 20 | 22, 21 |
+
+**One thread had the lower latency in every round of `mission.toml`.** Twelve workers wake at once on eight cores, beside
+the threads that sync and acknowledge the same batch, and they wait three times as long as they run. The workers stay
+because a replica normally has its cores to itself, where they halve the apply thread's time; that choice is not
+confirmed end to end. At 400,000 transfers/s, the apply thread took 375 to 400 ns of CPU time per transfer before, and
+250 plus 125 to 150 on the workers after. Checkpoints add 125 to 225.
+
+With one transfer per request (40,000/s, 24 clients, 10 million accounts), `preview_small_requests` took the apply thread
+from 0.165, 0.15 and 0.16 cores to 0.135, 0.125 and 0.135, which is 0.7 µs per request. The requests are decoded once more for it.
+
 ## Waiting for a worker
 
 The first version blocked on the worker that had the batch. With six replicas on 8 saturated vCPUs, that wait took 90 to
 250 ns per transfer, because the worker was often preempted. Sleeping with a timeout and then repeating the work took
 230 to 320: the apply thread then had to wait for a core itself. It now spins for 40 ns per transfer at most, and then
-repeats what is missing. Workers sleep on a channel when they have no job.
+repeats what is missing; that variant was measured only at a lower rate. Workers sleep on a channel when they have no job.
 
 ## Validating typed requests
 
