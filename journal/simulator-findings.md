@@ -235,7 +235,7 @@ commit number. Its peer had trimmed the next op, and the peer's checkpoint had l
 Fix: while the extension is stalled, the replica requests a peer's first retained entry if that is at most
 one op after its own head. An authentic entry that is in its log or continues it advances `matched_op`.
 
-Not covered: a log that diverges exactly at that entry. The replica then needs a checkpoint, as before.
+A log that diverges exactly at that entry is the subject of finding 35.
 
 Test: `unmatched_entries_before_the_view_history_are_matched_by_their_successor`.
 
@@ -459,22 +459,72 @@ when progress was expected, and none of a replica that has reset its log.
 
 Test: `trimming_beyond_the_damaged_checkpoint_counts_for_the_entries_before_it` in `src/driver/expectation.rs`.
 
-## 32. Open: a reset, and a chunk that is damaged everywhere
+## 32. A replica reset its log while a peer was extending it
 
-Seeds 311,674 and 748,300 at commit `d9d4868`; no progress. At `6d25ebd`, seeds 0 to 999,999 had all passed.
+Seed 748,300 at commit `d9d4868`; no progress. At `6d25ebd`, seeds 0 to 999,999 had all passed.
 
-A chunk of the pinned checkpoint was damaged on every holder, but a replication quorum still applied new entries, so
-lagging replicas reset their logs. With their old logs they could have computed it. Guarantee 6 states this limit, and the
-checker does not excuse it. This reading is from the states and the resets, not from the whole traces.
+An empty replica pinned a checkpoint, and then met a peer that retained the log from op 1. It had fetched 13 of the 23
+missing entries when R peers applied a new one, and it reset its log. A chunk of that checkpoint was damaged on every
+holder, and no other replica could compute it.
 
-In 311,674 the only holder already knew of its damage. A heartbeat that announces a damaged checkpoint would have
-prevented that reset. Latent damage needs the old log to stay beside the new one until the last chunk has arrived.
+| Option | Why not |
+|---|---|
+| Reset only with every chunk | Under load the peers trim the live log meanwhile, and the transfer repeats |
+| Keep the old log beside the new one | Two logs; see [state-transfer.md](state-transfer.md) |
+| Announce damaged checkpoints in heartbeats | The damage was latent at the reset |
 
-## 33. Open: a session outlived the rejection that ended it
+The choice: the early reset also needs a stalled extension, and no refusal of a chunk since the last one arrived. A replica
+that is behind every peer's log meets both at once, so its transfer is unchanged.
 
-Seed 907,071 at commit `d9d4868`; a request executed after a later one of the same client.
+Not covered: damage that no request has met yet, together with entries whose holder is unreachable at the reset.
+
+Tests: `log_is_not_reset_while_a_peer_extends_it` and `log_is_not_reset_for_a_checkpoint_whose_chunk_is_refused`.
+
+## 33. A session outlived the rejection that ended it
+
+Seeds 907,071 at commit `d9d4868` and 46,590 at `355c0ef`; a request executed after a later one of the same client.
 
 The primary rejected a request because of an `Expire` entry that had not committed, and a view change dropped that
 entry. The client had reported an unknown outcome and registered again. A copy of the old request, delayed by over 2 s, then
-executed in the old session. Guarantee 3 allows this, and the checker, which orders by client and not by session, does not.
-Rejecting only after the `Expire` entry has committed would make the stricter rule hold.
+executed in the old session.
+
+Guarantee 3 orders requests per session and allows this; the checker orders them per client. Relaxing the checker was the
+other option, but the stricter rule is the useful one, and costs only a retry.
+
+Fix: the primary ignores the requests of a session whose `Expire` entry has not committed.
+
+Test: `c04_request_is_not_rejected_for_an_expiry_that_a_view_change_drops`.
+
+## 34. A collection freed the last copy of a peer's chunk
+
+Seeds 311,674 at commit `d9d4868` and 385,374 at `355c0ef`; no progress. The first reading, from the final state, blamed the
+resets as in finding 32. The trace shows that no log could have computed the chunk.
+
+The chunk was in a lagging replica's old checkpoint and, with the same content, in the primary's latest one, where it was
+damaged. The replica installed a checkpoint between the two, and freed the chunk. The primary's heartbeats were a lease on
+its checkpoint, but a lease protects nothing on a replica that lacks the manifest.
+
+Retaining the replaced checkpoint until the replica has caught up would add one checkpoint to the peak of its disk use. The
+choice: only the collection is deferred, while a peer announces a checkpoint beyond the local log. The next transfer then
+collects with that manifest. A due capture, a full log or the end of one lease ends the deferral.
+
+That fixed 385,374 only. In 311,674 the whole transfer ended 12 ms after the boot, before the primary's first heartbeat. So
+a backup that is not verified defers too.
+
+Not covered: a replica that replays the log through another checkpoint frees the chunks of the one before.
+
+Test: `replaced_checkpoint_supplies_a_chunk_that_a_later_one_has_lost`.
+
+## 35. A log diverged directly after the only copy of an entry
+
+Seed 404,741 at commit `355c0ef`; no progress. This is the case that finding 16 had left.
+
+A replica had commit number 1, the only copy of op 2, and an op 3 that a later view had replaced. Its peers' logs began at
+op 3, and their checkpoint had lost a chunk. Neither a viewstamp nor its head could show that op 2 was committed.
+
+Fix: it reads its entry before the divergent one, and compares the checksum with the peer's `parent_checksum`.
+
+Test: `unmatched_entries_are_matched_although_the_log_diverges_at_their_successor`.
+
+Every change gives the seeds other schedules, so a seed that passes afterwards shows little. The four seeds without progress
+in findings 32, 34 and 35 were run on their own commits with the fixes enabled only once the faults had stopped, and passed.
