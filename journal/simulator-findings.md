@@ -438,9 +438,12 @@ The choice: the checkpointer keeps the snapshot until the save has ended. If tha
 the snapshot again, which replaces each damaged chunk (finding 11). A normal checkpoint costs one more message to that
 thread and back.
 
+The first version ignored every error of that second write, including a failed sync, which must stop the replica.
+
 Not covered: damage to every copy during a shorter save, or to a chunk that the snapshot does not write.
 
-Test: `chunks_that_are_damaged_during_a_stalled_save_are_written_again`.
+Tests: `chunks_that_are_damaged_during_a_stalled_save_are_written_again` and
+`failed_sync_during_the_rewrite_of_a_checkpoint_stops_the_replica`.
 
 ## 31. The progress checker forgot a trim when a later one followed
 

@@ -74,12 +74,11 @@ impl Checkpointer {
     /// Performs [`Action::FinishCheckpointJob`](crate::Action): drops the snapshot of job `job_id`.
     ///
     /// If `must_rewrite`, it first writes the snapshot again, which replaces its damaged chunks. That
-    /// attempt may fail, because the checkpoint is saved already.
+    /// attempt reports only [`CheckpointError::Fatal`], because the checkpoint is saved already.
     pub fn finish_job(&mut self, job_id: u64, must_rewrite: bool) -> Option<CheckpointerEvent> {
         let job = self.job.take_if(|job| job.id == job_id)?;
-        if must_rewrite {
-            Self::default().handle_job(job);
-        }
-        Some(CheckpointerEvent { job_id, result: None })
+        let result = must_rewrite.then(|| Self::default().handle_job(job).result).flatten();
+        let result = result.filter(|result| matches!(result, Err(CheckpointError::Fatal(_))));
+        Some(CheckpointerEvent { job_id, result })
     }
 }

@@ -15,7 +15,8 @@ use super::store::{CheckpointError, ChunkId, MAX_CHUNK_SIZE};
 pub trait Snapshot: Send {
     /// Writes the state. Every replica must write the same bytes under the same keys.
     ///
-    /// After an error, it is called again with a new `writer`, and must start from the beginning.
+    /// It may be called again with a new `writer`, after an error or after a success whose save has
+    /// stalled. Each call must start from the beginning and write the same state.
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError>;
 }
 

@@ -81,6 +81,10 @@ impl Replica {
         self.checkpoints.retained_job_id = result.is_some().then_some(job_id);
         let stage = (job_id == self.checkpoints.job_id).then_some(&self.checkpoints.stage);
         self.checkpoints.stage = match (stage, result) {
+            // A failed write or sync stops the replica, also in a rewritten or abandoned job.
+            (_, Some(Err(CheckpointError::Fatal(message)))) => {
+                return self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+            }
             (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
                 self.checkpoints.captured = Some(descriptor);
                 self.log.save_checkpoint(descriptor, &mut self.actions);

@@ -1,11 +1,11 @@
 //! Transfers over slow or paused links, and the last ways to replace a checkpoint that is damaged
 //! everywhere.
 
-use vsrlog_core::TraceEvent;
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{Lane, Payload, Role};
 use vsrlog_core::types::{ReplicaId, View};
-use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage};
+use vsrlog_core::{FatalError, TraceEvent};
+use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, DiskFaults, E, F, Packet, Stage};
 
 use crate::checkpoints::{assert_recovery, limit_window, start_with_checkpoints, trim_logs_beyond};
 use crate::script::*;
@@ -164,6 +164,27 @@ fn chunks_that_are_damaged_during_a_stalled_save_are_written_again() {
     assert_eq!(cluster.list_damaged_chunks(F), []);
     ALL.into_iter().for_each(|replica| cluster.restart_replica(replica));
     assert_recovery(&mut cluster, client);
+}
+
+#[test]
+fn failed_sync_during_the_rewrite_of_a_checkpoint_stops_the_replica() {
+    let (mut cluster, client) = start_with_checkpoints(|_| {});
+    cluster.stall_stage(F, Stage::Write);
+    let op = cluster.commit_checkpoint(client, &ALL[..5]);
+    cluster.run_for_timeouts(8);
+    cluster.stall_stage(F, Stage::Checkpoint);
+    cluster.resume_stage(F, Stage::Write);
+    cluster.wait_until(|cluster| cluster.get_status(F).checkpoint.head.op == op);
+    cluster.run_for_timeouts(8);
+    assert!(cluster.corrupt_chunk(F, cluster.get_status(F).checkpoint.manifest));
+    cluster.get_disk(F).set_faults(DiskFaults { failed_sync: 1.0, ..Default::default() });
+    // The collection that follows would fail too.
+    cluster.stall_stage(F, Stage::Chunk);
+
+    cluster.resume_stage(F, Stage::Checkpoint);
+    cluster.run_for_timeouts(1);
+
+    assert!(matches!(cluster.find_fatal_error(F), Some(FatalError::Checkpoint(_))), "{cluster}");
 }
 
 #[test]
