@@ -531,3 +531,4 @@ Test: `unmatched_entries_are_matched_although_the_log_diverges_at_their_successo
 
 Every change gives the seeds other schedules, so a seed that passes afterwards shows little. The four seeds without progress
 in findings 32, 34 and 35 were run on their own commits with the fixes enabled only once the faults had stopped, and passed.
+Seeds 0 to 999,999 then all passed at `1f47759` and at `5a50bbd`, with unchanged checkers.
