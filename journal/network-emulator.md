@@ -61,3 +61,18 @@ a quiet machine, and the lateness counters show whether they had one.
 
 A link without delay is the weak case: there is no delay in which to hide the relay's receive and
 copy, so a 512 KiB burst takes 280 us longer than without the emulator.
+
+## Few cores
+
+The test of `replace_all.toml` once found no first view in 61 s, on two cores that other programs used too. The emulator had
+one thread per core, so a single thread relayed all packets between replicas, with the same share of the processor as each of
+their threads. It fell seconds behind, and heartbeats and dials do not slow down for a queue. The emulator now has at least
+twelve threads, which changes nothing from twelve cores on. On two cores beside four busy loops, in alternating runs:
+
+| Threads | Time to the first view (s) |
+|---|---|
+| 2 | None within 35, three times |
+| 12 | 5.1, 7.2, 6.0 |
+
+Spacing heartbeats by the round trip would protect real links too. It was not built: after a pause of a process the smoothed
+round trip stays high for many samples, and rarer heartbeats would then cause suspicions.

@@ -15,8 +15,6 @@ use crate::print_event;
 const CLIENTS: Node = Node::Clients(0);
 /// The one-way delay between zones. The clients are in zone 0.
 const ZONE_DELAY: Duration = Duration::from_millis(1);
-/// Also on fewer cores: the emulator competes for them with the many threads of the replicas.
-const EMULATOR_THREAD_COUNT: usize = 12;
 
 pub(super) const FAULTS: &[Fault] = &[
     ("isolated replica", isolate_replica),
@@ -37,9 +35,7 @@ impl Network {
     /// Starts an emulator in front of the replicas of `config`.
     pub(crate) fn start_emulator(config: &Config, seed: u64) -> Result<Self> {
         let addresses = config.replicas.iter().map(|replica| replica.address.parse::<SocketAddr>());
-        let mut emulator_config =
-            EmulatorConfig::new(addresses.collect::<Result<_, _>>()?, 1, seed);
-        emulator_config.thread_count = EMULATOR_THREAD_COUNT;
+        let emulator_config = EmulatorConfig::new(addresses.collect::<Result<_, _>>()?, 1, seed);
         let mut command = Command::new("/proc/self/exe");
         command.arg("emulator");
         let emulator = Emulator::start_process(command, emulator_config, &Rules::default())?;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::EmulatorError;
 
 const MAX_NODE_COUNT: usize = 64;
+/// Linux shares contended cores per thread. With fewer threads than this beside those of the replicas,
+/// the emulator falls seconds behind even their heartbeats, and no view starts.
+const MIN_THREAD_COUNT: usize = 12;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,11 +43,11 @@ pub struct EmulatorConfig {
 }
 
 impl EmulatorConfig {
-    /// Creates a configuration with default bounds and at most one thread per available core.
+    /// Creates a configuration with default bounds, and a thread count that suits the available cores.
     pub fn new(replica_addresses: Vec<SocketAddr>, zone_count: usize, seed: u64) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            thread_count: core_count.min(2 * replica_addresses.len()),
+            thread_count: core_count.max(MIN_THREAD_COUNT).min(2 * replica_addresses.len()),
             replica_addresses,
             zone_count,
             seed,
