@@ -156,6 +156,9 @@ impl PacketSocket {
                     )
                 });
             }
+            Err(error) if error.raw_os_error() == Some(libc::EMSGSIZE) => {
+                warn_of_small_mtu(segment_size.unwrap_or(size), destination);
+            }
             // To QUIC, an unreachable network is packet loss.
             Err(error) => tracing::debug!(%error, "cannot send to {destination}"),
         }
@@ -203,6 +206,17 @@ pub(crate) fn convert_address_family(destination: SocketAddr, local: SocketAddr)
     }
 }
 
+/// quinn-udp forbids fragmentation, so every packet of this size will fail in the same way.
+fn warn_of_small_mtu(payload_size: usize, destination: SocketAddr) {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            "cannot send a UDP payload of {payload_size} bytes to {destination}, because it exceeds \
+             the MTU of the interface; set network.udp_payload_bytes to at most that MTU minus 48"
+        );
+    });
+}
+
 fn set_buffer_sizes(socket: &Socket, requested_size: usize) -> io::Result<()> {
     let requested_size = requested_size.min(1 << 29);
     socket.set_recv_buffer_size(requested_size)?;
@@ -221,4 +235,31 @@ fn set_buffer_sizes(socket: &Socket, requested_size: usize) -> io::Result<()> {
         });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Seek};
+
+    use super::*;
+
+    /// Only root can lower an MTU. A payload above the limit of UDP gets the same error code.
+    #[test]
+    fn payload_above_the_mtu_is_logged_once_with_the_remedy() {
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        let mut socket = PacketSocket::bind(address, Default::default(), |_| Ok(())).unwrap();
+        let (destination, size) = (socket.get_local_address(), MAX_BATCH_BYTES + 1);
+        let transmit = Transmit { destination, ecn: None, size, segment_size: None, src_ip: None };
+        let mut log_file = tempfile::tempfile().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(log_file.try_clone().unwrap());
+
+        tracing::subscriber::with_default(subscriber.finish(), || {
+            (0..2).for_each(|_| socket.send_batch(&transmit, &vec![0; size]));
+        });
+
+        let mut log = String::new();
+        log_file.rewind().and_then(|()| log_file.read_to_string(&mut log)).unwrap();
+        assert_eq!(log.lines().count(), 1, "{log}");
+        assert!(log.contains("65508 bytes") && log.contains("udp_payload_bytes"), "{log}");
+    }
 }
