@@ -112,6 +112,12 @@ fn create_directory(path: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
+/// Makes the error of an `fsync` fatal, even `ENOSPC`. Linux reports it only once, so a repeated call
+/// could succeed although nothing has become durable.
+fn convert_sync_error(error: io::Error) -> io::Error {
+    io::Error::other(error)
+}
+
 fn to_byte_count(block_count: u64) -> u64 {
     block_count * BLOCK_SIZE as u64
 }
@@ -137,7 +143,7 @@ impl Disk for FileDisk {
             Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len()))?,
             result => result?,
         }
-        file.sync_all()
+        file.sync_all().map_err(convert_sync_error)
     }
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
@@ -166,10 +172,26 @@ impl Disk for FileDisk {
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
-        self.open_file(name, OFlags::empty())?.sync_all()
+        self.open_file(name, OFlags::empty())?.sync_all().map_err(convert_sync_error)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        self.directory.sync_all().map_err(convert_sync_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_disk_is_retryable_for_a_write_and_fatal_for_a_sync() {
+        for errno in [Errno::NOSPC, Errno::DQUOT] {
+            let write_error = StorageError::from_io("write", "file")(errno.into());
+            let sync_error =
+                StorageError::from_io("sync", "file")(convert_sync_error(errno.into()));
+            assert!(write_error.is_retryable() && !sync_error.is_retryable());
+            assert!(sync_error.to_string().contains(&errno.to_string()), "{sync_error}");
+        }
     }
 }
