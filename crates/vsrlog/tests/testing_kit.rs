@@ -19,6 +19,7 @@ enum Fault {
     SharesStateWithSnapshot,
     AppliesPreview,
     ConsumesSnapshot,
+    ClearsSnapshotAfterSuccess,
     IgnoresStoreError,
     PanicsOnShortRequest,
     BreaksInvariant,
@@ -77,6 +78,7 @@ impl StateMachine for Histogram {
             Fault::SharesStateWithSnapshot => Arc::clone(&self.counts),
             _ => Arc::new(Mutex::new(self.counts.lock().unwrap().clone())),
         };
+        let mut is_written = false;
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
             let counts = match fault {
                 Fault::ConsumesSnapshot => std::mem::take(&mut *counts.lock().unwrap()),
@@ -85,6 +87,10 @@ impl StateMachine for Histogram {
             match fault {
                 Fault::SerializesHashMap => {
                     writer.write_value(&(total, HashMap::<_, _>::from_iter(counts)))
+                }
+                Fault::ClearsSnapshotAfterSuccess if is_written => Ok(()),
+                Fault::ClearsSnapshotAfterSuccess => {
+                    writer.write_value(&(total, counts)).inspect(|()| is_written = true)
                 }
                 Fault::IgnoresStoreError => writer.write_value(&(total, counts)).or(Ok(())),
                 _ => writer.write_value(&(total, counts)),
@@ -158,6 +164,7 @@ fn conformance_check_names_the_rule_that_each_fault_violates() {
         (Fault::SharesStateWithSnapshot, Some(Rule::DelayedCheckpoint)),
         (Fault::AppliesPreview, Some(Rule::Caches)),
         (Fault::ConsumesSnapshot, Some(Rule::StoreErrors)),
+        (Fault::ClearsSnapshotAfterSuccess, Some(Rule::StoreErrors)),
         (Fault::IgnoresStoreError, Some(Rule::StoreErrors)),
         (Fault::PanicsOnShortRequest, Some(Rule::MalformedInput)),
     ] {

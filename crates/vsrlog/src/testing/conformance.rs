@@ -53,8 +53,9 @@ pub enum Rule {
     /// Other requests are previewed, and other queries are answered.
     #[error("previews, prefetches and reads may change only caches")]
     Caches,
-    /// Reads and writes of chunks fail, and their calls are repeated.
-    #[error("a CheckpointError must be passed on, and the repeated call must start over")]
+    /// Reads and writes of chunks fail, and their calls are repeated. A snapshot is also written again
+    /// after it has succeeded.
+    #[error("a CheckpointError must be passed on, and a repeated call or snapshot must start over")]
     StoreErrors,
     /// Inputs are cut, extended or changed. Only panics count.
     #[error("a malformed request or query must get a reply, not a panic")]
@@ -277,10 +278,16 @@ impl<S: StateMachine> Run<S> {
     }
 
     fn write_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> Result<ChunkId, String> {
-        let (checkpoint, root) = self.store.repeat_call(self.rule, "the snapshot", || {
-            let mut writer = CheckpointWriter::new(&self.checkpoint);
-            snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint())
-        })?;
+        let mut write_checkpoint = || {
+            self.store.repeat_call(self.rule, "the snapshot", || {
+                let mut writer = CheckpointWriter::new(&self.checkpoint);
+                snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint())
+            })
+        };
+        let (checkpoint, root) = write_checkpoint()?;
+        if self.rule == Rule::StoreErrors && write_checkpoint()?.1 != root {
+            return Err("the snapshot wrote another checkpoint when it was repeated".to_owned());
+        }
         self.written_checkpoint = Some(checkpoint);
         Ok(root)
     }
