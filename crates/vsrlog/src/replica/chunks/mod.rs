@@ -66,13 +66,16 @@ impl ManagedStore {
         self.is_cancelled.store(true, Ordering::Relaxed);
     }
 
-    /// The core never acts on this error: it ignores a superseded job, and the protocol thread
-    /// performs no action that follows from an event sent after a stop request.
+    /// The core never acts on these errors. It performs no action that follows from an event sent after a
+    /// stop request, and it ignores every error of a superseded job except [`CheckpointError::Fatal`].
     fn check_active(&self) -> Result<(), CheckpointError> {
-        if self.is_cancelled.load(Ordering::Relaxed) || self.context.lifecycle.is_stopping() {
-            return Err(CheckpointError::from_cause("cancelled by a shutdown or a state transfer"));
+        if self.context.lifecycle.is_stopping() {
+            Err(CheckpointError::from_cause("cancelled by a shutdown"))
+        } else if self.is_cancelled.load(Ordering::Relaxed) {
+            Err(CheckpointError::DiskFull)
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
     fn read_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
@@ -133,5 +136,40 @@ impl ChunkStore for ManagedStore {
 
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
         self.context.store.retain_chunks(retained)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::checkpoint::MemoryChunkStore;
+    use vsrlog_core::types::{OpNumber, ReplicaId};
+
+    use super::*;
+    use crate::replica::lifecycle::ThreadGroup;
+
+    /// A state transfer cancels the running job, and a fatal error of any job stops the replica.
+    #[test]
+    fn cancelled_job_fails_without_a_fatal_error() {
+        let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
+        let mut threads = ThreadGroup::new(&lifecycle);
+        let store = ManagedStore::new(&Arc::new(StoreContext {
+            store: Arc::new(MemoryChunkStore::default()),
+            protocol: ProtocolRunner::new(&lifecycle),
+            read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
+            disk_load: Arc::default(),
+            checkpoint_rate_mib_s: 64,
+            restore_pacer: Mutex::new(Pacer::with_fixed_rate(64)),
+            lifecycle,
+        }));
+        let (job_store, id) = (JobStore::new(store.clone(), OpNumber(1)), ChunkId::compute(b"a"));
+
+        store.cancel_calls();
+
+        let results = [
+            job_store.write_chunk(id, b"a").and_then(|()| job_store.sync_chunks()),
+            job_store.read_ranges(&[(id, 0..1)]).map(drop),
+            job_store.sync_chunks(),
+        ];
+        assert_eq!(results, [const { Err(CheckpointError::DiskFull) }; 3]);
     }
 }
