@@ -105,6 +105,11 @@ pub(crate) struct ReplicaReport {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Event {
+    /// After `op`, the first `account_count` accounts exist. These events precede the load.
+    AccountCreation {
+        op: u64,
+        account_count: u32,
+    },
     Write(Write),
     Read(Read),
     Stream {

@@ -42,22 +42,27 @@ pub(super) fn is_decision(result: TransferResult) -> bool {
     !(1..=4).contains(&(result as u8))
 }
 
+/// Returns the summary of a ledger with the first `account_count` accounts and no transfers.
+pub(super) fn compute_initial_summary(account_count: u32) -> Summary {
+    let weights = (0..account_count).map(|index| get_weight(create_account(index).id));
+    Summary {
+        total_debits: 0,
+        total_credits: 0,
+        account_count: account_count.into(),
+        batch_count: 0,
+        transfer_count: 0,
+        ok_transfer_count: 0,
+        remembered_id_count: 0,
+        balance_digest: weights.fold(0, u64::wrapping_add),
+    }
+}
+
 impl ReferenceLedger {
     pub(super) fn new(account_count: u32, id_budget: u64) -> Self {
         let accounts: Vec<_> = (0..account_count)
             .map(|index| AccountState { account: create_account(index), debits: 0, credits: 0 })
             .collect();
-        let weights = accounts.iter().map(|state| get_weight(state.account.id));
-        let summary = Summary {
-            total_debits: 0,
-            total_credits: 0,
-            account_count: account_count.into(),
-            batch_count: 0,
-            transfer_count: 0,
-            ok_transfer_count: 0,
-            remembered_id_count: 0,
-            balance_digest: weights.fold(0, u64::wrapping_add),
-        };
+        let summary = compute_initial_summary(account_count);
         Self { accounts, decisions_by_period: BTreeMap::new(), id_budget, first_period: 0, summary }
     }
 

@@ -69,6 +69,9 @@ impl Checker {
     pub(crate) fn handle_event(&mut self, event: Event) {
         let report = &mut self.report;
         match event {
+            Event::AccountCreation { op, account_count } => {
+                self.replay.add_account_creation(op, account_count);
+            }
             Event::Write(write) => {
                 if matches!(write.outcome, Outcome::Reply { .. }) {
                     self.availability.record_reply(write.end);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fernhollow::Summary;
 use vsrlog::Execution;
 
-use super::ledger::{ReferenceLedger, is_decision};
+use super::ledger::{ReferenceLedger, compute_initial_summary, is_decision};
 use super::report::{Check, Report};
 use crate::digest::Digest;
 use crate::history::{Answer, Consistency, Outcome, Position, Read, Write};
@@ -33,6 +33,8 @@ pub(super) struct Request {
 pub(super) struct Replay {
     ledger: ReferenceLedger,
     account_count: u32,
+    /// The number of accounts after each op that created some.
+    account_counts_by_op: BTreeMap<u64, u32>,
     pending_writes: BTreeMap<Position, Write>,
     pending_reads: BTreeMap<u64, Vec<Read>>,
     requests: VecDeque<Request>,
@@ -50,6 +52,7 @@ impl Replay {
         Self {
             ledger: ReferenceLedger::new(account_count, id_budget),
             account_count,
+            account_counts_by_op: BTreeMap::new(),
             pending_writes: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -68,6 +71,10 @@ impl Replay {
     /// Returns the first retained request after `op`.
     pub(super) fn find_request_after(&self, op: u64) -> Option<&Request> {
         self.requests.get(self.requests.partition_point(|request| request.op <= op))
+    }
+
+    pub(super) fn add_account_creation(&mut self, op: u64, account_count: u32) {
+        self.account_counts_by_op.insert(op, account_count);
     }
 
     pub(super) fn add_write(&mut self, write: Write, report: &mut Report) {
@@ -220,7 +227,8 @@ impl Replay {
 
     fn check_read(&mut self, read: &Read, report: &mut Report) {
         let last_write_op = self.requests.back().map_or(0, |request| request.op);
-        let is_current = read.op >= last_write_op;
+        let last_creation_op = self.account_counts_by_op.last_key_value().map_or(0, |(op, _)| *op);
+        let is_current = read.op >= last_write_op.max(last_creation_op);
         match read.consistency {
             Consistency::Linearizable | Consistency::Final => {
                 report.add_count("reads, linearizable", 1);
@@ -244,6 +252,11 @@ impl Replay {
         match &read.answer {
             Answer::Summary(summary) if is_current => {
                 check_summary(summary, &self.ledger.get_summary(), read, report);
+            }
+            Answer::Summary(summary) if read.op < last_creation_op => {
+                let creation = self.account_counts_by_op.range(..=read.op).next_back();
+                let expected = compute_initial_summary(creation.map_or(0, |(_, count)| *count));
+                check_summary(summary, &expected, read, report);
             }
             Answer::Summary(summary) => {
                 let count = self.requests.partition_point(|request| request.op <= read.op);

@@ -142,12 +142,14 @@ pub(crate) async fn create_accounts(config: &Config, run: &Run, account_count: u
     for first_index in (0..account_count).step_by(MAX_BATCH_SIZE) {
         let indexes = (first_index..account_count).take(MAX_BATCH_SIZE);
         let accounts: Vec<_> = indexes.map(create_account).collect();
-        let results = client.create_accounts(&accounts).await?.results;
-        let failure = results.iter().find(|result| **result != AccountResult::Ok);
+        let reply = client.create_accounts(&accounts).await?;
+        let failure = reply.results.iter().find(|result| **result != AccountResult::Ok);
         ensure!(
             failure.is_none(),
             "an account from index {first_index} on has the result {failure:?}"
         );
+        let account_count = first_index + accounts.len() as u32;
+        run.send_event(Event::AccountCreation { op: reply.op.0, account_count }).await;
     }
     Ok(())
 }

@@ -10,9 +10,10 @@ use fixture::{
 };
 use vsrlog::{Execution, Standing};
 
-use super::Check;
+use super::ledger::compute_initial_summary;
+use super::{Check, Checker};
 use crate::history::{
-    Answer, Consistency, Consumer, Event, Outcome, Position, ReplicaReport, StreamItem,
+    Answer, Consistency, Consumer, Event, Outcome, Position, Read, ReplicaReport, StreamItem,
 };
 
 /// The indexes for `History::get_read`.
@@ -49,6 +50,41 @@ fn get_summary(history: &mut History, op: u64) -> &mut Summary {
 #[test]
 fn correct_history_is_accepted() {
     assert_accepted(|_| {});
+}
+
+#[test]
+fn stale_read_during_account_creation_is_compared_with_its_op() {
+    let check_read = |consistency, op, summary| {
+        let mut checker = Checker::new(1_000_000, 1_000, LIMITS);
+        for batch_count in 1..=125 {
+            let (op, account_count) = (u64::from(batch_count) + 2, batch_count * 8_000);
+            checker.handle_event(Event::AccountCreation { op, account_count });
+        }
+        let (start, end, answer) = (get_time(0, 0), get_time(0, 1), Answer::Summary(summary));
+        let read = Read { replica: Some(3), consistency, start, end, op, answer };
+        checker.handle_event(Event::Read(read));
+        checker.handle_event(Event::Barrier { op: 127 });
+        checker.into_report().list_violated_checks()
+    };
+    let stale = Consistency::MinimumOp(0);
+    let empty_summary = compute_initial_summary(0);
+    // The answers of a replica that lagged at the start of a run.
+    for (op, account_count, balance_digest) in [
+        (99, 776_000, 10_167_875_833_615_555_086),
+        (101, 792_000, 8_719_680_533_400_553_028),
+        (103, 808_000, 10_348_812_629_210_118_156),
+        (117, 920_000, 119_779_886_944_738_500),
+        (124, 976_000, 9_468_771_397_325_129_284),
+    ] {
+        let summary = Summary { account_count, balance_digest, ..empty_summary };
+        assert_eq!(check_read(stale, op, summary), []);
+    }
+    assert_eq!(check_read(stale, 2, empty_summary), []);
+    assert_eq!(check_read(stale, 3, empty_summary), [Check::ReadValues]);
+    let summary = compute_initial_summary(776_000);
+    assert_eq!(check_read(stale, 98, summary), [Check::ReadValues]);
+    assert_eq!(check_read(stale, 127, summary), [Check::ReadValues]);
+    assert_eq!(check_read(Consistency::Linearizable, 99, summary), [Check::RealTimeOrder]);
 }
 
 #[test]
