@@ -9,6 +9,8 @@ and in a run queue was read from `schedstat`. All figures are single runs on the
 
 25 s at commit `74ed9a9` or shortly after: p50 7.4 ms, p99 30 ms. The ranges are over periods of 2 s.
 
+A later full-size run without builds beside it had a p50 of 6.5 ms and a p99 of 13.6 ms.
+
 | Stage | p50 (ms) | p99 (ms) |
 |---|---|---|
 | Primary to a remote backup | 1.5 | 2.5 to 7.0 |
@@ -52,5 +54,15 @@ the scenarios give each client its own.
 ## Workers for the ledger's lookups
 
 On 8 cores they lost to one thread (`account-pages.md`). On 32, `mission.toml` for 25 s had a p50 of 6.26 ms with and without them, and a p99
-of 8.4 and 7.9 ms. The primary's time from commit to reply was 0.5 ms at p99 with them and 1.3 to 1.6 ms without. They stay for that
-and for the apply thread's headroom at the peak, but an end-to-end gain has not been shown.
+of 8.4 and 7.9 ms. The primary's time from commit to reply was 0.5 ms at p99 with them and 1.3 to 1.6 ms without. Three alternating rounds of 36 s on an idle machine
+then showed the gain end to end:
+
+| Variant | p50 (ms) | p99 (ms) |
+|---|---|---|
+| The defaults | 7.03, 7.30, 7.23 | 9.5, 9.6, 9.9 |
+| Without the workers | 7.44, 7.91, 7.45 | 10.1, 11.4, 10.7 |
+| The default time slice for the apply thread | 7.11, 7.50, 7.31 | 9.3, 14.3, 9.6 |
+| No polling inside a large message | 6.95, 7.12, 7.07 | 9.2, 9.6, 9.5 |
+
+So the workers and the long slice stay. The polling costs about 0.15 ms in each round here, though not in an earlier set of three, probably
+because it holds a core on which another thread of the path has woken. It is still in the code, and is the first thing to remove.
