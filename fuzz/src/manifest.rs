@@ -18,7 +18,7 @@ static ORIGINAL: LazyLock<(ChunkId, [Bytes; 2])> = LazyLock::new(|| {
     let store = Arc::new(MemoryChunkStore::default());
     let previous = Checkpoint::new(store.clone());
     let mut writer = CheckpointWriter::new(&previous);
-    writer.write_value("value").unwrap();
+    writer.write_value(&"value".to_owned()).unwrap();
     [0, 1, u128::MAX].into_iter().for_each(|key| writer.write_chunk(key, b"chunk").unwrap());
     let (checkpoint, root) = writer.finish_checkpoint().unwrap();
     let page = checkpoint.get_manifest().iter_chunks().next().unwrap();

@@ -60,7 +60,7 @@ impl fmt::Debug for Body {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(u8)]
 pub enum EntryKind {
-    /// The first entry of every view. The body is the [`ViewParameters`](crate::session::ViewParameters).
+    /// The first entry of every view. The body is the [`ViewParameters`](crate::format::ViewParameters).
     ViewStart = 1,
     /// Creates a session. The body is a [`Registration`](crate::session::Registration).
     Register = 2,

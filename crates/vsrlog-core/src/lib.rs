@@ -13,6 +13,7 @@ pub mod client;
 pub mod config;
 pub mod entry;
 pub mod executor;
+pub mod format;
 pub mod history;
 mod load;
 pub mod message;
@@ -24,6 +25,7 @@ pub mod state_machine;
 pub mod storage;
 pub mod typed;
 pub mod types;
+pub mod value;
 pub mod workload;
 
 pub use config::ProtocolConfig;

@@ -10,18 +10,11 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::EntryHeader;
+use crate::format::ViewParameters;
 use crate::types::{ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId};
 
 /// The bytes charged for a retained reply in addition to its body.
 const REPLY_OVERHEAD_BYTES: usize = 64;
-
-/// The body of a `ViewStart` entry: the primary's settings that affect replicated state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct ViewParameters {
-    /// See [`ProtocolConfig::max_retained_reply_bytes`](crate::ProtocolConfig).
-    pub max_retained_reply_bytes: u64,
-}
 
 /// The body of a `Register` entry.
 #[derive(

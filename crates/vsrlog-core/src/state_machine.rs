@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
+use crate::format::CURRENT_FORMAT;
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{OpNumber, Timestamp};
 
@@ -19,6 +20,8 @@ pub struct ApplyContext {
     pub timestamp: Timestamp,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
+    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2.
+    pub format: u32,
 }
 
 /// The cluster has activated a version of the state machine that this binary does not have.
@@ -37,7 +40,7 @@ pub struct UnsupportedVersion {
 impl ApplyContext {
     /// Creates a context, for tests that call [`StateMachine::apply`] directly.
     pub fn new(op: OpNumber, timestamp: Timestamp) -> Self {
-        Self { op, timestamp, version: INITIAL_VERSION }
+        Self { op, timestamp, version: INITIAL_VERSION, format: CURRENT_FORMAT }
     }
 }
 

@@ -102,7 +102,7 @@ pub(super) fn store_bytes(
     Ok(id)
 }
 
-pub(super) fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, CheckpointError> {
+fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, CheckpointError> {
     postcard::to_stdvec(value).map_err(|error| {
         CheckpointError::Fatal(format!(
             "cannot serialize {} for a checkpoint: {error}",

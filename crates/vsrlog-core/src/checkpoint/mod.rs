@@ -12,6 +12,7 @@
 mod checkpointer;
 mod manifest;
 mod reader;
+mod section;
 mod store;
 mod worker;
 mod writer;

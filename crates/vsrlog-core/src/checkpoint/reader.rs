@@ -62,26 +62,7 @@ impl Checkpoint {
         &self.manifest
     }
 
-    pub(crate) fn read_section<T: DeserializeOwned>(
-        &self,
-        section: Section,
-    ) -> Result<T, CheckpointError> {
-        let mut bytes = Vec::new();
-        for (_, id) in self.iter_section(section, 0..=u128::MAX) {
-            bytes.extend_from_slice(&self.store.read_chunk(id)?);
-        }
-        let cause = match postcard::take_from_bytes(&bytes) {
-            Ok((value, [])) => return Ok(value),
-            Ok((_, remainder)) => format!("{} bytes remain", remainder.len()),
-            Err(error) => error.to_string(),
-        };
-        Err(CheckpointError::Fatal(format!(
-            "the checkpoint's value is not a {}: {cause}",
-            std::any::type_name::<T>()
-        )))
-    }
-
-    fn iter_section(
+    pub(super) fn iter_section(
         &self,
         section: Section,
         keys: RangeInclusive<u128>,

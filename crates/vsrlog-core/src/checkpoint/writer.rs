@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::manifest::{Manifest, Section, encode_value, store_bytes};
+use super::manifest::{Manifest, Section, store_bytes};
 use super::reader::Checkpoint;
-use super::store::{CheckpointError, ChunkId, MAX_CHUNK_SIZE};
+use super::store::{CheckpointError, ChunkId};
+use crate::format::CURRENT_FORMAT;
 
 /// The state of a state machine at one op, or its changes since the previous checkpoint.
 ///
@@ -29,20 +31,33 @@ impl<F: FnMut(&mut CheckpointWriter<'_>) -> Result<(), CheckpointError> + Send> 
 /// Returns a snapshot that consists of `value`, which [`Checkpoint::read_value`] reads back.
 ///
 /// Its serialization must be deterministic: use `BTreeMap` and `BTreeSet`, not their hashed forms.
-pub fn capture_value<T: Serialize + Send + 'static>(value: T) -> Box<dyn Snapshot> {
+pub fn capture_value<T: Serialize + DeserializeOwned + Send + 'static>(
+    value: T,
+) -> Box<dyn Snapshot> {
     Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_value(&value))
 }
 
 /// The next checkpoint. It starts with everything that the previous one holds, at no cost.
 pub struct CheckpointWriter<'a> {
     previous: &'a Checkpoint,
-    manifest: Manifest,
+    pub(super) manifest: Manifest,
+    format: u32,
 }
 
 impl<'a> CheckpointWriter<'a> {
     /// Begins the checkpoint after `previous`, in the same store.
     pub fn new(previous: &'a Checkpoint) -> Self {
-        Self { previous, manifest: Manifest::clone(&previous.manifest) }
+        Self { previous, manifest: Manifest::clone(&previous.manifest), format: CURRENT_FORMAT }
+    }
+
+    /// Returns the [format](crate::state_machine::ApplyContext::format) at the checkpoint's op.
+    pub fn get_format(&self) -> u32 {
+        self.format
+    }
+
+    /// Selects the format. A replica does that before it passes the writer to a snapshot.
+    pub fn set_format(&mut self, format: u32) {
+        self.format = format;
     }
 
     /// Returns the previous checkpoint, which this writer does not change.
@@ -50,12 +65,17 @@ impl<'a> CheckpointWriter<'a> {
         self.previous
     }
 
-    /// Replaces the checkpoint's value, which may have any size. It is encoded with `postcard`.
-    pub fn write_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), CheckpointError> {
+    /// Replaces the checkpoint's value, which may have any size. It is stored with the names of its
+    /// fields and variants, and is deserialized once to prove that it can be restored.
+    pub fn write_value<T: Serialize + DeserializeOwned>(
+        &mut self,
+        value: &T,
+    ) -> Result<(), CheckpointError> {
         self.write_section(Section::Value, value)
     }
 
-    /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`] bytes.
+    /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)
+    /// bytes.
     pub fn write_chunk(&mut self, key: u128, bytes: &[u8]) -> Result<(), CheckpointError> {
         let id = store_bytes(&*self.previous.store, bytes)?;
         self.manifest.entries.insert((Section::Chunks, key), id);
@@ -73,19 +93,5 @@ impl<'a> CheckpointWriter<'a> {
         let root = self.manifest.save_to(&*store)?;
         store.sync_chunks()?;
         Ok((Checkpoint { store, manifest: Arc::new(self.manifest) }, root))
-    }
-
-    pub(crate) fn write_section<T: Serialize + ?Sized>(
-        &mut self,
-        section: Section,
-        value: &T,
-    ) -> Result<(), CheckpointError> {
-        self.manifest.entries.retain(|&(other, _), _| other != section);
-        for (key, piece) in (0..).zip(encode_value(value)?.chunks(MAX_CHUNK_SIZE)) {
-            self.manifest
-                .entries
-                .insert((section, key), store_bytes(&*self.previous.store, piece)?);
-        }
-        Ok(())
     }
 }

@@ -7,61 +7,34 @@
 
 mod command;
 mod replies;
+mod state;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
-use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use self::replies::Routes;
+use self::state::ExecutorState;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
 };
-use crate::checkpoint::{ChunkId, ChunkStore, Manifest, Section};
+use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::format::ViewParameters;
 use crate::load::LoadMeter;
-use crate::message::{Payload, ReadReply, RejectionReason, ReplyMark};
+use crate::message::{Payload, ReadReply, RejectionReason};
 use crate::quorum::{INITIAL_VERSION, Membership};
-use crate::session::{Registration, SessionTable, ViewParameters};
+use crate::session::Registration;
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
-use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
+use crate::types::{Checksum, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
 /// The entries whose small requests are previewed together.
 const PREVIEW_GROUP_SIZE: usize = 64;
-
-/// The executor's part of a checkpoint: a function of the applied log and the replies to it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct ExecutorState {
-    applied: LogHead,
-    view_start_op: OpNumber,
-    /// That of the last `Reconfigure` entry.
-    membership: Option<Membership>,
-    /// The highest activated version, or zero. A cluster that was restored from a backup has a lower
-    /// one in its first memberships.
-    version: u32,
-    sessions: SessionTable,
-    /// Chains every reply so far.
-    reply_checksum: u64,
-    periodic_mark: ReplyMark,
-}
-
-impl ExecutorState {
-    fn get_latest_mark(&self) -> ReplyMark {
-        ReplyMark { op: self.applied.op, checksum: self.reply_checksum }
-    }
-
-    fn report_applied(&self) -> ExecutorOutput {
-        ExecutorOutput::Event(ExecutorEvent::Applied {
-            latest: self.get_latest_mark(),
-            periodic: self.periodic_mark,
-        })
-    }
-}
 
 /// A state machine with exactly-once sessions and checkpoints.
 pub struct Executor<S> {
@@ -260,9 +233,10 @@ impl<S: StateMachine> Executor<S> {
         );
         match header.kind {
             EntryKind::ViewStart => {
-                let parameters = ViewParameters::read_from_bytes(entry.get_body())
+                let parameters = ViewParameters::decode(entry.get_body())
                     .expect("the primary wrote its parameters");
                 self.state.sessions.set_parameters(parameters);
+                self.state.format = parameters.format;
                 self.state.view_start_op = header.op;
                 self.routes.advance_view(header.view);
             }
@@ -304,7 +278,12 @@ impl<S: StateMachine> Executor<S> {
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
         let version = self.state.version.max(INITIAL_VERSION);
-        let context = ApplyContext { op: header.op, timestamp: header.timestamp, version };
+        let context = ApplyContext {
+            op: header.op,
+            timestamp: header.timestamp,
+            version,
+            format: self.state.format,
+        };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
@@ -346,8 +325,9 @@ impl<S: StateMachine> Executor<S> {
             },
             previous: Checkpoint { store: Arc::clone(store), manifest: Arc::clone(manifest) },
             snapshot: Box::new(move |writer: &mut CheckpointWriter<'_>| {
+                writer.set_format(state.format);
                 snapshot.write_to(writer)?;
-                writer.write_section(Section::Executor, &state)
+                state.write_to(writer)
             }),
         }
     }
@@ -359,7 +339,7 @@ impl<S: StateMachine> Executor<S> {
     ) -> Result<(), CheckpointError> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
-        let state: ExecutorState = self.checkpoint.read_section(Section::Executor)?;
+        let state = ExecutorState::read_from(&self.checkpoint)?;
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
         if let Some(membership) = &state.membership {
             self.report_membership(membership, state.version, emit)?;

@@ -7,19 +7,17 @@
 
 use std::collections::BTreeMap;
 
-use zerocopy::IntoBytes;
-
 use super::action::{Action, TraceEvent};
 use super::normal::Primary;
 use super::target::TargetLog;
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use crate::format::{CURRENT_FORMAT, ViewParameters};
 use crate::history::ViewHistory;
 use crate::message::{
     CLIENT, DoViewChange, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
 };
 use crate::quorum::VoteSummary;
-use crate::session::ViewParameters;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -260,10 +258,10 @@ impl Replica {
     /// view", which therefore cannot run ahead of the log, and it is exempt from every limit.
     fn start_view(&mut self, votes: &Votes, head: &LogHead) {
         let parameters = ViewParameters {
+            format: CURRENT_FORMAT,
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };
-        let content =
-            EntryContent::new(EntryKind::ViewStart, Body::new(parameters.as_bytes().to_vec()));
+        let content = EntryContent::new(EntryKind::ViewStart, Body::new(parameters.encode()));
         let timestamp = self.compute_timestamp();
         let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
         let mut start =

@@ -1,9 +1,10 @@
 //! State machines whose state and messages are `serde` types.
 //!
-//! A request or a query is the `postcard` encoding of its value, followed by the checksum of its shape,
-//! so it is never empty. A reply is the encoding of an `Outcome`: the value, or the reason why the
-//! replica could not decode or encode a message.
+//! A request or a query is the [self-describing encoding](crate::value) of its value and then
+//! `INPUT_SUFFIX`, so it is never empty. A reply is an `Outcome` in `postcard`, and after
+//! `Outcome::Encoded` the encoding of its value. A log may also hold requests of release 0.1.0.
 
+mod first_format;
 mod shape;
 
 use std::any::type_name;
@@ -11,19 +12,22 @@ use std::any::type_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::shape::compute_shape_checksum;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
+use crate::value::{decode_value, encode_value};
+
+/// Tells an input from one of release 0.1.0, which ends with a checksum.
+const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
 
 /// A deterministic application whose state fits in memory. Every such type is a [`StateMachine`].
 ///
 /// A checkpoint is a clone of the state, serialized on a background thread. Every replica must
 /// serialize the same bytes, so use `BTreeMap` and `BTreeSet`, not their hashed forms.
 ///
-/// The encoding stores no names. Requests stay in the log and states in checkpoints, so a new
-/// release may add variants at the end of an enum, but may not reorder variants or change fields.
-/// A replica stops before a committed request that is not a value of its `Request` type.
+/// Fields and variants are stored by name. Requests stay in the log and states in checkpoints, so a
+/// new release may add variants and fields with a default, but may not remove or rename any. A replica
+/// stops before a committed request or a checkpoint that is not a value of its type.
 pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'static {
     /// A change of the state.
     type Request: Serialize + DeserializeOwned;
@@ -64,62 +68,58 @@ pub struct EncodingError {
 
 #[derive(Serialize, serde::Deserialize)]
 enum Outcome<T> {
-    Value(T),
+    /// The reply to a request of release 0.1.0.
+    FirstFormatValue(T),
     /// The input was not decoded, and the state machine was not called.
     InvalidInput(String),
     /// The state machine was called, and its output was not encoded.
     InvalidOutput(String),
+    /// The value follows.
+    Encoded,
+}
+
+impl Outcome<()> {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a string is encodable")
+    }
 }
 
 /// Encodes a request or a query.
 pub fn encode_input<T: Serialize>(value: &T) -> Result<Vec<u8>, EncodingError> {
-    let result = postcard::to_stdvec(value).and_then(|mut bytes| {
-        bytes.extend(compute_shape_checksum(value)?);
-        Ok(bytes)
-    });
-    result.map_err(|error| EncodingError {
+    let mut bytes = encode_value(value, Vec::new()).map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
         execution: Execution::NotExecuted,
-    })
+    })?;
+    bytes.extend_from_slice(INPUT_SUFFIX);
+    Ok(bytes)
 }
 
 /// Decodes the reply to a request or a query.
 pub fn decode_output<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    let (message, execution) = match decode_exactly(bytes) {
-        Ok(Outcome::Value(value)) => return Ok(value),
-        Ok(Outcome::InvalidInput(message)) => (message, Execution::NotExecuted),
-        Ok(Outcome::InvalidOutput(message)) => (message, Execution::Executed),
-        Err(cause) => {
-            let message = format!("the client cannot decode a {}: {cause}", type_name::<T>());
-            (message, Execution::Unknown)
-        }
+    let describe_cause =
+        |cause| format!("the client cannot decode a {}: {cause}", type_name::<T>());
+    let (message, execution) = match postcard::take_from_bytes::<Outcome<()>>(bytes) {
+        Ok((Outcome::Encoded, bytes)) => match decode_value(bytes) {
+            Ok(value) => return Ok(value),
+            Err(error) => (describe_cause(error.to_string()), Execution::Executed),
+        },
+        Ok((Outcome::InvalidInput(message), [])) => (message, Execution::NotExecuted),
+        Ok((Outcome::InvalidOutput(message), [])) => (message, Execution::Executed),
+        _ => (describe_cause("it is not a typed reply".to_owned()), Execution::Unknown),
     };
     Err(EncodingError { message, execution })
 }
 
 /// Decodes a request or a query, for example one from a subscription.
 pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    decode_with_shape(bytes).map_err(|cause| EncodingError {
+    let result = match bytes.strip_suffix(INPUT_SUFFIX) {
+        Some(bytes) => decode_value(bytes).map_err(|error| error.to_string()),
+        None => first_format::decode_input(bytes),
+    };
+    result.map_err(|cause| EncodingError {
         message: format!("the bytes are not a {}: {cause}", type_name::<T>()),
         execution: Execution::NotExecuted,
     })
-}
-
-fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, remainder)) => Err(format!("{} bytes remain", remainder.len())),
-        Err(error) => Err(error.to_string()),
-    }
-}
-
-fn decode_with_shape<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    let (bytes, expected) = bytes.split_last_chunk().ok_or("the shape checksum is missing")?;
-    let value = decode_exactly(bytes)?;
-    if compute_shape_checksum(&value).map_err(|error| error.to_string())? != *expected {
-        return Err("they were encoded with other variant names, field names or field types".into());
-    }
-    Ok(value)
 }
 
 fn validate_request<S: TypedStateMachine>(request: &[u8], active: u32) -> Result<(), String> {
@@ -136,16 +136,17 @@ fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
     bytes: &[u8],
     process: impl FnOnce(I) -> O,
 ) -> Vec<u8> {
-    let outcome = match decode_with_shape(bytes) {
-        Ok(input) => Outcome::Value(process(input)),
-        Err(_) => Outcome::InvalidInput(
-            "the replica cannot decode the call as its Request or Query type in the active version"
-                .to_owned(),
-        ),
+    let Ok(input) = decode_input(bytes) else {
+        let message =
+            "the replica cannot decode the call as its Request or Query type in the active version";
+        return Outcome::InvalidInput(message.to_owned()).encode();
     };
-    postcard::to_stdvec(&outcome).unwrap_or_else(|_| {
-        let message = "the replica cannot encode its Reply or Answer with postcard".to_owned();
-        postcard::to_stdvec(&Outcome::<()>::InvalidOutput(message)).expect("a string is encodable")
+    let output = process(input);
+    if !bytes.ends_with(INPUT_SUFFIX) {
+        return first_format::encode_output(output);
+    }
+    encode_value(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
+        Outcome::InvalidOutput("the replica cannot encode its Reply or Answer".to_owned()).encode()
     })
 }
 

@@ -2,8 +2,8 @@
 //! primitives. Bytes that decode as another type by coincidence yield another checksum.
 //!
 //! It covers only the variants that the value contains, so appending a variant changes nothing. It
-//! also ignores type names, newtype wrappers and the width of varints. Requests in the log end with
-//! it, so the function must never change.
+//! also ignores type names, newtype wrappers and the width of varints. Requests of release 0.1.0 end
+//! with it, so the function must never change.
 
 use postcard::{Error, Result};
 use serde::ser::{self, Serialize};
@@ -166,7 +166,11 @@ mod tests {
     use serde::de::DeserializeOwned;
     use serde::{Deserialize, Serialize};
 
-    use crate::typed::{decode_input, encode_input};
+    use crate::typed::decode_input;
+
+    fn encode_input(value: &impl Serialize) -> postcard::Result<Vec<u8>> {
+        Ok([postcard::to_stdvec(value)?, super::compute_shape_checksum(value)?.into()].concat())
+    }
 
     #[derive(Serialize, Deserialize)]
     enum Original {

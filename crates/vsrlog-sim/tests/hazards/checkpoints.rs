@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use vsrlog_core::checkpoint::ChunkId;
+use vsrlog_core::entry::{Entry, EntryKind};
 use vsrlog_core::message::{Lane, Payload, Role, Standing};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
@@ -408,7 +409,16 @@ fn unmatched_entries_before_the_view_history_are_matched_by_their_successor() {
     options.protocol.max_history_views = 1;
     let (mut cluster, client) = start_with_options(options);
     // C syncs the `Checkpoint` entry and does not learn that it is committed.
-    let rule = cluster.drop_packets(|p| p.destination == C && find_entries(p).is_none());
+    let mut has_checkpoint = false;
+    let rule = cluster.drop_packets(move |packet| {
+        let is_checkpoint = |entry: &Entry| entry.get_header().kind == EntryKind::Checkpoint;
+        packet.destination == C
+            && find_entries(packet).is_none_or(|entries| {
+                let had_checkpoint = has_checkpoint;
+                has_checkpoint |= entries.iter().any(is_checkpoint);
+                had_checkpoint
+            })
+    });
     let op = cluster.commit_checkpoint(client, &[A, B]);
     cluster.wait_until(|cluster| {
         cluster.get_status(C).synced_op >= op && cluster.get_status(B).trimmed_op == op

@@ -147,7 +147,7 @@ async fn mismatched_types_tell_whether_the_request_executed() {
     let client = cluster.connect_client().await.unwrap();
     let newer_client = TypedClient::<NewerSum>::new(client.clone());
     for (request, expected) in
-        [(NewerRequest::Clear, Execution::NotExecuted), (NewerRequest::Add(7), Execution::Unknown)]
+        [(NewerRequest::Clear, Execution::NotExecuted), (NewerRequest::Add(7), Execution::Executed)]
     {
         let error = newer_client.submit(&request).await.unwrap_err();
         assert!(matches!(error, ClientError::Encoding(_)), "{error}");
@@ -184,8 +184,8 @@ where
 #[tokio::test]
 async fn changed_request_type_stops_the_replica_and_loses_nothing() {
     check_changed_request_type::<(u64, u64)>("the bytes are not a (u64, u64)").await;
-    // `postcard` alone decodes the `u64` 2 as the `i64` 1.
-    check_changed_request_type::<i64>("other variant names, field names or field types").await;
+    // `serde` alone converts any integer to a float.
+    check_changed_request_type::<f64>("expected f64").await;
 }
 
 #[tokio::test]
@@ -199,7 +199,7 @@ async fn invalid_requests_get_errors_and_stop_no_replica() {
         vec![0xff; 3],
         // It is large enough to be forwarded to the backups while it arrives.
         vec![0xff; 1 << 20],
-        encode_input(&1i64).unwrap(),
+        encode_input(&-1i64).unwrap(),
         encode_input(&0u64).unwrap(),
     ];
     for request in invalid_requests {

@@ -32,7 +32,7 @@ use super::{Counters, Ledger, LedgerLimits};
 const FORMAT_VERSION: u32 = 1;
 
 /// The checkpoint's value is this and an [`IdWindow`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Header {
     format_version: u32,
     limits: LedgerLimits,
@@ -64,7 +64,7 @@ impl Snapshot for LedgerSnapshot {
         let pages: Vec<_> =
             new_pages.iter().flat_map(|pages| pages.iter().map(|page| &**page)).collect();
         let (previous, mark) = (self.previous, self.header.mark);
-        writer.write_value(&(&self.header, window))?;
+        writer.write_value(&(self.header, window.clone()))?;
         field_chunks::write_fields(writer, &self.fields)?;
         total_writer.write_totals(writer, &pages, mark.account_count, mark.checkpoint_count)?;
         id_writer::write_records(writer, &pages, previous.window_start_ms..mark.window_start_ms)

@@ -17,7 +17,7 @@ pub(in crate::ledger) const PERIOD_MS: u64 = 4_096;
 pub(in crate::ledger) const RING_SIZE: usize =
     ((WINDOW_MS + MAX_LEAD_MS) / PERIOD_MS + 2).next_power_of_two() as usize;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(in crate::ledger) struct IdWindow {
     pub(in crate::ledger) start_ms: u64,
     pub(in crate::ledger) end_ms: u64,

@@ -1,0 +1,84 @@
+//! The `serde` values of a checkpoint, which are stored in pieces of one chunk each.
+//!
+//! The keys of the pieces tell their encoding: `postcard` from key 0 in the first format, and the
+//! [self-describing encoding](crate::value) from [`FIRST_KEY`].
+
+use std::any::type_name;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::manifest::{Section, store_bytes};
+use super::reader::Checkpoint;
+use super::store::{CheckpointError, MAX_CHUNK_SIZE};
+use super::writer::CheckpointWriter;
+use crate::format::FIRST_FORMAT;
+use crate::value::{decode_postcard, decode_state, encode_value};
+
+const FIRST_KEY: u128 = 1 << 32;
+
+impl CheckpointWriter<'_> {
+    /// Fails if `value` cannot be read back, because the log is trimmed once a checkpoint is saved.
+    pub(crate) fn write_section<T: Serialize + DeserializeOwned>(
+        &mut self,
+        section: Section,
+        value: &T,
+    ) -> Result<(), CheckpointError> {
+        let (first_key, bytes) = match self.encode_in_first_format(value) {
+            Some(bytes) => (0, bytes),
+            None => (FIRST_KEY, encode_verified(value)?),
+        };
+        self.manifest.entries.retain(|&(other, _), _| other != section);
+        for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+            let id = store_bytes(&*self.get_previous().store, piece)?;
+            self.manifest.entries.insert((section, key), id);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` also for a value that release 0.1.0 could not have restored.
+    fn encode_in_first_format<T: Serialize + DeserializeOwned>(
+        &self,
+        value: &T,
+    ) -> Option<Vec<u8>> {
+        let bytes =
+            (self.get_format() == FIRST_FORMAT).then(|| postcard::to_stdvec(value))?.ok()?;
+        let restored = decode_postcard::<T>(&bytes).ok()?;
+        (encode_value(&restored, Vec::new()) == encode_value(value, Vec::new())).then_some(bytes)
+    }
+}
+
+fn encode_verified<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, CheckpointError> {
+    let type_name = type_name::<T>();
+    let bytes = encode_value(value, Vec::new()).map_err(|error| {
+        CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
+    })?;
+    decode_state::<T>(&bytes).map_err(|error| {
+        CheckpointError::Fatal(format!(
+            "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
+             the log is complete, so correct the type and start again"
+        ))
+    })?;
+    Ok(bytes)
+}
+
+impl Checkpoint {
+    pub(crate) fn has_first_format(&self, section: Section) -> bool {
+        self.iter_section(section, FIRST_KEY..=u128::MAX).next().is_none()
+    }
+
+    pub(crate) fn read_section<T: DeserializeOwned>(
+        &self,
+        section: Section,
+    ) -> Result<T, CheckpointError> {
+        let mut bytes = Vec::new();
+        for (_, id) in self.iter_section(section, 0..=u128::MAX) {
+            bytes.extend_from_slice(&self.store.read_chunk(id)?);
+        }
+        let decode = if self.has_first_format(section) { decode_postcard } else { decode_state };
+        decode(&bytes).map_err(|cause| {
+            let type_name = type_name::<T>();
+            CheckpointError::Fatal(format!("the checkpoint's value is not a {type_name}: {cause}"))
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! The executor's part of a checkpoint, in both formats.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ExecutorEvent, ExecutorOutput};
+use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
+use crate::entry::LogHead;
+use crate::format::FIRST_FORMAT;
+use crate::message::ReplyMark;
+use crate::quorum::Membership;
+use crate::session::SessionTable;
+use crate::types::OpNumber;
+
+/// A function of the applied log and the replies to it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct ExecutorState {
+    pub(super) applied: LogHead,
+    pub(super) view_start_op: OpNumber,
+    /// That of the last `Reconfigure` entry.
+    pub(super) membership: Option<Membership>,
+    /// The highest activated version, or zero. A cluster that was restored from a backup has a lower
+    /// one in its first memberships.
+    pub(super) version: u32,
+    pub(super) sessions: SessionTable,
+    /// Chains every reply so far.
+    pub(super) reply_checksum: u64,
+    pub(super) periodic_mark: ReplyMark,
+    /// That of the last `ViewStart` entry.
+    pub(super) format: u32,
+}
+
+/// The state in [`FIRST_FORMAT`]. Its encoding has no names, so no type in it may change its fields.
+#[derive(Serialize, Deserialize)]
+struct FirstFormatState {
+    applied: LogHead,
+    view_start_op: OpNumber,
+    membership: Option<Membership>,
+    version: u32,
+    sessions: SessionTable,
+    reply_checksum: u64,
+    periodic_mark: ReplyMark,
+}
+
+impl ExecutorState {
+    pub(super) fn get_latest_mark(&self) -> ReplyMark {
+        ReplyMark { op: self.applied.op, checksum: self.reply_checksum }
+    }
+
+    pub(super) fn report_applied(&self) -> ExecutorOutput {
+        ExecutorOutput::Event(ExecutorEvent::Applied {
+            latest: self.get_latest_mark(),
+            periodic: self.periodic_mark,
+        })
+    }
+
+    pub(super) fn write_to(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+    ) -> Result<(), CheckpointError> {
+        if self.format != FIRST_FORMAT {
+            return writer.write_section(Section::Executor, self);
+        }
+        let state = FirstFormatState {
+            applied: self.applied,
+            view_start_op: self.view_start_op,
+            membership: self.membership.clone(),
+            version: self.version,
+            sessions: self.sessions.clone(),
+            reply_checksum: self.reply_checksum,
+            periodic_mark: self.periodic_mark,
+        };
+        writer.write_section(Section::Executor, &state)
+    }
+
+    pub(super) fn read_from(checkpoint: &Checkpoint) -> Result<Self, CheckpointError> {
+        if !checkpoint.has_first_format(Section::Executor) {
+            return checkpoint.read_section(Section::Executor);
+        }
+        let state: FirstFormatState = checkpoint.read_section(Section::Executor)?;
+        Ok(Self {
+            applied: state.applied,
+            view_start_op: state.view_start_op,
+            membership: state.membership,
+            version: state.version,
+            sessions: state.sessions,
+            reply_checksum: state.reply_checksum,
+            periodic_mark: state.periodic_mark,
+            format: FIRST_FORMAT,
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! The format of replicated state, and the entry that selects it.
+//!
+//! After an upgrade, one replica restores a checkpoint while another replays the entries before it and
+//! captures it again. Both must reach the same replies and chunks, so the log, and not the binary,
+//! selects the format: each `ViewStart` entry names the format of the entries that follow it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::DecodeError;
+use crate::value::{decode_value, encode_value};
+
+/// The format of release 0.1.0, in which values are encoded with `postcard`.
+pub const FIRST_FORMAT: u32 = 1;
+/// The format in which this binary starts views.
+pub const CURRENT_FORMAT: u32 = 2;
+
+/// The body of a `ViewStart` entry: the primary's settings that affect replicated state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ViewParameters {
+    /// The format of the replicated state from this entry on.
+    pub format: u32,
+    /// See [`ProtocolConfig::max_retained_reply_bytes`](crate::ProtocolConfig).
+    pub max_retained_reply_bytes: u64,
+}
+
+impl ViewParameters {
+    /// Returns the body of the entry.
+    pub fn encode(&self) -> Vec<u8> {
+        match self.format {
+            FIRST_FORMAT => self.max_retained_reply_bytes.to_le_bytes().to_vec(),
+            _ => encode_value(self, Vec::new()).expect("integers are encodable"),
+        }
+    }
+
+    /// Decodes the body of an entry. Only that of [`FIRST_FORMAT`] has 8 bytes.
+    pub fn decode(body: &[u8]) -> Result<Self, DecodeError> {
+        if let Ok(bytes) = body.try_into() {
+            let max_retained_reply_bytes = u64::from_le_bytes(bytes);
+            return Ok(Self { format: FIRST_FORMAT, max_retained_reply_bytes });
+        }
+        let parameters = decode_value(body).ok().filter(|it: &Self| it.format == CURRENT_FORMAT);
+        parameters.ok_or(DecodeError::InvalidField("view parameters"))
+    }
+}

@@ -1,0 +1,26 @@
+//! The typed calls of release 0.1.0, which a replica replays from its log. A request is the `postcard`
+//! encoding of its value, followed by the checksum of its shape.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Outcome;
+use super::shape::compute_shape_checksum;
+use crate::value::decode_postcard;
+
+pub(super) fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let (bytes, expected) = bytes.split_last_chunk().ok_or("the shape checksum is missing")?;
+    let value = decode_postcard(bytes).map_err(|error| error.to_string())?;
+    if compute_shape_checksum(&value).map_err(|error| error.to_string())? != *expected {
+        return Err("they were encoded with other variant names, field names or field types".into());
+    }
+    Ok(value)
+}
+
+/// Replicas compare replies, so this must yield the bytes that release 0.1.0 did.
+pub(super) fn encode_output(output: impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&Outcome::FirstFormatValue(output)).unwrap_or_else(|_| {
+        let message = "the replica cannot encode its Reply or Answer with postcard";
+        Outcome::InvalidOutput(message.to_owned()).encode()
+    })
+}

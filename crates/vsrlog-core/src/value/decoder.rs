@@ -1,0 +1,296 @@
+//! Reads a value, and refuses every conversion that would drop or reinterpret stored data.
+
+use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer, SeqDeserializer};
+use serde::de::{
+    self, DeserializeOwned, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor,
+};
+use serde::forward_to_deserialize_any;
+
+use super::{NEW_NAME, ValueError, tag};
+
+type Name = &'static str;
+type Result<T> = std::result::Result<T, ValueError>;
+
+pub(super) struct Decoder<'de> {
+    bytes: &'de [u8],
+    names: Vec<&'de str>,
+    remaining_depth: usize,
+    /// The name of the field or variant whose value is being decoded.
+    last_name: &'de str,
+}
+
+impl<'de> Decoder<'de> {
+    pub(super) fn decode_exactly<T: DeserializeOwned>(
+        bytes: &'de [u8],
+        max_depth: usize,
+    ) -> Result<T> {
+        let mut decoder =
+            Self { bytes, names: Vec::new(), remaining_depth: max_depth, last_name: "" };
+        match (T::deserialize(&mut decoder), decoder.bytes.len(), decoder.last_name) {
+            (Ok(value), 0, _) => Ok(value),
+            (Ok(_), size, _) => Err(ValueError::new(format_args!("{size} bytes remain"))),
+            (Err(error), _, "") => Err(error),
+            (Err(error), _, name) => {
+                Err(ValueError::new(format_args!("{error}, at or after `{name}`")))
+            }
+        }
+    }
+
+    #[inline]
+    fn peek_tag(&self) -> Result<u8> {
+        self.bytes.first().copied().ok_or_else(create_truncation_error)
+    }
+
+    #[inline]
+    fn take_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let (array, remainder) =
+            self.bytes.split_first_chunk().ok_or_else(create_truncation_error)?;
+        self.bytes = remainder;
+        Ok(*array)
+    }
+
+    #[inline]
+    fn take_varint(&mut self) -> Result<u128> {
+        let mut value = 0;
+        for shift in (0..u128::BITS).step_by(7) {
+            let [byte] = self.take_array()?;
+            let bits = u128::from(byte & 0x7f);
+            if bits.leading_zeros() < shift {
+                break;
+            }
+            value |= bits << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(ValueError::new("an integer exceeds 128 bits"))
+    }
+
+    fn take_sized(&mut self) -> Result<&'de [u8]> {
+        let size = usize::try_from(self.take_varint()?).unwrap_or(usize::MAX);
+        self.bytes.split_off(..size).ok_or_else(create_truncation_error)
+    }
+
+    fn take_string(&mut self) -> Result<&'de str> {
+        str::from_utf8(self.take_sized()?).map_err(ValueError::new)
+    }
+
+    fn take_name(&mut self) -> Result<BorrowedStrDeserializer<'de, ValueError>> {
+        let number = self.take_varint()?;
+        self.last_name = if number == NEW_NAME {
+            let name = self.take_string()?;
+            self.names.push(name);
+            name
+        } else {
+            let index = usize::try_from(number.wrapping_sub(NEW_NAME + 1)).unwrap_or(usize::MAX);
+            let name = self.names.get(index);
+            name.ok_or_else(|| ValueError::new(format_args!("name {number} is undefined")))?
+        };
+        Ok(BorrowedStrDeserializer::new(self.last_name))
+    }
+
+    #[inline]
+    fn decode_nested<T>(&mut self, decode: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.remaining_depth = (self.remaining_depth.checked_sub(1))
+            .ok_or_else(|| ValueError::new("the value is nested too deeply"))?;
+        let value = decode(self)?;
+        self.remaining_depth += 1;
+        Ok(value)
+    }
+
+    #[inline]
+    fn decode_compound<T>(&mut self, decode: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let value = self.decode_nested(decode)?;
+        match self.take_array()? {
+            [tag::END] => Ok(value),
+            _ => Err(ValueError::new("more elements are stored than the type has")),
+        }
+    }
+
+    /// Decodes a value whose tag must be one of `tags`, because `visitor` would convert others.
+    fn decode_strictly<V: Visitor<'de>>(&mut self, tags: &[u8], visitor: V) -> Result<V::Value> {
+        if tags.contains(&self.peek_tag()?) {
+            return self.deserialize_any(visitor);
+        }
+        Err(de::Error::invalid_type(de::Unexpected::Other("another kind of value"), &visitor))
+    }
+}
+
+fn create_truncation_error() -> ValueError {
+    ValueError::new("the bytes end inside a value")
+}
+
+impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
+    type Error = ValueError;
+
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let [tag] = self.take_array()?;
+        match tag {
+            tag::UNIT => visitor.visit_unit(),
+            tag::FALSE | tag::TRUE => visitor.visit_bool(tag == tag::TRUE),
+            tag::BYTE => visitor.visit_u8(self.take_array::<1>()?[0]),
+            // Most visitors accept 64 bits and not 128.
+            tag::UNSIGNED => match self.take_varint()? {
+                value if value <= u64::MAX.into() => visitor.visit_u64(value as u64),
+                value => visitor.visit_u128(value),
+            },
+            tag::NEGATIVE => match !i128::try_from(self.take_varint()?).map_err(ValueError::new)? {
+                value if value >= i64::MIN.into() => visitor.visit_i64(value as i64),
+                value => visitor.visit_i128(value),
+            },
+            tag::F32 => visitor.visit_f32(f32::from_le_bytes(self.take_array()?)),
+            tag::F64 => visitor.visit_f64(f64::from_le_bytes(self.take_array()?)),
+            tag::STRING => visitor.visit_borrowed_str(self.take_string()?),
+            tag::BYTE_STRING => visitor.visit_borrowed_bytes(self.take_sized()?),
+            tag::NONE => visitor.visit_none(),
+            tag::SOME => self.decode_nested(|decoder| visitor.visit_some(decoder)),
+            tag::SEQUENCE => self.decode_compound(|decoder| visitor.visit_seq(decoder)),
+            tag::BYTE_SEQUENCE => {
+                let bytes = self.take_sized()?.iter().copied().map(ByteDecoder);
+                SeqDeserializer::new(bytes).deserialize_any(visitor)
+            }
+            tag::MAP | tag::STRUCT => self.decode_compound(|decoder| {
+                visitor.visit_map(Entries { decoder, has_names: tag == tag::STRUCT })
+            }),
+            // As in JSON, which is what `serde` expects when it buffers an enum.
+            tag::UNIT_VARIANT => self.take_name()?.deserialize_any(visitor),
+            tag::VARIANT => self.decode_nested(|decoder| {
+                visitor.visit_map(VariantEntry { decoder, is_name_taken: false })
+            }),
+            _ => Err(ValueError::new(format_args!("tag {tag} does not begin a value"))),
+        }
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: Name,
+        _: &'static [Name],
+        visitor: V,
+    ) -> Result<V::Value> {
+        match self.take_array()? {
+            [tag::UNIT_VARIANT] => visitor.visit_enum(self.take_name()?),
+            [tag::VARIANT] => self.decode_nested(|decoder| {
+                let entry = VariantEntry { decoder, is_name_taken: false };
+                visitor.visit_enum(MapAccessDeserializer::new(entry))
+            }),
+            _ => Err(de::Error::invalid_type(de::Unexpected::Other("no variant"), &visitor)),
+        }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Result<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: Name,
+        _: &'static [Name],
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.decode_strictly(&[tag::NONE, tag::SOME], visitor)
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.decode_strictly(&[tag::F32], visitor)
+    }
+
+    fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.decode_strictly(&[tag::F32, tag::F64], visitor)
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
+        Err(ValueError::new("the type has no field for a stored value"))
+    }
+
+    forward_to_deserialize_any! {
+        bool u8 u16 u32 u64 u128 i8 i16 i32 i64 i128 char str string bytes byte_buf unit unit_struct
+        seq tuple tuple_struct map identifier
+    }
+}
+
+impl<'de> de::SeqAccess<'de> for Decoder<'de> {
+    type Error = ValueError;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        (self.peek_tag()? != tag::END).then(|| seed.deserialize(self)).transpose()
+    }
+}
+
+/// The entries of a map, or the fields of a struct.
+struct Entries<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    has_names: bool,
+}
+
+impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
+    type Error = ValueError;
+
+    #[inline]
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        if self.has_names && self.decoder.peek_tag()? != tag::END {
+            return seed.deserialize(self.decoder.take_name()?).map(Some);
+        }
+        de::SeqAccess::next_element_seed(self.decoder, seed)
+    }
+
+    #[inline]
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(&mut *self.decoder)
+    }
+}
+
+/// A variant, as a map from its name to its content.
+struct VariantEntry<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    is_name_taken: bool,
+}
+
+impl<'de> de::MapAccess<'de> for VariantEntry<'_, 'de> {
+    type Error = ValueError;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        if std::mem::replace(&mut self.is_name_taken, true) {
+            return Ok(None);
+        }
+        seed.deserialize(self.decoder.take_name()?).map(Some)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(&mut *self.decoder)
+    }
+}
+
+/// An element of a sequence of bytes. Unlike the deserializer of `serde`, it can be a newtype.
+struct ByteDecoder(u8);
+
+impl<'de> de::Deserializer<'de> for ByteDecoder {
+    type Error = ValueError;
+
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        visitor.visit_u8(self.0)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Result<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    forward_to_deserialize_any! {
+        bool u8 u16 u32 u64 u128 i8 i16 i32 i64 i128 f32 f64 char str string bytes byte_buf option
+        unit unit_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
+impl IntoDeserializer<'_, ValueError> for ByteDecoder {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}

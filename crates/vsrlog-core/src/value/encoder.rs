@@ -1,0 +1,280 @@
+//! Writes a value. Equal values yield equal bytes, on any machine.
+
+use std::collections::BTreeMap;
+
+use serde::ser::{self, Serialize};
+
+use super::{NEW_NAME, ValueError, tag};
+
+type Name = &'static str;
+type Result<T = ()> = std::result::Result<T, ValueError>;
+
+pub(super) struct Encoder {
+    bytes: Vec<u8>,
+    /// The position of each name that has been written.
+    names: BTreeMap<Name, u32>,
+}
+
+impl Encoder {
+    pub(super) fn new(bytes: Vec<u8>) -> Self {
+        Self { bytes, names: BTreeMap::new() }
+    }
+
+    pub(super) fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    #[inline]
+    fn write_tagged(&mut self, tag: u8, content: &[u8]) -> Result {
+        self.bytes.push(tag);
+        self.bytes.extend_from_slice(content);
+        Ok(())
+    }
+
+    #[inline]
+    fn write_varint(&mut self, mut value: u128) {
+        while value >= 0x80 {
+            self.bytes.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.bytes.push(value as u8);
+    }
+
+    #[inline]
+    fn write_sized(&mut self, tag: u8, content: &[u8]) -> Result {
+        self.bytes.push(tag);
+        self.write_varint(content.len() as u128);
+        self.bytes.extend_from_slice(content);
+        Ok(())
+    }
+
+    fn write_name(&mut self, name: Name) -> Result {
+        if let Some(&position) = self.names.get(name) {
+            self.write_varint(NEW_NAME + u128::from(position));
+            return Ok(());
+        }
+        self.names.insert(name, self.names.len() as u32 + 1);
+        self.write_sized(NEW_NAME as u8, name.as_bytes())
+    }
+
+    fn begin_variant(&mut self, tag: u8, variant: Name) -> Result<&mut Self> {
+        self.bytes.push(tag);
+        self.write_name(variant)?;
+        Ok(self)
+    }
+
+    #[inline]
+    fn begin_compound(&mut self, tag: u8) -> Result<CompoundEncoder<'_>> {
+        let start = self.bytes.len();
+        self.bytes.push(tag);
+        Ok(CompoundEncoder { encoder: self, start })
+    }
+}
+
+macro_rules! define_integers {
+    ($($method:ident($type:ty) => $wide_method:ident,)*) => {
+        $(#[inline] fn $method(self, value: $type) -> Result { self.$wide_method(value.into()) })*
+    };
+}
+
+impl<'a> ser::Serializer for &'a mut Encoder {
+    type Ok = ();
+    type Error = ValueError;
+    type SerializeSeq = CompoundEncoder<'a>;
+    type SerializeTuple = CompoundEncoder<'a>;
+    type SerializeTupleStruct = CompoundEncoder<'a>;
+    type SerializeTupleVariant = CompoundEncoder<'a>;
+    type SerializeMap = CompoundEncoder<'a>;
+    type SerializeStruct = CompoundEncoder<'a>;
+    type SerializeStructVariant = CompoundEncoder<'a>;
+
+    define_integers! {
+        serialize_u16(u16) => serialize_u128,
+        serialize_u32(u32) => serialize_u128,
+        serialize_u64(u64) => serialize_u128,
+        serialize_i8(i8) => serialize_i128,
+        serialize_i16(i16) => serialize_i128,
+        serialize_i32(i32) => serialize_i128,
+        serialize_i64(i64) => serialize_i128,
+    }
+
+    #[inline]
+    fn serialize_u8(self, value: u8) -> Result {
+        self.bytes.extend_from_slice(&[tag::BYTE, value]);
+        Ok(())
+    }
+
+    #[inline]
+    fn serialize_u128(self, value: u128) -> Result {
+        self.bytes.push(tag::UNSIGNED);
+        self.write_varint(value);
+        Ok(())
+    }
+
+    #[inline]
+    fn serialize_i128(self, value: i128) -> Result {
+        let (tag, magnitude) =
+            if value < 0 { (tag::NEGATIVE, !value) } else { (tag::UNSIGNED, value) };
+        self.bytes.push(tag);
+        self.write_varint(magnitude as u128);
+        Ok(())
+    }
+
+    fn serialize_bool(self, value: bool) -> Result {
+        self.write_tagged(if value { tag::TRUE } else { tag::FALSE }, &[])
+    }
+
+    fn serialize_f32(self, value: f32) -> Result {
+        self.write_tagged(tag::F32, &value.to_le_bytes())
+    }
+
+    fn serialize_f64(self, value: f64) -> Result {
+        self.write_tagged(tag::F64, &value.to_le_bytes())
+    }
+
+    fn serialize_char(self, value: char) -> Result {
+        self.serialize_str(value.encode_utf8(&mut [0; 4]))
+    }
+
+    #[inline]
+    fn serialize_str(self, value: &str) -> Result {
+        self.write_sized(tag::STRING, value.as_bytes())
+    }
+
+    fn serialize_bytes(self, value: &[u8]) -> Result {
+        self.write_sized(tag::BYTE_STRING, value)
+    }
+
+    fn serialize_none(self) -> Result {
+        self.write_tagged(tag::NONE, &[])
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
+        self.bytes.push(tag::SOME);
+        value.serialize(self)
+    }
+
+    fn serialize_unit(self) -> Result {
+        self.write_tagged(tag::UNIT, &[])
+    }
+
+    fn serialize_unit_struct(self, _: Name) -> Result {
+        self.serialize_unit()
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Result {
+        value.serialize(self)
+    }
+
+    fn serialize_unit_variant(self, _: Name, _: u32, variant: Name) -> Result {
+        self.begin_variant(tag::UNIT_VARIANT, variant).map(drop)
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        _: u32,
+        variant: Name,
+        value: &T,
+    ) -> Result {
+        value.serialize(self.begin_variant(tag::VARIANT, variant)?)
+    }
+
+    fn serialize_seq(self, _: Option<usize>) -> Result<CompoundEncoder<'a>> {
+        self.begin_compound(tag::SEQUENCE)
+    }
+
+    fn serialize_tuple(self, _: usize) -> Result<CompoundEncoder<'a>> {
+        self.begin_compound(tag::SEQUENCE)
+    }
+
+    fn serialize_tuple_struct(self, _: Name, _: usize) -> Result<CompoundEncoder<'a>> {
+        self.begin_compound(tag::SEQUENCE)
+    }
+
+    fn serialize_tuple_variant(
+        self,
+        _: Name,
+        _: u32,
+        variant: Name,
+        _: usize,
+    ) -> Result<CompoundEncoder<'a>> {
+        self.begin_variant(tag::VARIANT, variant)?.begin_compound(tag::SEQUENCE)
+    }
+
+    fn serialize_map(self, _: Option<usize>) -> Result<CompoundEncoder<'a>> {
+        self.begin_compound(tag::MAP)
+    }
+
+    fn serialize_struct(self, _: Name, _: usize) -> Result<CompoundEncoder<'a>> {
+        self.begin_compound(tag::STRUCT)
+    }
+
+    fn serialize_struct_variant(
+        self,
+        _: Name,
+        _: u32,
+        variant: Name,
+        _: usize,
+    ) -> Result<CompoundEncoder<'a>> {
+        self.begin_variant(tag::VARIANT, variant)?.begin_compound(tag::STRUCT)
+    }
+
+    /// `serde` buffers the content of flattened structs and tagged enums, and then always decodes it as
+    /// human-readable. A type with two representations, such as an IP address, must write that one.
+    fn is_human_readable(&self) -> bool {
+        true
+    }
+}
+
+/// A sequence, a map or a struct whose tag is at `start`.
+pub(super) struct CompoundEncoder<'a> {
+    encoder: &'a mut Encoder,
+    start: usize,
+}
+
+impl CompoundEncoder<'_> {
+    /// A sequence of bytes, such as a `Vec<u8>`, loses the tags of its elements.
+    fn finish_compound(self) -> Result {
+        let Self { encoder, start } = self;
+        let (elements, remainder) = encoder.bytes[start + 1..].as_chunks::<2>();
+        if encoder.bytes[start] == tag::SEQUENCE
+            && remainder.is_empty()
+            && elements.iter().all(|&[tag, _]| tag == tag::BYTE)
+        {
+            let content: Vec<u8> = elements.iter().map(|&[_, byte]| byte).collect();
+            encoder.bytes.truncate(start);
+            return encoder.write_sized(tag::BYTE_SEQUENCE, &content);
+        }
+        encoder.write_tagged(tag::END, &[])
+    }
+}
+
+macro_rules! implement_compounds {
+    ($($trait:ident { $($method:ident($($field:ident)?)),* })*) => {
+        $(impl ser::$trait for CompoundEncoder<'_> {
+            type Ok = ();
+            type Error = ValueError;
+
+            $(#[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, $($field: Name,)? value: &T) -> Result {
+                $(self.encoder.write_name($field)?;)?
+                value.serialize(&mut *self.encoder)
+            })*
+
+            fn end(self) -> Result {
+                self.finish_compound()
+            }
+        })*
+    };
+}
+
+implement_compounds! {
+    SerializeSeq { serialize_element() }
+    SerializeTuple { serialize_element() }
+    SerializeTupleStruct { serialize_field() }
+    SerializeTupleVariant { serialize_field() }
+    SerializeMap { serialize_key(), serialize_value() }
+    SerializeStruct { serialize_field(field) }
+    SerializeStructVariant { serialize_field(field) }
+}
