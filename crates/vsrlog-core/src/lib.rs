@@ -29,7 +29,7 @@ pub mod value;
 pub mod workload;
 
 pub use config::ProtocolConfig;
-pub use executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
+pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
     Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
     TraceEvent, TransferProgress, WaitReason,

@@ -48,6 +48,9 @@ impl ApplyContext {
 /// [`StateMachine::get_request_validator`].
 pub type RequestValidator = fn(request: &[u8], version: u32) -> Result<(), String>;
 
+/// Computes the answer to a query on a background thread. See [`StateMachine::defer_read`].
+pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<u8>, CheckpointError> + Send>;
+
 /// A deterministic application that every replica runs on the same sequence of requests.
 ///
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
@@ -151,4 +154,32 @@ pub trait StateMachine {
         let _ = (query, checkpoint);
         Ok(())
     }
+
+    /// Returns a job that answers `query` in place of [`StateMachine::read`], or `None`. Use it for a
+    /// query that is slow or waits for I/O: requests are applied while the job runs.
+    ///
+    /// The job must answer from the state at this call, so it owns or shares immutable data. It may be
+    /// dropped without running. If it fails with [`CheckpointError::Unavailable`], the client asks
+    /// again. This call may change only caches, and is repeated after an error.
+    fn defer_read(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadJob>, CheckpointError> {
+        let _ = (query, checkpoint);
+        Ok(None)
+    }
+}
+
+/// Answers `query` as a replica does, but on the calling thread. It is meant for tests.
+pub fn answer_query(
+    state_machine: &mut (impl StateMachine + ?Sized),
+    query: &[u8],
+    checkpoint: &Checkpoint,
+) -> Result<Vec<u8>, CheckpointError> {
+    if let Some(job) = state_machine.defer_read(query, checkpoint)? {
+        return job();
+    }
+    state_machine.prefetch_query(query, checkpoint)?;
+    Ok(state_machine.read(query))
 }

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
 use vsrlog_core::client::{CallError, Reply};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
 use vsrlog_core::workload::{Rng, Workload};
 
 use crate::checker::history::CallKind;
@@ -190,9 +190,9 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
         let tables = &mut *lock_tables(&self.tables);
         let (query, (checkpoint, _)) =
             (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);
-        (self.state_machine.prefetch_query(query, checkpoint))
-            .expect("prefetch_query failed on an intact checkpoint");
-        tables.answers.insert((call, version), self.state_machine.read(query).into());
+        let answer = answer_query(&mut self.state_machine, query, checkpoint);
+        let answer = answer.expect("a read failed on an intact checkpoint");
+        tables.answers.insert((call, version), answer.into());
     }
 
     fn preview_call(&mut self, call: CallId) {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber, Timestamp};
 
 use crate::application::{Application, Guest};
@@ -243,6 +243,19 @@ impl StateMachine for HashChain {
         let (call, version) = (get_call(query), self.state.version);
         self.guest.iter_mut().for_each(|guest| guest.answer_call(call, version));
         Ok(())
+    }
+
+    fn defer_read(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadJob>, CheckpointError> {
+        if get_call(query).0 % 3 != 1 {
+            return Ok(None);
+        }
+        self.prefetch_query(query, checkpoint)?;
+        let answer = self.read(query);
+        Ok(Some(Box::new(|| Ok(answer))))
     }
 }
 

@@ -39,7 +39,7 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing};
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, MAX_PREVIEW_COUNT, RequestValidator, StateMachine, UnsupportedVersion,
+    ApplyContext, MAX_PREVIEW_COUNT, ReadJob, RequestValidator, StateMachine, UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,

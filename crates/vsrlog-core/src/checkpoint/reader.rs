@@ -28,6 +28,12 @@ impl Checkpoint {
         self.read_section(Section::Value)
     }
 
+    /// Returns whether release 0.1.0 could have written the value. It then has no names, and can be read
+    /// only as exactly the type that was written.
+    pub fn has_first_format_value(&self) -> bool {
+        self.has_first_format(Section::Value)
+    }
+
     /// Iterates over those of `keys` that have a chunk, in ascending order, with the chunk's size.
     pub fn iter_chunks(&self, keys: RangeInclusive<u128>) -> impl Iterator<Item = (u128, usize)> {
         self.iter_section(Section::Chunks, keys).map(|(key, id)| (key, id.size as usize))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::DeferredRead;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
 use crate::entry::EntryRange;
 use crate::message::{Message, ReplyMark};
@@ -74,6 +75,8 @@ pub enum ExecutorOutput {
     SendToClient(ConnectionId, Message),
     /// Pass this job to the [`Checkpointer`](crate::checkpoint::Checkpointer).
     WriteCheckpoint(CheckpointJob),
+    /// Call [`DeferredRead::run_job`] on another thread.
+    RunRead(DeferredRead),
     /// Pass this event to [`Replica::handle_executor_event`](crate::Replica).
     Event(ExecutorEvent),
 }

@@ -6,15 +6,18 @@
 //! command that needs a damaged chunk blocks the queue until the replica has repaired it.
 
 mod command;
+mod reads;
 mod replies;
 mod state;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
 use zerocopy::FromBytes;
 
+pub use self::reads::DeferredRead;
+use self::reads::PendingJobs;
 use self::replies::Routes;
 use self::state::ExecutorState;
 use crate::checkpoint::{
@@ -22,10 +25,10 @@ use crate::checkpoint::{
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::config::ProtocolConfig;
-use crate::entry::{Body, Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::entry::{Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::ViewParameters;
 use crate::load::LoadMeter;
-use crate::message::{Payload, ReadReply, RejectionReason};
+use crate::message::RejectionReason;
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::session::Registration;
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
@@ -44,6 +47,7 @@ pub struct Executor<S> {
     state: ExecutorState,
     checkpoint: Checkpoint,
     routes: Routes,
+    pending_jobs: Arc<Mutex<PendingJobs>>,
     load: LoadMeter,
     /// A failed command, and those after it.
     blocked_commands: VecDeque<ExecutorCommand>,
@@ -64,6 +68,7 @@ impl<S: StateMachine> Executor<S> {
             state: ExecutorState::default(),
             checkpoint: Checkpoint::new(store),
             routes: Routes::default(),
+            pending_jobs: Arc::default(),
             load: LoadMeter::default(),
             blocked_commands: VecDeque::new(),
         }
@@ -114,11 +119,8 @@ impl<S: StateMachine> Executor<S> {
         for command in std::mem::take(&mut self.blocked_commands) {
             match &command {
                 ExecutorCommand::Read { connection, read_id, query } => {
-                    self.finish_read(
-                        (*connection, *read_id, query),
-                        Err(RejectionReason::ReadUnavailable),
-                        emit,
-                    );
+                    let route = self.route_read(*connection, *read_id, query);
+                    route.send_result(Err(RejectionReason::ReadUnavailable), emit);
                 }
                 ExecutorCommand::RouteReplies { .. }
                 | ExecutorCommand::RouteEarlyReplies { .. }
@@ -177,15 +179,7 @@ impl<S: StateMachine> Executor<S> {
                 self.state_machine.preview_shared_request(request)
             }
             ExecutorCommand::Read { connection, read_id, ref query } => {
-                self.state_machine.prefetch_query(query, &self.checkpoint)?;
-                let (result, op) = (self.state_machine.read(query), self.state.applied.op);
-                let reply = (result.len() <= MAX_PAYLOAD_SIZE)
-                    .then(|| Payload::ReadReply(ReadReply { read_id, op }, Body::new(result)));
-                self.finish_read(
-                    (connection, read_id, query),
-                    reply.ok_or(RejectionReason::ReadTooLarge),
-                    emit,
-                );
+                self.answer_read(self.route_read(connection, read_id, query), query, emit)?;
             }
             ExecutorCommand::Capture { job_id } => {
                 emit(ExecutorOutput::WriteCheckpoint(self.capture_state(job_id)))

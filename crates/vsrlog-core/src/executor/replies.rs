@@ -8,7 +8,9 @@ use super::{Executor, ExecutorEvent, ExecutorOutput};
 use crate::entry::{Body, EntryHeader, LogHead};
 use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionReason, Reply};
 use crate::session::{RequestState, SessionTable};
-use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
+use crate::types::{
+    ClientAddress, ConnectionId, Epoch, OpNumber, ReplicaId, RequestNumber, SessionId, View,
+};
 
 /// A backup answers a large request only if that is this many times larger than its reply, and under
 /// a light load any request whose reply fits into one packet. Both bound the additional traffic.
@@ -159,22 +161,32 @@ impl<S> Executor<S> {
     }
 
     /// Answers the read `read_id` of `query`.
-    pub(super) fn finish_read(
-        &self,
-        (connection, read_id, query): (ConnectionId, u64, &Bytes),
-        result: Result<Payload, RejectionReason>,
-        emit: &mut impl FnMut(ExecutorOutput),
-    ) {
-        let payload = result.unwrap_or_else(|reason| {
-            Payload::Rejection(Rejection { reason, session: SessionId(0), id: read_id })
-        });
-        emit(self.address_payload(connection, payload));
-        emit(ExecutorOutput::Event(ExecutorEvent::ReadAnswered { query_bytes: query.len() }));
+    fn address_payload(&self, connection: ConnectionId, payload: Payload) -> ExecutorOutput {
+        self.get_client_sender().address_payload(connection, payload)
     }
 
-    fn address_payload(&self, connection: ConnectionId, payload: Payload) -> ExecutorOutput {
+    pub(super) fn get_client_sender(&self) -> ClientSender {
         let LogHead { epoch, view, .. } = self.state.applied;
-        let message = Message { epoch, view, sender: self.replica, receiver: CLIENT, payload };
+        ClientSender { replica: self.replica, epoch, view }
+    }
+}
+
+/// The header fields of the executor's messages.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClientSender {
+    replica: ReplicaId,
+    epoch: Epoch,
+    view: View,
+}
+
+impl ClientSender {
+    pub(super) fn address_payload(
+        self,
+        connection: ConnectionId,
+        payload: Payload,
+    ) -> ExecutorOutput {
+        let Self { replica, epoch, view } = self;
+        let message = Message { epoch, view, sender: replica, receiver: CLIENT, payload };
         match connection.find_relay() {
             None => ExecutorOutput::SendToClient(connection, message),
             Some(_) => {

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use vsrlog_core::DeferredRead;
 use vsrlog_core::checkpoint::{CheckpointError, CheckpointerEvent, ChunkEvent};
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::message::{Message, Payload};
@@ -57,6 +58,7 @@ pub(super) enum Task {
     Read(ReadCommand),
     CompleteRead(u64, Box<ReadOutcome>),
     Apply,
+    RunRead(Box<DeferredRead>),
     WriteCheckpoint,
     PerformChunkCommand,
 }
@@ -66,7 +68,7 @@ impl Task {
         match self {
             Self::Tick | Self::HandleInputs | Self::Read(_) => None,
             Self::Write | Self::BackgroundWork => Some(Stage::Write),
-            Self::CompleteRead(..) => Some(Stage::Read),
+            Self::CompleteRead(..) | Self::RunRead(_) => Some(Stage::Read),
             Self::Apply => Some(Stage::Apply),
             Self::WriteCheckpoint => Some(Stage::Checkpoint),
             Self::PerformChunkCommand => Some(Stage::Chunk),
@@ -275,6 +277,12 @@ impl Cluster {
             }
             Task::Apply => {
                 self.run_executor(replica);
+                Ok(())
+            }
+            Task::RunRead(read) => {
+                let mut outputs = Vec::new();
+                read.run_job(&mut |output| outputs.push(output)).expect("no job fails fatally");
+                self.handle_executor_outputs(replica, outputs);
                 Ok(())
             }
             Task::WriteCheckpoint => {
@@ -526,13 +534,22 @@ impl Cluster {
         if state_machine.is_deviant() {
             self.protocol.record_deviant_state(replica);
         }
-        let (op, state) = (process.executor.get_applied_head().op, state_machine.get_state());
         if !process.commands.is_empty() {
             self.schedule_work(replica, Stage::Apply, Task::Apply);
         }
+        self.handle_executor_outputs(replica, outputs);
+    }
+
+    fn handle_executor_outputs(&mut self, replica: ReplicaId, outputs: Vec<ExecutorOutput>) {
+        let executor = &self.hosts[replica.to_index()].get_process().executor;
+        let (op, state) =
+            (executor.get_applied_head().op, executor.get_state_machine().get_state());
         for output in outputs {
             match output {
                 _ if !self.is_running(replica) => {}
+                ExecutorOutput::RunRead(read) => {
+                    self.schedule_work(replica, Stage::Read, Task::RunRead(Box::new(read)));
+                }
                 ExecutorOutput::WriteCheckpoint(job) => {
                     self.milestones.push((replica, Milestone::Captured));
                     self.queue_job(replica, CheckpointerCommand::Write(job));

@@ -10,17 +10,17 @@ use std::sync::mpsc::{Receiver, Sender};
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::quorum::INITIAL_VERSION;
-use vsrlog_core::state_machine::{ApplyContext, MAX_PREVIEW_COUNT, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, MAX_PREVIEW_COUNT, ReadJob, StateMachine};
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
-use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::lifecycle::describe_panic;
-use super::local_clients::LocalClients;
+use super::local_clients::ClientOutput;
 use super::protocol_host::Event;
+use super::query_threads::QueryPool;
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -157,6 +157,15 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         let call = || self.inner.prefetch_query(query, checkpoint);
         self.tracker.track_call("StateMachine::prefetch_query", None, call)
     }
+
+    fn defer_read(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadJob>, CheckpointError> {
+        let call = || self.inner.defer_read(query, checkpoint);
+        self.tracker.track_call("StateMachine::defer_read", None, call)
+    }
 }
 
 pub(super) fn run_executor(
@@ -165,8 +174,8 @@ pub(super) fn run_executor(
     state_machine: impl StateMachine,
     commands: &Receiver<ExecutorCommand>,
     checkpointer: &Sender<CheckpointerCommand>,
-    transport: &ReplicaTransport,
-    local_clients: &LocalClients,
+    clients: &ClientOutput,
+    query_pool: &QueryPool,
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
@@ -179,13 +188,12 @@ pub(super) fn run_executor(
     let is_last_request = Cell::new(false);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
-            let Some(message) = local_clients.try_deliver(connection, message) else { return };
-            let mut pending = PendingSends::default();
-            transport.queue_for_client(connection, message, &mut pending);
+            let pending = clients.queue_message(connection, message);
             if is_last_request.get() {
                 pending.send_inline();
             }
         }
+        ExecutorOutput::RunRead(read) => query_pool.queue_read(read),
         ExecutorOutput::WriteCheckpoint(mut job) => {
             job_store = ManagedStore::new(context);
             job.set_store(Arc::new(JobStore::new(job_store.clone(), job.get_op())));

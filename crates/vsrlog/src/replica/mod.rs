@@ -21,6 +21,7 @@ mod paced_disk;
 mod peer_thread;
 mod protocol_host;
 mod protocol_runner;
+mod query_threads;
 mod role_watcher;
 mod storage_threads;
 
@@ -43,12 +44,13 @@ use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
 pub(crate) use self::lifecycle::describe_panic;
 use self::lifecycle::{Lifecycle, ThreadGroup};
-use self::local_clients::LocalClients;
 pub(crate) use self::local_clients::LocalLink;
+use self::local_clients::{ClientOutput, LocalClients};
 use self::paced_disk::PacedDisk;
 pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
+use self::query_threads::QueryPool;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
@@ -237,6 +239,8 @@ impl Replica {
             Ok(())
         })?;
         let weak_local_clients = Arc::downgrade(&local_clients);
+        let clients = ClientOutput { local_clients, transport };
+        let query_pool = QueryPool::start_threads(&mut workers, &clients, &store_context.protocol)?;
         workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
             apply_thread::run_executor(
                 &store_context,
@@ -244,8 +248,8 @@ impl Replica {
                 state_machine,
                 &execution_receiver,
                 &checkpointer_commands,
-                &transport,
-                &local_clients,
+                &clients,
+                &query_pool,
             )
         })?;
 

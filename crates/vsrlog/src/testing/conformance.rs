@@ -16,7 +16,7 @@ use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore, Snapshot,
 };
 use vsrlog_core::client::Reply;
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
 use vsrlog_core::types::{OpNumber, Timestamp};
 use vsrlog_core::workload::{Rng, Workload};
 
@@ -272,9 +272,8 @@ impl<S: StateMachine> Run<S> {
 
     fn answer_query(&mut self, query: &[u8]) -> Result<Bytes, String> {
         let Self { state_machine, checkpoint, store, rule, .. } = self;
-        let prefetch = || state_machine.prefetch_query(query, checkpoint);
-        store.repeat_call(*rule, "prefetch_query", prefetch)?;
-        Ok(state_machine.read(query).into())
+        let answer = || answer_query(state_machine, query, checkpoint);
+        Ok(store.repeat_call(*rule, "prefetch_query or defer_read", answer)?.into())
     }
 
     fn write_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> Result<ChunkId, String> {

@@ -10,6 +10,8 @@ mod address;
 mod cluster;
 mod conformance;
 
+pub use vsrlog_core::state_machine::answer_query;
+
 pub use address::find_free_address;
 pub use cluster::{TEST_TIMEOUT, TestCluster, TestClusterError};
 pub use conformance::{ConformanceError, Rule, check_conformance};

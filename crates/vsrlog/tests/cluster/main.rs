@@ -5,6 +5,7 @@ mod checkpoints;
 mod client;
 mod coalescer;
 mod creation;
+mod deferred_reads;
 mod determinism;
 mod embedding;
 mod fatal_errors;

@@ -102,6 +102,14 @@ impl StateMachine for NextVersion {
     ) -> Result<(), CheckpointError> {
         self.0.prefetch_query(query, checkpoint)
     }
+
+    fn defer_read(
+        &mut self,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<vsrlog::ReadJob>, CheckpointError> {
+        self.0.defer_read(query, checkpoint)
+    }
 }
 
 pub(super) struct ChildCommands {
