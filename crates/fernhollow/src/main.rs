@@ -8,9 +8,10 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
-use vsrlog_harness::runner::Interrupted;
 
-use self::commands::{balance, bench, create_account, demo, export, transfer};
+use self::commands::{balance, create_account, export, transfer};
+#[cfg(feature = "bench")]
+use self::commands::{bench, demo};
 
 /// A replicated payments ledger.
 #[derive(Parser)]
@@ -31,11 +32,14 @@ enum Command {
     /// Print the transfers of the log and their results, as JSON Lines.
     Export(export::Arguments),
     /// Move money on six local replicas, kill and restart the primary, and verify every answer.
+    #[cfg(feature = "bench")]
     Demo(demo::Arguments),
     /// Run a scenario file: a load, a fault schedule and the figures to reach.
+    #[cfg(feature = "bench")]
     Bench(bench::Arguments),
     #[command(flatten)]
     Operator(OperatorCommand),
+    #[cfg(feature = "bench")]
     #[command(hide = true, subcommand)]
     BenchChild(bench::Child),
 }
@@ -45,7 +49,11 @@ fn main() -> ExitCode {
     run_command(CommandLine::parse().command).unwrap_or_else(|error| {
         let exit_code = report_error(&error);
         // Shells report a command that SIGINT ended with this code.
-        if error.is::<Interrupted>() { ExitCode::from(130) } else { exit_code }
+        #[cfg(feature = "bench")]
+        if error.is::<vsrlog_harness::runner::Interrupted>() {
+            return ExitCode::from(130);
+        }
+        exit_code
     })
 }
 
@@ -56,8 +64,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Export(arguments) => export::run_command(arguments),
+        #[cfg(feature = "bench")]
         Command::Demo(arguments) => return demo::run_command(arguments),
+        #[cfg(feature = "bench")]
         Command::Bench(arguments) => return bench::run_command(arguments),
+        #[cfg(feature = "bench")]
         Command::BenchChild(child) => bench::run_child(child),
     };
     result.map(|()| ExitCode::SUCCESS)

@@ -45,6 +45,7 @@ mod file_disk;
 mod index;
 mod inspection;
 mod iterator;
+#[cfg(feature = "memory-disk")]
 pub mod memory_disk;
 mod open;
 mod options;

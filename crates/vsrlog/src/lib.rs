@@ -10,7 +10,8 @@
 //! | A `serde` state that fits in memory | Your [`TypedStateMachine`] | [`TypedClient`] |
 //! | Any state and any encoding | Your [`StateMachine`] | [`Client`] |
 //!
-//! Clients are async, and [`Wait`] makes them blocking. [`testing`] tests your state machine.
+//! Clients are async, and [`Wait`] makes them blocking. The module `testing`, behind the default
+//! feature of that name, tests your state machine.
 //!
 //! ```
 #![doc = include_str!("../examples/key_value.rs")]
@@ -26,6 +27,7 @@ mod log_reader;
 mod peer_addresses;
 mod plain_log;
 mod replica;
+#[cfg(feature = "testing")]
 pub mod testing;
 
 pub use bytes::Bytes;

@@ -1,8 +1,10 @@
 //! One module per ledger command. The operator commands are those of `vsrlog-cli`.
 
 pub(crate) mod balance;
+#[cfg(feature = "bench")]
 pub(crate) mod bench;
 pub(crate) mod create_account;
+#[cfg(feature = "bench")]
 pub(crate) mod demo;
 pub(crate) mod export;
 pub(crate) mod transfer;

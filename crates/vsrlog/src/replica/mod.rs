@@ -42,6 +42,7 @@ use vsrlog_transport::{
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 pub use self::error::ReplicaError;
+#[cfg(feature = "testing")]
 pub(crate) use self::lifecycle::describe_panic;
 use self::lifecycle::{Lifecycle, ThreadGroup};
 pub(crate) use self::local_clients::LocalLink;
@@ -330,11 +331,13 @@ impl Replica {
     }
 
     /// Returns the error with which the replica is stopping or has stopped, if there is one.
+    #[cfg(feature = "testing")]
     pub(crate) fn check_health(&self) -> Result<(), ReplicaError> {
         self.lifecycle.get_result()
     }
 
     /// Stops without a handover, so that the peers have to detect the failure.
+    #[cfg(feature = "testing")]
     pub(crate) fn stop_abruptly(&self) -> Result<(), ReplicaError> {
         self.lifecycle.request_stop();
         self.wait()
