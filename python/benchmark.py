@@ -77,7 +77,7 @@ def draw_account_ids(count: int) -> Any:
 
 
 def is_successful(reply: WriteReply[Any]) -> bool:
-    return not reply.failures
+    return not any(reply.data)
 
 
 def time_ledger(blocking: LedgerClient) -> None:

@@ -72,6 +72,7 @@ def test_objects_give_results_op_numbers_and_states(ledger):
 
     repeated = ledger.create_transfers(transfers[:1])
     assert repeated.results == [TransferResult.EXISTS]
+    assert repeated.failures == {}
     assert repeated.op > reply.op and repeated.timestamp_ns >= reply.timestamp_ns > 0
 
     states = ledger.lookup_accounts([2, 3])

@@ -50,11 +50,19 @@ class WriteReply(BatchReply[T]):
 
     @property
     def failures(self) -> dict[int, T]:
-        """The results other than `OK`, by index in the batch."""
+        """The results of the items that are not in effect, by index in the batch.
+
+        `EXISTS` is no failure: the item took effect in an earlier call.
+        """
         if self.data.count(0) == len(self.data):
             return {}
-        return {index: result for index, result in enumerate(self.results) if result}
+        return {
+            index: result for index, result in enumerate(self.results) if result not in _SUCCESSES
+        }
 
+
+# An `AccountResult` equals the `TransferResult` with the same code.
+_SUCCESSES = {TransferResult.OK, TransferResult.EXISTS}
 
 # Indexing is ten times as fast as calling an enum class.
 _ACCOUNT_RESULTS = {result.value: result for result in AccountResult}

@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::manifest::{Manifest, Section};
@@ -24,7 +25,7 @@ impl Checkpoint {
     }
 
     /// Reads the value that [`CheckpointWriter::write_value`](super::CheckpointWriter) wrote.
-    pub fn read_value<T: DeserializeOwned>(&self) -> Result<T, CheckpointError> {
+    pub fn read_value<T: Serialize + DeserializeOwned>(&self) -> Result<T, CheckpointError> {
         self.read_section(Section::Value)
     }
 

@@ -67,7 +67,7 @@ impl Checkpoint {
         self.iter_section(section, FIRST_KEY..=u128::MAX).next().is_none()
     }
 
-    pub(crate) fn read_section<T: DeserializeOwned>(
+    pub(crate) fn read_section<T: Serialize + DeserializeOwned>(
         &self,
         section: Section,
     ) -> Result<T, CheckpointError> {
@@ -80,5 +80,38 @@ impl Checkpoint {
             let type_name = type_name::<T>();
             CheckpointError::Fatal(format!("the checkpoint's value is not a {type_name}: {cause}"))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::checkpoint::{ChunkId, MemoryChunkStore};
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Limit {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        maximum: Option<u8>,
+        count: u8,
+    }
+
+    #[test]
+    fn first_format_is_written_only_for_a_value_that_it_restores() {
+        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        for (maximum, expected_bytes) in [(Some(7), Some([1, 7, 3])), (None, None)] {
+            let (value, mut writer) =
+                (Limit { maximum, count: 3 }, CheckpointWriter::new(&initial));
+            writer.set_format(FIRST_FORMAT);
+            writer.write_value(&value).unwrap();
+            let (checkpoint, _) = writer.finish_checkpoint().unwrap();
+
+            let first_piece = checkpoint.iter_section(Section::Value, 0..=0).next();
+            assert_eq!(first_piece, expected_bytes.map(|bytes| (0, ChunkId::compute(&bytes))));
+            assert_eq!(checkpoint.read_value(), Ok(value));
+        }
     }
 }

@@ -24,3 +24,15 @@ pub(super) fn encode_output(output: impl Serialize) -> Vec<u8> {
         Outcome::InvalidOutput(message.to_owned()).encode()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::typed::process_input;
+
+    #[test]
+    fn old_request_gets_its_old_reply() {
+        let request = [&[7][..], &compute_shape_checksum(&7_u32).unwrap()].concat();
+        assert_eq!(process_input(&request, |number: u32| (number + 1, "a")), [0, 8, 1, b'a']);
+    }
+}

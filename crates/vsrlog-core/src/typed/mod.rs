@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
-use crate::value::{decode_value, encode_value};
+use crate::value::{decode_reply, decode_value, encode_value};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
 const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
@@ -99,7 +99,7 @@ pub fn decode_output<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingErr
     let describe_cause =
         |cause| format!("the client cannot decode a {}: {cause}", type_name::<T>());
     let (message, execution) = match postcard::take_from_bytes::<Outcome<()>>(bytes) {
-        Ok((Outcome::Encoded, bytes)) => match decode_value(bytes) {
+        Ok((Outcome::Encoded, bytes)) => match decode_reply(bytes) {
             Ok(value) => return Ok(value),
             Err(error) => (describe_cause(error.to_string()), Execution::Executed),
         },

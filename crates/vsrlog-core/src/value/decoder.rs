@@ -1,9 +1,7 @@
 //! Reads a value, and refuses every conversion that would drop or reinterpret stored data.
 
 use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer, SeqDeserializer};
-use serde::de::{
-    self, DeserializeOwned, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor,
-};
+use serde::de::{self, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor};
 use serde::forward_to_deserialize_any;
 
 use super::{NEW_NAME, ValueError, tag};
@@ -17,16 +15,18 @@ pub(super) struct Decoder<'de> {
     remaining_depth: usize,
     /// The name of the field or variant whose value is being decoded.
     last_name: &'de str,
+    /// Whether the type has read a value without naming its kind, as `serde` does to buffer it.
+    pub(super) is_buffered: bool,
 }
 
 impl<'de> Decoder<'de> {
-    pub(super) fn decode_exactly<T: DeserializeOwned>(
-        bytes: &'de [u8],
-        max_depth: usize,
-    ) -> Result<T> {
-        let mut decoder =
-            Self { bytes, names: Vec::new(), remaining_depth: max_depth, last_name: "" };
-        match (T::deserialize(&mut decoder), decoder.bytes.len(), decoder.last_name) {
+    pub(super) fn new(bytes: &'de [u8], max_depth: usize) -> Self {
+        let names = Vec::new();
+        Self { bytes, names, remaining_depth: max_depth, last_name: "", is_buffered: false }
+    }
+
+    pub(super) fn decode_exactly<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        match (seed.deserialize(&mut *self), self.bytes.len(), self.last_name) {
             (Ok(value), 0, _) => Ok(value),
             (Ok(_), size, _) => Err(ValueError::new(format_args!("{size} bytes remain"))),
             (Err(error), _, "") => Err(error),
@@ -107,24 +107,8 @@ impl<'de> Decoder<'de> {
         }
     }
 
-    /// Decodes a value whose tag must be one of `tags`, because `visitor` would convert others.
-    fn decode_strictly<V: Visitor<'de>>(&mut self, tags: &[u8], visitor: V) -> Result<V::Value> {
-        if tags.contains(&self.peek_tag()?) {
-            return self.deserialize_any(visitor);
-        }
-        Err(de::Error::invalid_type(de::Unexpected::Other("another kind of value"), &visitor))
-    }
-}
-
-fn create_truncation_error() -> ValueError {
-    ValueError::new("the bytes end inside a value")
-}
-
-impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
-    type Error = ValueError;
-
     #[inline]
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+    fn decode_any<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value> {
         let [tag] = self.take_array()?;
         match tag {
             tag::UNIT => visitor.visit_unit(),
@@ -160,6 +144,36 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
             }),
             _ => Err(ValueError::new(format_args!("tag {tag} does not begin a value"))),
         }
+    }
+
+    /// Decodes a value whose tag must be one of `tags`, because `visitor` would convert others.
+    fn decode_strictly<V: Visitor<'de>>(&mut self, tags: &[u8], visitor: V) -> Result<V::Value> {
+        if tags.contains(&self.peek_tag()?) {
+            return self.decode_any(visitor);
+        }
+        Err(de::Error::invalid_type(de::Unexpected::Other("another kind of value"), &visitor))
+    }
+}
+
+fn create_truncation_error() -> ValueError {
+    ValueError::new("the bytes end inside a value")
+}
+
+macro_rules! forward_to_decode_any {
+    ($($method:ident($($type:ty),*))*) => {
+        $(#[inline]
+        fn $method<V: Visitor<'de>>(self, $(_: $type,)* visitor: V) -> Result<V::Value> {
+            self.decode_any(visitor)
+        })*
+    };
+}
+
+impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
+    type Error = ValueError;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.is_buffered = true;
+        self.decode_any(visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -207,9 +221,13 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         Err(ValueError::new("the type has no field for a stored value"))
     }
 
-    forward_to_deserialize_any! {
-        bool u8 u16 u32 u64 u128 i8 i16 i32 i64 i128 char str string bytes byte_buf unit unit_struct
-        seq tuple tuple_struct map identifier
+    forward_to_decode_any! {
+        deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_bytes() deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(Name)
+        deserialize_seq() deserialize_tuple(usize) deserialize_tuple_struct(Name, usize)
+        deserialize_map() deserialize_identifier()
     }
 }
 

@@ -7,10 +7,12 @@
 
 mod decoder;
 mod encoder;
+mod fields;
 #[cfg(test)]
 mod tests;
 
 use std::fmt::Display;
+use std::marker::PhantomData;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -84,13 +86,30 @@ pub fn encode_value<T: Serialize + ?Sized>(
 }
 
 /// Decodes all of `bytes`, which come from another process.
-pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    Decoder::decode_exactly(bytes, MAX_INPUT_DEPTH)
+pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
+    decode_losslessly(bytes, MAX_INPUT_DEPTH)
+}
+
+/// Does the same for a type that cannot be encoded, and may therefore drop a field that `serde` buffers.
+pub(crate) fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
+    Decoder::new(bytes, MAX_INPUT_DEPTH).decode_exactly(PhantomData)
 }
 
 /// Decodes all of `bytes`, which a replica has encoded from its own state, at any depth.
-pub(crate) fn decode_state<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    Decoder::decode_exactly(bytes, usize::MAX)
+pub(crate) fn decode_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
+    decode_losslessly(bytes, usize::MAX)
+}
+
+fn decode_losslessly<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    max_depth: usize,
+) -> Result<T, ValueError> {
+    let mut decoder = Decoder::new(bytes, max_depth);
+    let value = decoder.decode_exactly(PhantomData)?;
+    if decoder.is_buffered {
+        fields::check_fields(bytes, &encode_value(&value, Vec::new())?)?;
+    }
+    Ok(value)
 }
 
 /// Decodes all of `bytes`, which are in the encoding of the first format.

@@ -22,7 +22,10 @@ fn assert_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(value:
 }
 
 #[track_caller]
-fn assert_refused<T: DeserializeOwned + Debug>(value: impl Serialize, expected_text: &str) {
+fn assert_refused<T: Serialize + DeserializeOwned + Debug>(
+    value: impl Serialize,
+    expected_text: &str,
+) {
     let message = decode_value::<T>(&encode(&value)).unwrap_err().to_string();
     assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
 }
@@ -107,7 +110,7 @@ fn fields_and_variants_are_matched_by_name() {
     enum Original {
         Totals { debits: u32, credits: u32 },
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Reordered {
         Closed,
         Totals {
@@ -140,6 +143,32 @@ fn incompatible_type_is_an_error() {
     assert_refused::<f32>(0.1_f64, "expected f32");
     assert_refused::<f64>(u64::MAX, "expected f64");
     assert_refused::<Option<u8>>((), "expected option");
+}
+
+#[test]
+fn field_that_serde_drops_from_its_buffer_is_an_error() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        user: User,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Internal {
+        User(User),
+    }
+    #[derive(Serialize)]
+    struct Stored {
+        #[serde(skip_serializing_if = "str::is_empty")]
+        kind: &'static str,
+        balance: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        address: Option<[u8; 2]>,
+    }
+    let create_stored = |kind, address| Stored { kind, balance: 1, address };
+    assert_refused::<Flattened>(create_stored("", Some([1, 2])), "no field `address`");
+    assert_refused::<Internal>(create_stored("User", Some([1, 2])), "no field `address`");
+    assert!(decode_value::<Flattened>(&encode(&create_stored("", None))).is_ok());
 }
 
 #[test]

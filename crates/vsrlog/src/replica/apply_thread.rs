@@ -51,8 +51,8 @@ struct TrackedStateMachine<'a, S> {
     tracker: &'a CallTracker,
     /// The version of the latest applied request.
     active_version: u32,
-    /// The previewed requests that the validator accepted, and the version in which it did. Decoding
-    /// a typed request takes 0.7 ms per MB, which this keeps off the path from commit to reply.
+    /// The previewed requests that the validator accepted, and the version in which it did. This keeps
+    /// the decoding of a large typed request off the path from commit to reply.
     valid_previews: VecDeque<(Bytes, u32)>,
 }
 

@@ -19,3 +19,4 @@ mod replication;
 mod snapshot_failures;
 mod startup;
 mod typed;
+mod typed_state;

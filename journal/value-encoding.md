@@ -1,0 +1,40 @@
+# The encoding of `serde` values
+
+## Problem
+
+Checkpoint values and typed calls were `postcard`, which stores no names. A state with
+`#[serde(skip_serializing_if)]` was written without an error, the log was trimmed, and no replica could restore it. Two
+swapped fields of one type restored with exchanged values. Replies had the same faults, and requests with a skipped field
+were refused.
+
+## Options
+
+One thread, best of five, beside other load. "Map" is a `BTreeMap` of a million structs of four fields; "bytes" is a
+`Vec<u8>` of a million random bytes.
+
+| Encoding | Map: size, encode, decode | Bytes: size, encode, decode | `(Some(None), Some(()))` |
+|---|---|---|---|
+| `postcard` | 22.6 MB, 29 ms, 130 ms | 1.00 MB, 0.5 ms, 0.7 ms | equal |
+| CBOR (`ciborium`) | 58.2 MB, 98 ms, 408 ms | 1.91 MB, 6.8 ms, 23 ms | **reads back as `(None, None)`** |
+| MessagePack with names (`rmp-serde`) | 58.2 MB, 106 ms, 200 ms | 1.50 MB, 2.4 ms, 2.9 ms | **reads back as `(None, None)`** |
+| Our own, with each name stored once | 32.1 MB, 60 ms, 202 ms | 1.00 MB, 1.3 ms, 1.0 ms | equal |
+
+I expected to take CBOR. It would have turned a state that round-trips today into a silently different one after a restart,
+and would have halved the largest `Vec<u8>` in a request. An adapter that marks `Some` needs a wrapper for every method of
+both `serde` traits, which is as much code as a format. `postcard` with a fallback to CBOR fails for a type that has both a
+nested option and a skipped field. So the format is ours, in about 600 lines.
+
+## Decisions
+
+- **Strict decoding.** `serde` visitors convert integers to floats, sequences to structs and unit to `None`, and skip unknown
+  fields. Each of these is an error here, because a renamed `Option` field would otherwise restore as `None`.
+- **Buffered content.** With `flatten`, `untagged` or `tag`, `serde` skips unknown fields in a buffer that the decoder never
+  sees. My first version documented that as a limit. It now encodes such a value again and compares the field names. Other
+  types do not pay for that.
+- **Human-readable.** That buffer always claims to be human-readable, so an `IpAddr` inside it decodes only if it was written so.
+- **A value is decoded before its checkpoint is saved.** That costs a second copy of the state for a moment, on the background
+  thread. It needed a `DeserializeOwned` bound on `write_value`. Continuing without checkpoints after a failure was rejected:
+  the disk would fill later and far from the cause.
+- **The log selects the format.** If the binary did, a replica that restored a checkpoint before an upgrade would disagree with
+  peers that capture it again afterwards, and would be stopped as divergent. So `ViewStart` names the format, and the old writer
+  stays for entries before the first new `ViewStart`.
