@@ -63,8 +63,14 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
             let continued = FirstView::Continued { view: View(input.take_byte().into()), primary };
             let first_view =
                 [FirstView::Next, FirstView::LedBy(primary), continued][input.take_index(3)];
-            let record =
-                MembershipRecord { epoch, version: 1, members, previous_voters, first_view };
+            let record = MembershipRecord {
+                epoch,
+                version: 1,
+                members,
+                previous_voters,
+                first_view,
+                ..Default::default()
+            };
             postcard::to_stdvec(&record).expect("a vector has no size limit")
         }
     };

@@ -16,6 +16,7 @@ pub mod executor;
 pub mod format;
 pub mod history;
 mod load;
+mod membership_encoding;
 pub mod message;
 pub mod operator;
 pub mod quorum;

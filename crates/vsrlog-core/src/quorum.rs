@@ -86,7 +86,7 @@ impl FirstView {
 }
 
 /// The encoded content of a [`Membership`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MembershipRecord {
     /// The epoch.
     pub epoch: Epoch,
@@ -98,6 +98,9 @@ pub struct MembershipRecord {
     pub previous_voters: ReplicaSet,
     /// The first view of the epoch.
     pub first_view: FirstView,
+    /// The number of disks that may be silently rolled back at the same time, once it has been set.
+    #[serde(default)]
+    pub rollback_tolerance: Option<u8>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -199,20 +202,8 @@ impl Membership {
 
     /// Creates the membership of a new cluster with `members`.
     pub fn from_members(epoch: Epoch, members: Vec<Member>) -> Result<Self, InvalidMembership> {
-        let (previous_voters, first_view) = Default::default();
-        let version = INITIAL_VERSION;
-        MembershipRecord { epoch, version, members, previous_voters, first_view }.try_into()
-    }
-
-    /// Returns the encoding on disk and on the wire.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.0.record).expect("a vector has no size limit")
-    }
-
-    /// Decodes what [`Membership::encode`] returns, or returns `None` if `bytes` are anything else.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (membership, remainder) = postcard::take_from_bytes(bytes).ok()?;
-        remainder.is_empty().then_some(membership)
+        MembershipRecord { epoch, version: INITIAL_VERSION, members, ..Default::default() }
+            .try_into()
     }
 
     /// Returns the epoch of this membership.
@@ -223,6 +214,11 @@ impl Membership {
     /// Returns the active version of the state machine.
     pub fn get_version(&self) -> u32 {
         self.0.record.version
+    }
+
+    /// Returns the number of disks that may be silently rolled back at the same time, if it has been set.
+    pub fn find_rollback_tolerance(&self) -> Option<u8> {
+        self.0.record.rollback_tolerance
     }
 
     /// Returns the voters and standbys in the order of their ids.

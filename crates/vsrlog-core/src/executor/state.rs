@@ -6,6 +6,7 @@ use super::{ExecutorEvent, ExecutorOutput};
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
 use crate::entry::LogHead;
 use crate::format::FIRST_FORMAT;
+use crate::membership_encoding::FirstFormatMembership;
 use crate::message::ReplyMark;
 use crate::quorum::Membership;
 use crate::session::SessionTable;
@@ -35,7 +36,7 @@ pub(super) struct ExecutorState {
 struct FirstFormatState {
     applied: LogHead,
     view_start_op: OpNumber,
-    membership: Option<Membership>,
+    membership: Option<FirstFormatMembership>,
     version: u32,
     sessions: SessionTable,
     reply_checksum: u64,
@@ -64,7 +65,7 @@ impl ExecutorState {
         let state = FirstFormatState {
             applied: self.applied,
             view_start_op: self.view_start_op,
-            membership: self.membership.clone(),
+            membership: self.membership.clone().map(Into::into),
             version: self.version,
             sessions: self.sessions.clone(),
             reply_checksum: self.reply_checksum,
@@ -81,7 +82,8 @@ impl ExecutorState {
         Ok(Self {
             applied: state.applied,
             view_start_op: state.view_start_op,
-            membership: state.membership,
+            membership: (state.membership.map(Membership::try_from).transpose())
+                .map_err(CheckpointError::from_cause)?,
             version: state.version,
             sessions: state.sessions,
             reply_checksum: state.reply_checksum,

@@ -91,6 +91,7 @@ impl Replica {
             members,
             previous_voters,
             first_view: FirstView::Next,
+            rollback_tolerance: current.find_rollback_tolerance(),
         };
         let next = Membership::try_from(record.clone())?;
         let ready = self.find_ready_replicas();

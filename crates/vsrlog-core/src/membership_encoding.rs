@@ -1,0 +1,73 @@
+//! The encoding of a [`Membership`] in the superblock, in a `Reconfigure` entry and on the wire.
+
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::{FirstView, InvalidMembership, Member, Membership, MembershipRecord};
+use crate::types::{Epoch, ReplicaSet};
+use crate::value::{decode_postcard, decode_value, encode_value};
+
+/// Precedes the self-describing encoding. The first format starts with a 32-bit varint, which this is not.
+const PREFIX: [u8; 5] = [0xff; 5];
+
+/// A membership as release 0.1.0 encoded it, with `postcard`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstFormatMembership {
+    epoch: Epoch,
+    version: u32,
+    members: Vec<Member>,
+    previous_voters: ReplicaSet,
+    first_view: FirstView,
+}
+
+impl From<Membership> for FirstFormatMembership {
+    fn from(membership: Membership) -> Self {
+        let MembershipRecord { epoch, version, members, previous_voters, first_view, .. } =
+            membership.into();
+        Self { epoch, version, members, previous_voters, first_view }
+    }
+}
+
+impl TryFrom<FirstFormatMembership> for Membership {
+    type Error = InvalidMembership;
+
+    fn try_from(membership: FirstFormatMembership) -> Result<Self, InvalidMembership> {
+        let FirstFormatMembership { epoch, version, members, previous_voters, first_view } =
+            membership;
+        let defaults = MembershipRecord::default();
+        MembershipRecord { epoch, version, members, previous_voters, first_view, ..defaults }
+            .try_into()
+    }
+}
+
+impl Membership {
+    /// Returns the encoding on disk and on the wire: the first format, if that has all of the content.
+    pub fn encode(&self) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(&FirstFormatMembership::from(self.clone())).ok();
+        (bytes.filter(|bytes| Self::decode(bytes).as_ref() == Some(self)))
+            .unwrap_or_else(|| encode_value(self, PREFIX.to_vec()).expect("a record is encodable"))
+    }
+
+    /// Decodes what [`Membership::encode`] returns, or returns `None` if `bytes` are anything else.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        match bytes.strip_prefix(&PREFIX) {
+            Some(bytes) => decode_value(bytes).ok(),
+            None => decode_postcard::<FirstFormatMembership>(bytes).ok()?.try_into().ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_encodings_are_decoded() {
+        let membership = Membership::new(Epoch(u32::MAX), vec![0, 1]).unwrap();
+        let first_format = [0xff, 0xff, 0xff, 0xff, 0x0f, 1, 2, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0];
+        assert_eq!(Membership::decode(&first_format), Some(membership.clone()));
+
+        let record = MembershipRecord { rollback_tolerance: Some(2), ..membership.into() };
+        let membership = Membership::try_from(record).unwrap();
+        assert_eq!(Membership::decode(&membership.encode()), Some(membership));
+    }
+}
