@@ -166,5 +166,5 @@ if __name__ == "__main__":
     print(f"{'call':<34}{'items':>6}{'depth':>6}{'blocking, p50':>25}{'asyncio, p50':>25}")
     with LedgerClient.connect(sys.argv[1]) as ledger_client:
         time_ledger(ledger_client)
-    with LogClient.connect(sys.argv[2]) as log_client:
+    with LogClient.connect(sys.argv[2], operator=True) as log_client:
         time_log(log_client)

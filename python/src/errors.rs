@@ -50,6 +50,7 @@ impl From<ClientError> for Failure {
             ClientError::Call(CallError::Cancelled { .. }) => "CallCancelledError",
             ClientError::Call(CallError::Closed { .. }) => "ClosedError",
             ClientError::Call(CallError::QueueFull { .. }) => "QueueFullError",
+            ClientError::Call(CallError::NotPermitted { .. }) => "NotPermittedError",
             ClientError::Call(CallError::Trimmed { first_op: op }) => {
                 first_op = Some(op.0);
                 "TrimmedError"

@@ -53,6 +53,7 @@ pub(crate) fn connect_session(
     timeout: f64,
     connect_timeout: f64,
     max_pending_bytes: Option<usize>,
+    operator: bool,
 ) -> PyResult<Operation> {
     let mut options = ClientOptions {
         timeout: convert_seconds("timeout", timeout)?,
@@ -62,11 +63,13 @@ pub(crate) fn connect_session(
     options.limits.max_pending_bytes =
         max_pending_bytes.unwrap_or(options.limits.max_pending_bytes);
     let (sender, receiver) = tokio::sync::oneshot::channel();
-    // Reading files and resolving names must not block an event loop. Also, a new thread seeds a
-    // new random generator, where the calling thread's would give forked children equal client ids.
+    // Reading files and resolving names must not block an event loop.
     std::thread::Builder::new().name("vsr-connect".to_owned()).spawn(move || {
-        let connect =
-            async { Connector::new(&Config::load(config_path)?, options)?.connect().await };
+        let connect = async {
+            let config = Config::load(config_path)?;
+            let config = if operator { config.to_operator_config() } else { config };
+            Connector::new(&config, options)?.connect().await
+        };
         let _ = sender.send(vsrlog::Wait::wait(connect));
     })?;
     let future = async { receiver.await.expect("the connecting thread does not panic") };

@@ -7,7 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from vsrlog import AsyncLogClient, InvalidRequestError, LogClient, Position, TrimmedError
+from vsrlog import (
+    AsyncLogClient,
+    InvalidRequestError,
+    LogClient,
+    NotPermittedError,
+    Position,
+    TrimmedError,
+)
 
 
 def take_bodies(subscription, count):
@@ -49,7 +56,19 @@ def test_bad_records_append_nothing(log):
     assert log.get_bounds().last_op == 0
 
 
-def test_trimmed_position_names_the_first_available_op(log):
+def test_client_certificate_removes_nothing(log):
+    position = log.append(b"kept")
+    with pytest.raises(NotPermittedError, match="operator role") as error:
+        log.trim(position.op + 1)
+    assert not error.value.may_have_executed
+    with pytest.raises(NotPermittedError):
+        log.set_retention(max_bytes=1, max_age=None)
+    assert log.get_bounds()[3:] == (None, None)
+    assert next(log.subscribe(1)).body == b"kept"
+
+
+def test_trimmed_position_names_the_first_available_op(log_cluster):
+    log = log_cluster.connect_client(LogClient, operator=True)
     first, second = log.append(b"first"), log.append(b"second")
     log.trim(second.op)
     with pytest.raises(TrimmedError) as error:

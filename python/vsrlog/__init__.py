@@ -12,6 +12,7 @@ from .errors import (
     Execution,
     ForkError,
     InvalidRequestError,
+    NotPermittedError,
     QueueFullError,
     TrimmedError,
 )
@@ -35,6 +36,7 @@ __all__ = [
     "InvalidRequestError",
     "LogBounds",
     "LogClient",
+    "NotPermittedError",
     "Position",
     "QueueFullError",
     "Record",

@@ -53,6 +53,10 @@ class InvalidRequestError(Error, ValueError):
     """The request breaks a limit or a rule, so repeating it gives the same error."""
 
 
+class NotPermittedError(Error, PermissionError):
+    """The client's certificate lacks the role that the call needs."""
+
+
 class TrimmedError(Error):
     """The requested position is no longer retained."""
 

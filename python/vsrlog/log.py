@@ -56,11 +56,14 @@ class AsyncLogClient(AsyncSession):
         return self._create_call(_native.get_bounds(self._session), LogBounds._make)
 
     def trim(self, first_op: int) -> Call[None]:
-        """Permanently remove the records before `first_op`."""
+        """Permanently remove the records before `first_op`. It needs `operator=True`."""
         return self._create_call(_native.trim_log(self._session, first_op), return_none)
 
     def set_retention(self, *, max_bytes: int | None, max_age: float | None) -> Call[None]:
-        """Remove records, now and later, once they exceed either limit. `max_age` is in seconds."""
+        """Remove records, now and later, once they exceed either limit.
+
+        `max_age` is in seconds. It needs `operator=True`.
+        """
         operation = _native.set_retention(self._session, max_bytes, max_age)
         return self._create_call(operation, return_none)
 

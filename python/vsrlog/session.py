@@ -52,14 +52,16 @@ class AsyncSession:
         timeout: float = 30.0,
         connect_timeout: float = 10.0,
         max_pending_bytes: int | None = None,
+        operator: bool = False,
     ) -> Call[Self]:
         """Connect to the cluster of a configuration file.
 
         `timeout` limits each call, and `connect_timeout` the wait for a first replica, in seconds.
-        `max_pending_bytes` limits the memory of incomplete calls.
+        `max_pending_bytes` limits the memory of incomplete calls. With `operator`, the client
+        presents the configuration's `operator_certificate`, which calls that delete data need.
         """
         operation = _native.connect_session(
-            config_path, timeout, connect_timeout, max_pending_bytes
+            config_path, timeout, connect_timeout, max_pending_bytes, operator
         )
         return Call(operation, cls)
 
@@ -124,6 +126,7 @@ class Session(Generic[A]):
         timeout: float = 30.0,
         connect_timeout: float = 10.0,
         max_pending_bytes: int | None = None,
+        operator: bool = False,
     ) -> Self:
         """Connect as `AsyncSession.connect` does, and wait for the connection."""
         call: Call[Any] = cls._async_class.connect(
@@ -131,6 +134,7 @@ class Session(Generic[A]):
             timeout=timeout,
             connect_timeout=connect_timeout,
             max_pending_bytes=max_pending_bytes,
+            operator=operator,
         )
         return cls(call.wait())
 

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vsrlog::{CONFIG_FILE_NAME, Client, ClientOptions, Config, ConfigError, Connector};
+use vsrlog::{
+    CONFIG_FILE_NAME, Client, ClientError, ClientOptions, Config, ConfigError, Connector,
+};
 
 use crate::process::{get_program_name, install_logger, run_async};
 
@@ -64,6 +66,20 @@ impl ClientArguments {
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         self.run_with_config(&self.config.load_config()?, action)
+    }
+
+    /// Like [`Self::run_with_client`], with the configuration's `operator_certificate`.
+    pub fn run_with_operator<T>(
+        &self,
+        action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let config = self.config.load_config()?.to_operator_config();
+        self.run_with_config(&config, action).map_err(|error| match error.downcast_ref() {
+            Some(ClientError::Certificate(_)) => {
+                error.context("this command needs an operator certificate")
+            }
+            _ => error,
+        })
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {

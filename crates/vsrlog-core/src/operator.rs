@@ -78,7 +78,9 @@ pub enum OperatorReply {
 #[non_exhaustive]
 #[expect(missing_docs, reason = "the error messages describe the variants")]
 pub enum OperatorError {
-    #[error("the command needs an operator certificate, and the connection has a client's")]
+    #[error(
+        "the command needs an operator certificate, and the connection has a client's or a reader's"
+    )]
     NotPermitted,
     #[error("cannot decode the command or its result; the client and replica versions may differ")]
     InvalidEncoding,

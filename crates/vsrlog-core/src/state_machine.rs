@@ -3,14 +3,14 @@
 use bytes::Bytes;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
-use crate::format::CURRENT_FORMAT;
+use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use crate::quorum::INITIAL_VERSION;
-use crate::types::{OpNumber, Timestamp};
+use crate::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
 
 /// The number of requests that [`StateMachine::preview_request`] shows ahead of their `apply`.
 pub const MAX_PREVIEW_COUNT: usize = 16;
 
-/// The position and time of a request in the log. Both are the same on every replica.
+/// The position, time and sender of a request. All fields are the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct ApplyContext {
@@ -22,6 +22,9 @@ pub struct ApplyContext {
     pub version: u32,
     /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2.
     pub format: u32,
+    /// The owner of the certificate that submitted the request. It depends only on the certificate's role
+    /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
+    pub caller: ClientIdentity,
 }
 
 /// The cluster has activated a version of the state machine that this binary does not have.
@@ -38,9 +41,16 @@ pub struct UnsupportedVersion {
 }
 
 impl ApplyContext {
-    /// Creates a context, for tests that call [`StateMachine::apply`] directly.
+    /// Creates a context whose caller is an operator, for tests that call [`StateMachine::apply`] directly.
     pub fn new(op: OpNumber, timestamp: Timestamp) -> Self {
-        Self { op, timestamp, version: INITIAL_VERSION, format: CURRENT_FORMAT }
+        let caller = ClientIdentity::new(0, true);
+        Self { op, timestamp, version: INITIAL_VERSION, format: CURRENT_FORMAT, caller }
+    }
+
+    /// Returns whether the request may delete data: its caller is an operator, or release 0.1.0 wrote it.
+    /// That release had no such rule, and its entries must replay as they executed.
+    pub fn has_operator_permission(&self) -> bool {
+        self.caller.get_role() == ClientRole::Operator || self.format == FIRST_FORMAT
     }
 }
 

@@ -150,15 +150,43 @@ impl Checksum {
     }
 }
 
+/// What a client's certificate permits. Each role may do whatever a lower one may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ClientRole {
+    /// Reads, subscriptions and status queries.
+    Reader,
+    /// Requests too.
+    Client,
+    /// Also requests that delete data, and commands that change the cluster.
+    Operator,
+}
+
+impl fmt::Display for ClientRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Reader => "reader",
+            Self::Client => "client",
+            Self::Operator => "operator",
+        })
+    }
+}
+
 impl ClientIdentity {
+    /// The identity of every reader. A reader owns no session, so its name is not needed.
+    pub const READER: Self = Self([0xfe; 16]);
+
     /// Returns the identity with `name_hash`, of which the lowest bit is replaced by the role.
     pub fn new(name_hash: u128, is_operator: bool) -> Self {
         (name_hash & !1 | u128::from(is_operator)).into()
     }
 
-    /// Returns whether the certificate is an operator's.
-    pub fn is_operator(self) -> bool {
-        self.0[0] & 1 == 1
+    /// Returns the role of the certificate.
+    pub fn get_role(self) -> ClientRole {
+        match self.0[0] & 1 {
+            1 => ClientRole::Operator,
+            _ if self == Self::READER => ClientRole::Reader,
+            _ => ClientRole::Client,
+        }
     }
 }
 

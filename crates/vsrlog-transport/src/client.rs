@@ -63,10 +63,10 @@ impl ClientTransportConfig {
         validate_addresses(&self.replica_addresses, 0)?;
         match self.credentials.get_identity() {
             actual @ Identity::Replica(_) => Err(TransportError::WrongCertificate {
-                expected: "a client or an operator".into(),
+                expected: "a reader, a client or an operator".into(),
                 actual: actual.clone(),
             }),
-            Identity::Client(_) | Identity::Operator(_) => Ok(()),
+            Identity::Client(_) | Identity::Operator(_) | Identity::Reader(_) => Ok(()),
         }
     }
 }

@@ -396,7 +396,7 @@ fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitP
     Box::new(move |peer, client_count| match peer {
         Identity::Replica(_) => Err(ConnectionError::RoleNotPermitted),
         _ if client_count >= limit => Err(ConnectionError::TooManyClients),
-        Identity::Client(_) | Identity::Operator(_) => {
+        Identity::Client(_) | Identity::Operator(_) | Identity::Reader(_) => {
             link += stride;
             Ok(link)
         }

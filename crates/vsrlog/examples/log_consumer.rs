@@ -43,8 +43,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         append.await?;
     }
 
-    // The log keeps every record until it is told otherwise.
-    log.trim(progress.position.op).await?;
+    // The log keeps every record until an operator removes it.
+    let operator = LogClient::connect(&cluster.get_config().to_operator_config()).await?;
+    operator.trim(progress.position.op).await?;
     let bounds = log.get_bounds().await?;
     let primary = cluster.wait_until_ready()?;
     let result = log.subscribe(OpNumber(1)).with_replica(primary).next_record().await;

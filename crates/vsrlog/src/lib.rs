@@ -47,7 +47,8 @@ pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 pub use vsrlog_core::types::{
-    BootId, Checksum, ClusterId, Epoch, OpNumber, ReplicaId, SessionId, Timestamp, View,
+    BootId, Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,
+    Timestamp, View,
 };
 pub use vsrlog_core::{
     CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,

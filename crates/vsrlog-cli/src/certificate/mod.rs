@@ -23,7 +23,7 @@ use crate::output::{create_header, format_table, format_time};
 pub enum Command {
     /// Check the certificates on this machine. Fails if one is invalid or due for renewal.
     List(ConfigArguments),
-    /// Create a key and a certificate for a replica, a client or an operator.
+    /// Create a key and a certificate for a replica, a reader, a client or an operator.
     Issue(IssueArguments),
     /// Sign certificates again, with the current authority. Their keys stay the same.
     Renew(RenewArguments),
@@ -52,10 +52,13 @@ struct OwnerArguments {
     /// Write replica-ID.pem and replica-ID.key.
     #[arg(long, value_name = "ID")]
     replica: Option<u8>,
-    /// Write client-NAME.pem and client-NAME.key.
+    /// Write reader-NAME.pem and reader-NAME.key. A reader may read and subscribe.
+    #[arg(long, value_name = "NAME")]
+    reader: Option<String>,
+    /// Write client-NAME.pem and client-NAME.key. A client may also submit requests.
     #[arg(long, value_name = "NAME")]
     client: Option<String>,
-    /// Write operator-NAME.pem and operator-NAME.key.
+    /// Write operator-NAME.pem and operator-NAME.key. An operator may also delete data and change the cluster.
     #[arg(long, value_name = "NAME")]
     operator: Option<String>,
 }
@@ -128,11 +131,14 @@ fn issue_certificate(arguments: IssueArguments) -> anyhow::Result<()> {
         OwnerArguments { replica: Some(id), .. } => {
             (format!("replica-{id}"), Identity::Replica(ReplicaId(id)))
         }
+        OwnerArguments { reader: Some(name), .. } => {
+            (format!("reader-{name}"), Identity::Reader(name))
+        }
         OwnerArguments { client: Some(name), .. } => {
             (format!("client-{name}"), Identity::Client(name))
         }
         OwnerArguments { operator, .. } => {
-            let name = operator.expect("clap requires one of the three options");
+            let name = operator.expect("clap requires one of the four options");
             (format!("operator-{name}"), Identity::Operator(name))
         }
     };

@@ -12,6 +12,7 @@ mod log_fixture;
 mod member;
 mod monitoring;
 mod records;
+mod roles;
 mod verify;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_vsrlog");

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::message::RejectionReason;
-use crate::types::{Epoch, OpNumber, ReplicaId};
+use crate::types::{ClientRole, Epoch, OpNumber, ReplicaId};
 
 /// Whether the request of a failed call took effect.
 ///
@@ -51,6 +51,11 @@ pub enum CallError {
     /// `replica` is not in the latest membership that the client knows, which is that of `epoch`.
     #[error("replica {replica} is not a member of the cluster in epoch {epoch}")]
     UnknownReplica { replica: ReplicaId, epoch: Epoch },
+    /// The client's certificate has a lower role than `required`.
+    #[error(
+        "the call is not permitted: it needs a certificate with the {required} role; it had no effect"
+    )]
+    NotPermitted { required: ClientRole },
     /// The session ended while the request was in flight. Later calls use a new one.
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,
@@ -81,6 +86,7 @@ impl CallError {
             Self::RequestTooLarge { .. }
             | Self::QueueFull { .. }
             | Self::UnknownReplica { .. }
+            | Self::NotPermitted { .. }
             | Self::Trimmed { .. }
             | Self::ReadTooLarge => Execution::NotExecuted,
             Self::SessionExpired | Self::LimitsChanged => Execution::Unknown,

@@ -337,6 +337,7 @@ impl Client {
                         queue.handle_unavailable(context, CallId(rejection.id), message.sender);
                     }
                 }
+                RejectionReason::NotPermitted => self.requests.refuse_waiting_calls(context),
                 _ if is_stale => {}
                 _ => self.requests.handle_rejection(context, &rejection),
             },

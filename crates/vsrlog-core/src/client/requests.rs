@@ -19,7 +19,7 @@ use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
     CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
 };
-use crate::types::{Instant, RegistrationNonce, RequestNumber, SessionId};
+use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
 
 /// While the primary is connected, only every so many timeouts probe all replicas, and a relay is tried
 /// from then on. An overloaded primary makes all of its clients time out at once, and probes and relays
@@ -275,6 +275,17 @@ impl RequestPipeline {
             _ => {}
         }
         self.send_requests(context);
+    }
+
+    /// Handles the news that the certificate is a reader's, which gets no session.
+    pub(super) fn refuse_waiting_calls(&mut self, context: &mut Context) {
+        if matches!(self.session, Session::Registering(_)) {
+            for call in self.waiting.drain(..) {
+                let required = ClientRole::Client;
+                context.finish_call(&call, Err(CallError::NotPermitted { required }));
+            }
+            self.send_requests(context);
+        }
     }
 
     /// Marks everything that is unanswered as unsent, because the primary probably lacks it.

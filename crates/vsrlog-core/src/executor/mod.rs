@@ -272,7 +272,9 @@ impl<S: StateMachine> Executor<S> {
     ) -> Result<(), CheckpointError> {
         let header = entry.get_header();
         let version = self.state.version.max(INITIAL_VERSION);
+        let registration = self.state.sessions.find_registration(header.session);
         let context = ApplyContext {
+            caller: registration.expect("the primary admits only live sessions").owner,
             op: header.op,
             timestamp: header.timestamp,
             version,

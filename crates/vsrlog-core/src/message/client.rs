@@ -148,6 +148,8 @@ pub enum RejectionReason {
     ReadTooLarge = 8,
     /// [`StaleRead`] or [`RequestEntries`]: the replica has waited for the op and cannot serve it yet.
     OpNotReached = 9,
+    /// [`Register`] or [`Request`]: the connection has a reader's certificate.
+    NotPermitted = 10,
 }
 
 define_wire_struct! {

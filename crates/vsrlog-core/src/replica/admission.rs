@@ -28,7 +28,8 @@ use crate::message::{CloseSession, HEADER_SIZE, Payload, Register, RejectionReas
 use crate::quorum::Membership;
 use crate::session::{Registration, SessionSummary};
 use crate::types::{
-    ClientAddress, ConnectionId, Instant, OpNumber, RequestNumber, SessionId, Timestamp, View,
+    ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, RequestNumber, SessionId,
+    Timestamp, View,
 };
 
 /// The number of scans for idle sessions per session timeout.
@@ -162,6 +163,10 @@ impl Replica {
             Payload::CloseSession(close) => Submission::Close(close),
             _ => return,
         };
+        // A relayed submission arrives here too, with the identity that the backup has authenticated.
+        if client.identity.get_role() < ClientRole::Client {
+            return self.reject_submission(client, &submission, RejectionReason::NotPermitted);
+        }
         let now = self.get_now();
         let Phase::Primary(primary) = &mut self.phase else {
             return self.send_view_notice(client.connection);

@@ -12,7 +12,7 @@ use crate::entry::Body;
 use crate::message::{Heartbeat, Payload, Role, StatusQuery};
 use crate::operator::{OperatorCommand, OperatorError, OperatorReply, OperatorResult};
 use crate::operator::{decode_command, encode_result};
-use crate::types::{ClientAddress, Instant, ReplicaId, View};
+use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, View};
 
 /// An offer stays unchanged for this many suspicion timeouts, so that two successors do not compete.
 const OFFER_TIMEOUTS: u32 = 2;
@@ -141,7 +141,9 @@ impl Replica {
         command: &Body,
     ) {
         let result = match decode_command(command.get_bytes()) {
-            _ if !client.identity.is_operator() => Err(OperatorError::NotPermitted),
+            _ if client.identity.get_role() < ClientRole::Operator => {
+                Err(OperatorError::NotPermitted)
+            }
             Ok(OperatorCommand::Handover { view, successor }) => {
                 self.request_handover(view, successor)
             }

@@ -95,7 +95,7 @@ use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::state_machine::RequestValidator;
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
-    BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
+    BootId, ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
 };
 
 /// The identity and settings of one boot of a replica.
@@ -344,7 +344,9 @@ impl Replica {
                     self.relay_to_primary(client, &message)
                 }
             }
-            Payload::RequestPart(part, body) => self.forward_request_part(part, body),
+            Payload::RequestPart(part, body) if client.identity.get_role() > ClientRole::Reader => {
+                self.forward_request_part(part, body)
+            }
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::OperatorRequest(query, command) => {
                 self.handle_operator_request(client, query, &command)

@@ -22,12 +22,17 @@ pub enum Identity {
     Client(String),
     /// An operator, who may also do what a client may. The name is restricted like a client's.
     Operator(String),
+    /// A client that may only read. The name is restricted like a client's.
+    Reader(String),
 }
 
 impl Identity {
     /// Returns the owner of the sessions of this identity. It depends only on the role and the
     /// name, so sessions survive the replacement of a certificate.
     pub fn to_client_identity(&self) -> ClientIdentity {
+        if let Self::Reader(_) = self {
+            return ClientIdentity::READER;
+        }
         let hash = digest(&SHA256, self.to_dns_name().as_bytes());
         let prefix = *hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes");
         ClientIdentity::new(u128::from_le_bytes(prefix), matches!(self, Self::Operator(_)))
@@ -43,13 +48,14 @@ impl Identity {
             Self::Replica(replica) => format!("{replica}.replica{DOMAIN_SUFFIX}"),
             Self::Client(name) => format!("{name}.client{DOMAIN_SUFFIX}"),
             Self::Operator(name) => format!("{name}.operator{DOMAIN_SUFFIX}"),
+            Self::Reader(name) => format!("{name}.reader{DOMAIN_SUFFIX}"),
         }
     }
 
     pub(super) fn is_valid(&self) -> bool {
         match self {
             Self::Replica(replica) => replica.to_index() < MAX_REPLICA_COUNT,
-            Self::Client(name) | Self::Operator(name) => {
+            Self::Client(name) | Self::Operator(name) | Self::Reader(name) => {
                 (1..=63).contains(&name.len())
                     && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
                     && name.trim_matches('-') == name
@@ -62,6 +68,7 @@ impl Identity {
             (id, "replica") => Self::Replica(ReplicaId(id.parse().ok()?)),
             (name, "client") => Self::Client(name.into()),
             (name, "operator") => Self::Operator(name.into()),
+            (name, "reader") => Self::Reader(name.into()),
             _ => return None,
         };
         identity.is_valid().then_some(identity)
@@ -74,6 +81,7 @@ impl fmt::Display for Identity {
             Self::Replica(replica) => write!(formatter, "replica {replica}"),
             Self::Client(name) => write!(formatter, "client {name:?}"),
             Self::Operator(name) => write!(formatter, "operator {name:?}"),
+            Self::Reader(name) => write!(formatter, "reader {name:?}"),
         }
     }
 }

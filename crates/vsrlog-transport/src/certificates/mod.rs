@@ -53,7 +53,7 @@ pub enum CertificateError {
     Thread(io::Error),
     #[error(
         "certificate {0} has no DNS name of the form ID.replica.vsrlog.internal, \
-         NAME.client.vsrlog.internal or NAME.operator.vsrlog.internal"
+         NAME.reader.vsrlog.internal, NAME.client.vsrlog.internal or NAME.operator.vsrlog.internal"
     )]
     NoIdentity(PathBuf),
     #[error(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::types::{ClientRole, OpNumber};
 
 use super::format::{
     Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message, encode_message, encode_size,
@@ -107,11 +107,14 @@ impl LogClient {
     }
 
     /// Permanently removes the records before `first_op`. The next checkpoint frees their space.
+    ///
+    /// It needs an operator's certificate: connect with [`Config::to_operator_config`].
     pub async fn trim(&self, first_op: OpNumber) -> Result<(), ClientError> {
         self.submit_request(Request::Trim { first_op }).await
     }
 
-    /// Replaces the log's retention, and removes the records that the new one does not cover.
+    /// Replaces the log's retention, and removes the records that the new one does not cover. It
+    /// needs an operator's certificate, like [`LogClient::trim`].
     pub async fn set_retention(&self, retention: Retention) -> Result<(), ClientError> {
         self.submit_request(Request::SetRetention(retention)).await
     }
@@ -168,6 +171,9 @@ fn convert_failure(reply: &[u8]) -> ClientError {
         Some((Response::Trimmed { first_op }, _)) => return CallError::Trimmed { first_op }.into(),
         Some((Response::TooLarge { size }, _)) => {
             return CallError::RequestTooLarge { size, limit: MAX_APPEND_BYTES }.into();
+        }
+        Some((Response::NotPermitted, _)) => {
+            return CallError::NotPermitted { required: ClientRole::Operator }.into();
         }
         Some((Response::Malformed, _)) => {
             ("the plain log cannot decode the call", Execution::NotExecuted)

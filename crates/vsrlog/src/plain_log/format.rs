@@ -41,6 +41,7 @@ pub(super) enum Response {
     TooLarge { size: usize },
     Trimmed { first_op: OpNumber },
     Bounds(LogBounds),
+    NotPermitted,
 }
 
 pub(super) fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {

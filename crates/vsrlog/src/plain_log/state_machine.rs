@@ -173,6 +173,7 @@ impl StateMachine for PlainLog {
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let response = match decode_message(request) {
             Some((Request::Append, records)) => self.append_records(context, records),
+            Some(_) if !context.has_operator_permission() => Response::NotPermitted,
             Some((Request::Trim { first_op }, [])) => {
                 let Summary { trimmed_op, last_op, .. } = &mut self.summary;
                 *trimmed_op = (first_op - 1).clamp(*trimmed_op, *last_op);

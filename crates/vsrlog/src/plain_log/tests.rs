@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog_core::client::{CallError, Reply};
+use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_core::types::{ClientIdentity, OpNumber, Timestamp};
 
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
 use super::{PlainLog, Retention};
@@ -104,4 +105,24 @@ fn record_is_removed_only_after_max_age() {
     assert_eq!(find_first_op_after(110, encode_append(&vec![3; 600_000])), 1);
     assert_eq!(find_first_op_after(111, encode_append(b"op 4")), 3);
     assert_eq!(find_first_op_after(211, encode_append(b"op 5")), 4);
+}
+
+#[test]
+fn removal_by_a_client_is_refused_unless_the_first_release_logged_it() {
+    let retention = Retention { max_bytes: Some(1), max_age: None };
+    for removal in [Request::Trim { first_op: OpNumber(2) }, Request::SetRetention(retention)] {
+        for (format, expected_first_op) in [(FIRST_FORMAT, 2), (CURRENT_FORMAT, 1)] {
+            let mut log = PlainLog::default();
+            let record = encode_append(&vec![0; 600_000]);
+            for (request, op) in [&record, &record, &encode_message(&removal, &[])].iter().zip(1..)
+            {
+                let mut context = ApplyContext::new(OpNumber(op), Timestamp(0));
+                (context.caller, context.format) = (ClientIdentity::new(2, false), format);
+                log.apply(&context, request);
+            }
+            let answer = log.read(&encode_message(&Query::GetBounds, &[]));
+            let Some((Response::Bounds(bounds), _)) = decode_message(&answer) else { panic!() };
+            assert_eq!(bounds.first_op, OpNumber(expected_first_op), "format {format}");
+        }
+    }
 }

@@ -16,6 +16,7 @@ mod membership;
 mod plain_log;
 mod relay;
 mod replication;
+mod roles;
 mod snapshot_failures;
 mod startup;
 mod typed;

@@ -103,7 +103,8 @@ async fn subscription_resumes_within_an_op_and_survives_cancellation() {
 
 #[tokio::test]
 async fn trimmed_position_reports_the_first_available_op() {
-    let (mut cluster, log) = start_log().await;
+    let (mut cluster, _) = start_log().await;
+    let log = LogClient::new(cluster.connect_operator().await.unwrap());
     let old = append_records(&log, 0..2000).await;
     let kept = append_records(&log, 2000..2010).await;
     log.trim(kept[0].op).await.unwrap();
@@ -126,7 +127,8 @@ async fn trimmed_position_reports_the_first_available_op() {
 
 #[tokio::test]
 async fn retention_keeps_at_least_its_limit() {
-    let (_cluster, log) = start_log().await;
+    let (cluster, _) = start_log().await;
+    let log = LogClient::new(cluster.connect_operator().await.unwrap());
     let retention = Retention { max_bytes: Some(1 << 20), max_age: None };
     log.set_retention(retention).await.unwrap();
     let positions = append_records(&log, 0..6000).await;

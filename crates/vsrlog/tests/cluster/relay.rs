@@ -49,14 +49,14 @@ impl<const VERSION: u32> TypedStateMachine for BlockingSum<VERSION> {
 }
 
 /// Is connected only to `relay`, and addresses its messages to the primary.
-struct RelayedClient {
+pub(crate) struct RelayedClient {
     relay: ReplicaId,
     transport: ClientTransport,
     payloads: mpsc::UnboundedReceiver<Payload>,
 }
 
 impl RelayedClient {
-    fn connect(config: &Config, relay: ReplicaId) -> Self {
+    pub(crate) fn connect(config: &Config, relay: ReplicaId) -> Self {
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key);
         let addresses: Vec<Option<std::net::SocketAddr>> = (config.iter_replicas())
@@ -74,7 +74,7 @@ impl RelayedClient {
     }
 
     /// Resends `payload` until `select` returns a value for an answer.
-    async fn send_payload<T>(
+    pub(crate) async fn send_payload<T>(
         &mut self,
         payload: Payload,
         select: fn(Payload, &Payload) -> Option<T>,
@@ -96,7 +96,7 @@ impl RelayedClient {
     }
 
     /// Submits `request` in a new session with `nonce`, and returns the body of the reply.
-    async fn submit_request(&mut self, nonce: u128, request: Vec<u8>) -> Body {
+    pub(crate) async fn submit_request(&mut self, nonce: u128, request: Vec<u8>) -> Body {
         let register = Payload::Register(Register { nonce: nonce.into() });
         let session = self.send_payload(register, |answer, sent| match (answer, sent) {
             (Payload::Registered(answer), Payload::Register(sent)) => {

@@ -26,7 +26,7 @@ enum Command {
     Append(append::Arguments),
     /// Print the records of the log, one per line.
     Tail(tail::Arguments),
-    /// Permanently remove the records before an op.
+    /// Permanently remove the records before an op. Needs the operator's certificate.
     Trim(retention::TrimArguments),
     /// Show the size of the log, and show or set the limits at which it removes old records.
     Retention(retention::Arguments),

@@ -32,7 +32,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
-    print_bounds(arguments.client.run_with_client(async |client| {
+    print_bounds(arguments.client.run_with_operator(async |client| {
         let (log, first_op) = (LogClient::new(client.clone()), OpNumber(arguments.before_op));
         // A mistyped op would remove everything.
         let end_op = log.get_bounds().await?.last_op + 1;
@@ -47,11 +47,16 @@ pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { max_mib, max_age, unlimited, client } = arguments;
-    print_bounds(client.run_with_client(async |client| {
+    if !unlimited && max_mib.is_none() && max_age.is_none() {
+        return print_bounds(client.run_with_client(async |client| {
+            Ok(LogClient::new(client.clone()).get_bounds().await?)
+        })?);
+    }
+    print_bounds(client.run_with_operator(async |client| {
         let log = LogClient::new(client.clone());
         if unlimited {
             log.set_retention(Retention::default()).await?;
-        } else if max_mib.is_some() || max_age.is_some() {
+        } else {
             let current = log.get_bounds().await?.retention;
             let max_bytes = max_mib.map(|mib| mib << 20).or(current.max_bytes);
             log.set_retention(Retention { max_bytes, max_age: max_age.or(current.max_age) })
