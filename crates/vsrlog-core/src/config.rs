@@ -89,6 +89,10 @@ pub struct ProtocolConfig {
     pub scrub_bytes_per_s: usize,
     /// The pause between two passes of the scrubber.
     pub scrub_interval_ms: u64,
+    /// The size of the history on the local disk above which released segments that are in the archive are
+    /// freed. It is set from the configuration of the archive.
+    #[serde(skip)]
+    pub history_budget_bytes: Option<u64>,
 }
 
 impl Default for ProtocolConfig {
@@ -124,6 +128,7 @@ impl Default for ProtocolConfig {
             max_history_views: 16,
             scrub_bytes_per_s: 4 * MIB,
             scrub_interval_ms: 60_000,
+            history_budget_bytes: None,
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct ViewParameters {
     pub format: u32,
     /// See [`ProtocolConfig::max_retained_reply_bytes`](crate::ProtocolConfig).
     pub max_retained_reply_bytes: u64,
+    /// See [`ProtocolConfig::history_budget_bytes`](crate::ProtocolConfig).
+    pub history_budget_bytes: Option<u64>,
 }
 
 impl ViewParameters {
@@ -37,7 +39,7 @@ impl ViewParameters {
     pub fn decode(body: &[u8]) -> Result<Self, DecodeError> {
         if let Ok(bytes) = body.try_into() {
             let max_retained_reply_bytes = u64::from_le_bytes(bytes);
-            return Ok(Self { format: FIRST_FORMAT, max_retained_reply_bytes });
+            return Ok(Self { format: FIRST_FORMAT, max_retained_reply_bytes, ..Self::default() });
         }
         let parameters = decode_value(body).ok().filter(|it: &Self| it.format == CURRENT_FORMAT);
         parameters.ok_or(DecodeError::InvalidField("view parameters"))

@@ -15,6 +15,7 @@ pub mod entry;
 pub mod executor;
 pub mod format;
 pub mod history;
+pub mod history_store;
 mod load;
 mod membership_encoding;
 pub mod message;

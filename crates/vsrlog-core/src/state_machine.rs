@@ -22,6 +22,9 @@ pub struct ApplyContext {
     pub version: u32,
     /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2.
     pub format: u32,
+    /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
+    /// machine should [release](crate::checkpoint::CheckpointWriter::release_history_before) what exceeds it.
+    pub history_budget_bytes: Option<u64>,
     /// The owner of the certificate that submitted the request. It depends only on the certificate's role
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
@@ -44,7 +47,14 @@ impl ApplyContext {
     /// Creates a context whose caller is an operator, for tests that call [`StateMachine::apply`] directly.
     pub fn new(op: OpNumber, timestamp: Timestamp) -> Self {
         let caller = ClientIdentity::new(0, true);
-        Self { op, timestamp, version: INITIAL_VERSION, format: CURRENT_FORMAT, caller }
+        Self {
+            op,
+            timestamp,
+            version: INITIAL_VERSION,
+            format: CURRENT_FORMAT,
+            caller,
+            history_budget_bytes: None,
+        }
     }
 
     /// Returns whether the request may delete data: its caller is an operator, or release 0.1.0 wrote it.

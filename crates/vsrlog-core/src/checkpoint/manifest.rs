@@ -4,12 +4,17 @@
 //! the hash of an entry's chunk says so, not at fixed counts, so an insertion changes only one page.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
+use crate::history_store::HistoryRoot;
 
-const MANIFEST_VERSION: u32 = 1;
+/// The version of a root without a history.
+const FIRST_MANIFEST_VERSION: u32 = 1;
+/// The version of a root that ends with a [`HistoryRoot`].
+const MANIFEST_VERSION: u32 = 2;
 /// A page ends after one entry in this many, on average.
 const MEAN_PAGE_ENTRIES: u16 = 1024;
 /// An encoded entry takes at most 55 bytes.
@@ -32,6 +37,7 @@ type Page = Vec<((Section, u128), ChunkId)>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
     pub(super) entries: BTreeMap<(Section, u128), ChunkId>,
+    pub(crate) history: Arc<HistoryRoot>,
     /// The root and the pages, once the manifest is stored.
     own_chunks: Vec<ChunkId>,
 }
@@ -39,31 +45,37 @@ pub struct Manifest {
 impl Manifest {
     /// Reads the manifest whose root chunk is `root`.
     pub fn load_from(store: &dyn ChunkStore, root: ChunkId) -> Result<Self, CheckpointError> {
-        let mut own_chunks = Self::load_page_ids(store, root)?;
+        let (mut own_chunks, history) = Self::load_root(store, root)?;
         let mut entries = BTreeMap::new();
         for &id in &own_chunks {
             entries.extend(decode_chunk::<Page>(&store.read_chunk(id)?, id)?);
         }
         own_chunks.push(root);
-        let manifest = Self { entries, own_chunks };
+        let manifest = Self { entries, history, own_chunks };
         check_sizes(manifest.iter_chunks(), root)?;
         Ok(manifest)
     }
 
-    pub(super) fn load_page_ids(
+    /// Returns the pages and the history.
+    pub(super) fn load_root(
         store: &dyn ChunkStore,
         root: ChunkId,
-    ) -> Result<Vec<ChunkId>, CheckpointError> {
+    ) -> Result<(Vec<ChunkId>, Arc<HistoryRoot>), CheckpointError> {
         let bytes = store.read_chunk(root)?;
-        match decode_chunk(&bytes, root)? {
-            MANIFEST_VERSION => {
-                let (_, pages) = decode_chunk::<(u32, Vec<ChunkId>)>(&bytes, root)?;
-                check_sizes(pages.iter().copied(), root).map(|()| pages)
+        let (version, pages): (u32, Vec<ChunkId>) = match decode_chunk(&bytes, root)? {
+            FIRST_MANIFEST_VERSION..=MANIFEST_VERSION => decode_chunk(&bytes, root)?,
+            version => {
+                return Err(CheckpointError::Fatal(format!(
+                    "manifest {root} has version {version}, expected 1 to {MANIFEST_VERSION}"
+                )));
             }
-            version => Err(CheckpointError::Fatal(format!(
-                "manifest {root} has version {version}, expected {MANIFEST_VERSION}"
-            ))),
-        }
+        };
+        check_sizes(pages.iter().copied(), root)?;
+        let history = match version {
+            FIRST_MANIFEST_VERSION => Arc::default(),
+            _ => decode_chunk::<(u32, Vec<ChunkId>, _)>(&bytes, root)?.2,
+        };
+        Ok((pages, history))
     }
 
     /// Writes the manifest, and returns its root chunk.
@@ -76,12 +88,17 @@ impl Manifest {
             .flat_map(|page| page.chunks(MAX_PAGE_ENTRIES))
             .map(|page| store_bytes(store, &encode_value(page)?))
             .collect::<Result<_, _>>()?;
-        let root = store_bytes(store, &encode_value(&(MANIFEST_VERSION, &self.own_chunks))?)?;
+        let bytes = match *self.history == HistoryRoot::default() {
+            true => encode_value(&(FIRST_MANIFEST_VERSION, &self.own_chunks))?,
+            false => encode_value(&(MANIFEST_VERSION, &self.own_chunks, &self.history))?,
+        };
+        let root = store_bytes(store, &bytes)?;
         self.own_chunks.push(root);
         Ok(root)
     }
 
-    /// Iterates over every chunk of the checkpoint, those of the manifest included.
+    /// Iterates over every chunk of the checkpoint, those of the manifest included, but not
+    /// over the segments of its history.
     pub fn iter_chunks(&self) -> impl Iterator<Item = ChunkId> {
         self.own_chunks.iter().chain(self.entries.values()).copied()
     }
@@ -91,15 +108,20 @@ pub(super) fn store_bytes(
     store: &dyn ChunkStore,
     bytes: &[u8],
 ) -> Result<ChunkId, CheckpointError> {
+    check_chunk_size(bytes)?;
+    let id = ChunkId::compute(bytes);
+    store.write_chunk(id, bytes)?;
+    Ok(id)
+}
+
+pub(crate) fn check_chunk_size(bytes: &[u8]) -> Result<(), CheckpointError> {
     if bytes.len() > MAX_CHUNK_SIZE {
         let size = bytes.len();
         return Err(CheckpointError::Fatal(format!(
             "a chunk has {size} bytes, above the limit of {MAX_CHUNK_SIZE}"
         )));
     }
-    let id = ChunkId::compute(bytes);
-    store.write_chunk(id, bytes)?;
-    Ok(id)
+    Ok(())
 }
 
 fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, CheckpointError> {

@@ -9,6 +9,7 @@
 //! into checkpoints, and the [`ChunkWorker`] serves, stores, scrubs and frees chunks. The replica
 //! decides when.
 
+pub mod block;
 mod checkpointer;
 mod manifest;
 mod reader;
@@ -19,7 +20,7 @@ mod writer;
 
 pub use checkpointer::{CheckpointJob, Checkpointer, CheckpointerEvent};
 pub use manifest::Manifest;
-pub(crate) use manifest::Section;
+pub(crate) use manifest::{Section, check_chunk_size};
 pub use reader::Checkpoint;
 use serde::{Deserialize, Serialize};
 pub use store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, MemoryChunkStore};

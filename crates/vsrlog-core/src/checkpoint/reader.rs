@@ -9,19 +9,33 @@ use serde::de::DeserializeOwned;
 
 use super::manifest::{Manifest, Section};
 use super::store::{CheckpointError, ChunkId, ChunkStore};
+use crate::history_store::NodeCache;
 
 /// A finished checkpoint: a `serde` value, and chunks under keys that the state machine chose.
 ///
-/// It is valid only during the call that receives it, and may be read from several threads.
+/// It may be read from several threads. A clone that outlives the call that received it fails with
+/// [`CheckpointError::Unavailable`] for a chunk that a later checkpoint has freed.
+#[derive(Clone)]
 pub struct Checkpoint {
     pub(crate) store: Arc<dyn ChunkStore>,
     pub(crate) manifest: Arc<Manifest>,
+    pub(crate) node_cache: Arc<NodeCache>,
 }
 
 impl Checkpoint {
     /// Creates the checkpoint that precedes the first one, and has no content.
     pub fn new(store: Arc<dyn ChunkStore>) -> Self {
-        Self { store, manifest: Arc::default() }
+        Self { store, manifest: Arc::default(), node_cache: Arc::default() }
+    }
+
+    /// Reads the checkpoint whose manifest has the root chunk `root`.
+    pub fn open(store: Arc<dyn ChunkStore>, root: ChunkId) -> Result<Self, CheckpointError> {
+        Ok(Self { manifest: Arc::new(Manifest::load_from(&*store, root)?), ..Self::new(store) })
+    }
+
+    /// Returns a checkpoint with `manifest` in the same store.
+    pub(crate) fn with_manifest(&self, manifest: Arc<Manifest>) -> Self {
+        Self { store: Arc::clone(&self.store), manifest, node_cache: Arc::clone(&self.node_cache) }
     }
 
     /// Reads the value that [`CheckpointWriter::write_value`](super::CheckpointWriter) wrote.

@@ -98,11 +98,19 @@ pub trait ChunkStore: Send + Sync {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError>;
 
+    /// Does the same for segments of the history that may be in the archive.
+    fn read_cold_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        self.read_ranges(ranges)
+    }
+
     /// Makes every chunk that has been written survive a crash.
     fn sync_chunks(&self) -> Result<(), CheckpointError>;
 
-    /// Frees the space of every chunk that is not in `retained`. A freed chunk may reappear after a
-    /// crash, intact or damaged.
+    /// Frees the space of every chunk that is not in `retained`, except for
+    /// [segments](ChunkId::is_segment). A freed chunk may reappear after a crash, intact or damaged.
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError>;
 
     /// Reads a whole chunk.
@@ -150,7 +158,7 @@ impl ChunkStore for MemoryChunkStore {
     }
 
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
-        self.lock_chunks().retain(|id, _| retained.contains(id));
+        self.lock_chunks().retain(|id, _| id.is_segment() || retained.contains(id));
         Ok(())
     }
 }

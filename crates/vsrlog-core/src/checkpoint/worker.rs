@@ -137,7 +137,7 @@ impl ChunkWorker {
 
     fn list_missing(&self, root: ChunkId) -> Result<(Vec<ChunkId>, Option<u64>), CheckpointError> {
         let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
-        let mut missing = Manifest::load_page_ids(&*self.store, root)?;
+        let mut missing = Manifest::load_root(&*self.store, root)?.0;
         missing.retain(is_missing);
         if !missing.is_empty() {
             return Ok((missing, None));

@@ -9,6 +9,7 @@ use super::manifest::{Manifest, Section, store_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
 use crate::format::CURRENT_FORMAT;
+use crate::history_store::HistoryWriter;
 
 /// The state of a state machine at one op, or its changes since the previous checkpoint.
 ///
@@ -41,13 +42,20 @@ pub fn capture_value<T: Serialize + DeserializeOwned + Send + 'static>(
 pub struct CheckpointWriter<'a> {
     previous: &'a Checkpoint,
     pub(super) manifest: Manifest,
+    pub(crate) history: HistoryWriter,
     format: u32,
 }
 
 impl<'a> CheckpointWriter<'a> {
     /// Begins the checkpoint after `previous`, in the same store.
     pub fn new(previous: &'a Checkpoint) -> Self {
-        Self { previous, manifest: Manifest::clone(&previous.manifest), format: CURRENT_FORMAT }
+        let history = HistoryWriter::new(previous.get_resident_history());
+        Self {
+            previous,
+            manifest: Manifest::clone(&previous.manifest),
+            history,
+            format: CURRENT_FORMAT,
+        }
     }
 
     /// Returns the [format](crate::state_machine::ApplyContext::format) at the checkpoint's op.
@@ -90,8 +98,9 @@ impl<'a> CheckpointWriter<'a> {
     /// Stores the manifest, makes every chunk durable, and returns the checkpoint and its root.
     pub fn finish_checkpoint(mut self) -> Result<(Checkpoint, ChunkId), CheckpointError> {
         let store = Arc::clone(&self.previous.store);
+        self.manifest.history = self.history.finish_history()?;
         let root = self.manifest.save_to(&*store)?;
         store.sync_chunks()?;
-        Ok((Checkpoint { store, manifest: Arc::new(self.manifest) }, root))
+        Ok((self.previous.with_manifest(Arc::new(self.manifest)), root))
     }
 }

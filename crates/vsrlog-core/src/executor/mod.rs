@@ -231,6 +231,7 @@ impl<S: StateMachine> Executor<S> {
                     .expect("the primary wrote its parameters");
                 self.state.sessions.set_parameters(parameters);
                 self.state.format = parameters.format;
+                self.state.history_budget_bytes = parameters.history_budget_bytes;
                 self.state.view_start_op = header.op;
                 self.routes.advance_view(header.view);
             }
@@ -279,6 +280,7 @@ impl<S: StateMachine> Executor<S> {
             timestamp: header.timestamp,
             version,
             format: self.state.format,
+            history_budget_bytes: self.state.history_budget_bytes,
         };
         self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, entry.get_body());
@@ -311,7 +313,6 @@ impl<S: StateMachine> Executor<S> {
 
     fn capture_state(&mut self, id: u64) -> CheckpointJob {
         let (state, mut snapshot) = (self.state.clone(), self.state_machine.capture());
-        let Checkpoint { store, manifest } = &self.checkpoint;
         CheckpointJob {
             id,
             descriptor: CheckpointDescriptor {
@@ -319,7 +320,7 @@ impl<S: StateMachine> Executor<S> {
                 view_start_op: state.view_start_op,
                 manifest: ChunkId::default(),
             },
-            previous: Checkpoint { store: Arc::clone(store), manifest: Arc::clone(manifest) },
+            previous: self.checkpoint.clone(),
             snapshot: Box::new(move |writer: &mut CheckpointWriter<'_>| {
                 writer.set_format(state.format);
                 snapshot.write_to(writer)?;

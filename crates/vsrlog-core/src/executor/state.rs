@@ -29,6 +29,8 @@ pub(super) struct ExecutorState {
     pub(super) periodic_mark: ReplyMark,
     /// That of the last `ViewStart` entry.
     pub(super) format: u32,
+    /// That of the last `ViewStart` entry.
+    pub(super) history_budget_bytes: Option<u64>,
 }
 
 /// The state in [`FIRST_FORMAT`]. Its encoding has no names, so no type in it may change its fields.
@@ -89,6 +91,7 @@ impl ExecutorState {
             reply_checksum: state.reply_checksum,
             periodic_mark: state.periodic_mark,
             format: FIRST_FORMAT,
+            history_budget_bytes: None,
         })
     }
 }

@@ -258,6 +258,7 @@ impl Replica {
     /// view", which therefore cannot run ahead of the log, and it is exempt from every limit.
     fn start_view(&mut self, votes: &Votes, head: &LogHead) {
         let parameters = ViewParameters {
+            history_budget_bytes: self.config.history_budget_bytes,
             format: CURRENT_FORMAT,
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };

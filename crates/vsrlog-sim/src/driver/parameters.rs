@@ -241,6 +241,7 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
     let heartbeat_interval_ms = rng.draw_element(&[5, 20, 50, 100]);
     let timeout_ms = heartbeat_interval_ms * rng.draw_element(&[3, 3, 4, 4, 5, 6, 12]);
     ProtocolConfig {
+        history_budget_bytes: None,
         heartbeat_interval_ms,
         suspicion_timeout_ms: timeout_ms,
         lag_timeout_ms: timeout_ms * rng.draw_scaled(1, 8),

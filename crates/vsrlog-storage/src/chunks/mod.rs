@@ -6,7 +6,6 @@
 //! and a read holds no lock during I/O.
 
 mod allocator;
-mod block;
 mod index_files;
 mod table;
 
@@ -16,9 +15,11 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
+use vsrlog_core::checkpoint::block::{
+    PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block,
+};
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
 
-use self::block::{PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block};
 pub use self::index_files::CHUNK_INDEX_FILE_NAMES;
 use self::index_files::IndexFiles;
 use self::table::{ChunkTable, Reservation};
@@ -165,7 +166,7 @@ impl DiskChunkStore {
         for first_index in (0..block_count).step_by(MAX_WRITE_BLOCK_COUNT) {
             buffer.truncate(block_count - first_index);
             for (index, block) in (first_index..).zip(&mut buffer) {
-                encode_block(id, bytes, index, block);
+                encode_block(id, bytes, index, &mut block.0);
             }
             (self.disk)
                 .write_blocks(CHUNK_FILE_NAME, start + first_index as u64, &buffer)
@@ -190,7 +191,7 @@ impl DiskChunkStore {
         read_surviving_blocks(&*self.disk, CHUNK_FILE_NAME, first_block, blocks)?;
         let mut bytes = Vec::with_capacity(range.len());
         for (index, block) in (first_index..).zip(&*blocks) {
-            let Some(payload) = decode_block(id, index, block) else {
+            let Some(payload) = decode_block(id, index, &block.0) else {
                 return Ok(Err(if block.is_unreadable() {
                     BlockError::Unreadable
                 } else {

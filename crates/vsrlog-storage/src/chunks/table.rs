@@ -12,7 +12,7 @@ use vsrlog_core::checkpoint::{ChunkId, MAX_CHUNK_SIZE};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::allocator::BlockAllocator;
-use super::block::count_chunk_blocks;
+use vsrlog_core::checkpoint::block::count_chunk_blocks;
 
 pub(super) const SLOTS_PER_PAGE: usize = 84;
 

@@ -1,36 +1,37 @@
-//! A chunk on disk is consecutive blocks, each a checksum followed by a part of the content.
+//! A stored chunk or segment is consecutive blocks, each a checksum followed by a part of the content.
 //!
 //! The checksum depends on the chunk's id and the block's index in the chunk. One block can thus be
 //! verified alone, and a block of another chunk, such as a lost write leaves, never passes.
 
-use vsrlog_core::checkpoint::ChunkId;
-use vsrlog_core::types::Checksum;
 use zerocopy::FromBytes;
 
-use crate::disk::{BLOCK_SIZE, Block};
+use super::store::ChunkId;
+use crate::types::Checksum;
 
+/// The size of a block in bytes.
+pub const BLOCK_SIZE: usize = 4096;
 const CHECKSUM_SIZE: usize = size_of::<Checksum>();
 
 /// The bytes of content in one block.
-pub(super) const PAYLOAD_SIZE: usize = BLOCK_SIZE - CHECKSUM_SIZE;
+pub const PAYLOAD_SIZE: usize = BLOCK_SIZE - CHECKSUM_SIZE;
 
 /// Returns the number of blocks of chunk `id`; at least one.
-pub(super) fn count_chunk_blocks(id: ChunkId) -> u64 {
+pub fn count_chunk_blocks(id: ChunkId) -> u64 {
     id.size.div_ceil(PAYLOAD_SIZE as u64).max(1)
 }
 
 /// Fills `block` as block `index` of chunk `id`, whose whole content is `bytes`.
-pub(super) fn encode_block(id: ChunkId, bytes: &[u8], index: usize, block: &mut Block) {
+pub fn encode_block(id: ChunkId, bytes: &[u8], index: usize, block: &mut [u8; BLOCK_SIZE]) {
     let content = &bytes[index * PAYLOAD_SIZE..bytes.len().min((index + 1) * PAYLOAD_SIZE)];
-    let (checksum, payload) = block.0.split_at_mut(CHECKSUM_SIZE);
+    let (checksum, payload) = block.split_at_mut(CHECKSUM_SIZE);
     payload[..content.len()].copy_from_slice(content);
     payload[content.len()..].fill(0);
     checksum.copy_from_slice(&compute_checksum(id, index, payload));
 }
 
 /// Returns the payload of `block` if it is block `index` of chunk `id`.
-pub(super) fn decode_block(id: ChunkId, index: usize, block: &Block) -> Option<&[u8]> {
-    let (checksum, payload) = block.0.split_at(CHECKSUM_SIZE);
+pub fn decode_block(id: ChunkId, index: usize, block: &[u8; BLOCK_SIZE]) -> Option<&[u8]> {
+    let (checksum, payload) = block.split_at(CHECKSUM_SIZE);
     (checksum == compute_checksum(id, index, payload)).then_some(payload)
 }
 

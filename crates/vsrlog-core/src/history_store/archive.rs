@@ -1,0 +1,32 @@
+//! The contract of the cold tier.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::segment::SegmentId;
+
+/// A request to the archive failed. The replica repeats it later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ArchiveError(pub String);
+
+/// An object store that all replicas of one cluster, and no others, share. It holds one object per
+/// segment, and is not trusted: the replica verifies whatever it reads.
+///
+/// Calls block, come from several threads at once, and must end within a timeout.
+pub trait Archive: Send + Sync {
+    /// Returns the address of the archive. Another address stands for other content.
+    fn get_location(&self) -> String;
+
+    /// Creates or replaces the object of segment `id`, atomically and durably.
+    fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError>;
+
+    /// Reads the bytes `range` of the object of segment `id`. Returns `None` if there is no such object,
+    /// and `None` or fewer bytes if it ends before `range` does.
+    fn read_segment(&self, id: SegmentId, range: Range<u64>)
+    -> Result<Option<Bytes>, ArchiveError>;
+
+    /// Deletes the objects of all segments whose number is below `number`.
+    fn delete_segments_before(&self, number: u64) -> Result<(), ArchiveError>;
+}

@@ -1,0 +1,24 @@
+//! The *history*: a state machine's immutable chunks, of unbounded number.
+//!
+//! Each checkpoint appends its new chunks to numbered, immutable *segments*, which are the same on every
+//! replica. The checkpoint itself holds only the [root](HistoryRoot) of two trees, whose other nodes are
+//! in the segments too: one finds a chunk by its key, and one lists the segments. So no checkpoint, restart
+//! or table in memory grows with the history.
+//!
+//! Each chunk has a *stamp*, which roughly rises over time. Two thresholds on stamps divide the history,
+//! and with it the sequence of segments, into a deleted, a released and a *resident* part. Applying requests
+//! and writing checkpoints read only the resident part, which never moves to the archive.
+
+mod archive;
+mod index;
+mod node_cache;
+mod reader;
+mod segment;
+mod writer;
+
+pub use archive::{Archive, ArchiveError};
+pub use index::{HistoryLimits, HistoryRoot};
+pub(crate) use node_cache::NodeCache;
+pub use reader::{History, HistoryChunk};
+pub use segment::SegmentId;
+pub(crate) use writer::HistoryWriter;

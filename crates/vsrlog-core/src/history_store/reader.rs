@@ -1,0 +1,218 @@
+//! Read access to the history, for state machines.
+
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::index::{HistoryRoot, Item};
+use super::node_cache::NodeCache;
+use super::segment::SegmentId;
+use crate::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
+
+/// The history as of one checkpoint: an ordered map from keys to immutable chunks.
+///
+/// It is cheap to clone, and stays valid after later checkpoints. Only a read of chunks that have been
+/// deleted since then may fail for that reason, with [`CheckpointError::Unavailable`].
+#[derive(Clone)]
+pub struct History {
+    pub(super) store: Arc<dyn ChunkStore>,
+    pub(super) root: Arc<HistoryRoot>,
+    pub(super) cache: Arc<NodeCache>,
+    pub(super) is_resident: bool,
+}
+
+/// The location of a chunk of the [`History`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryChunk(Item);
+
+impl HistoryChunk {
+    /// Returns the key under which the chunk was written.
+    pub fn get_key(&self) -> u128 {
+        self.0.first_key
+    }
+
+    /// Returns the stamp with which the chunk was written.
+    pub fn get_stamp(&self) -> u64 {
+        self.0.stamp
+    }
+
+    /// Returns the size of the chunk in bytes.
+    pub fn get_size(&self) -> usize {
+        self.0.size as usize
+    }
+}
+
+impl Checkpoint {
+    /// Returns the whole history. Its reads may wait for a peer or the archive, so use it only in the job
+    /// of a deferred read.
+    pub fn get_history(&self) -> History {
+        History { is_resident: false, ..self.get_resident_history() }
+    }
+
+    /// Returns the chunks of the history that have not been
+    /// [released](crate::checkpoint::CheckpointWriter::release_history_before). Its reads never wait for
+    /// the archive.
+    pub fn get_resident_history(&self) -> History {
+        History {
+            store: Arc::clone(&self.store),
+            root: Arc::clone(&self.manifest.history),
+            cache: Arc::clone(&self.node_cache),
+            is_resident: true,
+        }
+    }
+}
+
+impl History {
+    /// Iterates over the chunks whose keys are in `keys`, in ascending order. An error ends the iteration.
+    pub fn iter_chunks(
+        &self,
+        keys: RangeInclusive<u128>,
+    ) -> impl Iterator<Item = Result<HistoryChunk, CheckpointError>> {
+        self.walk_tree(&self.root.chunks, keys, false).map(|item| item.map(HistoryChunk))
+    }
+
+    /// Does the same in descending order.
+    pub fn iter_chunks_backward(
+        &self,
+        keys: RangeInclusive<u128>,
+    ) -> impl Iterator<Item = Result<HistoryChunk, CheckpointError>> {
+        self.walk_tree(&self.root.chunks, keys, true).map(|item| item.map(HistoryChunk))
+    }
+
+    /// Returns the chunk under `key`, if there is one.
+    pub fn find_chunk(&self, key: u128) -> Result<Option<HistoryChunk>, CheckpointError> {
+        self.iter_chunks(key..=key).next().transpose()
+    }
+
+    /// Reads a whole chunk.
+    pub fn read_chunk(&self, chunk: &HistoryChunk) -> Result<Bytes, CheckpointError> {
+        Ok(self.read_ranges(&[(*chunk, 0..chunk.get_size())])?.swap_remove(0))
+    }
+
+    /// Reads a range of bytes from each of several chunks, in parallel. The cost of a range depends on
+    /// its own size, not on the size of its chunk.
+    pub fn read_ranges(
+        &self,
+        ranges: &[(HistoryChunk, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let resolve_range = |(HistoryChunk(item), range): &(HistoryChunk, Range<usize>)| {
+            let offset = item.offset as usize;
+            if range.start > range.end || range.end > item.size as usize {
+                return Err(CheckpointError::Fatal(format!(
+                    "range {range:?} is outside the history chunk under key {}, which has {} bytes",
+                    item.first_key, item.size
+                )));
+            }
+            Ok((item.segment.to_chunk_id(), offset + range.start..offset + range.end))
+        };
+        let ranges = ranges.iter().map(resolve_range).collect::<Result<Vec<_>, _>>()?;
+        match self.is_resident {
+            true => self.store.read_ranges(&ranges),
+            false => self.store.read_cold_ranges(&ranges),
+        }
+    }
+
+    /// Iterates over the segments that hold this history, from number `first_number` on.
+    pub fn iter_segments(
+        &self,
+        first_number: u64,
+    ) -> impl Iterator<Item = Result<SegmentId, CheckpointError>> {
+        let keys = u128::from(first_number) << 64..=u128::MAX;
+        self.walk_tree(&self.root.segments, keys, false).map(|item| Ok(item?.segment))
+    }
+
+    /// Iterates over the leaves below `root` that are visible and in `keys`.
+    pub(super) fn walk_tree<'a>(
+        &'a self,
+        root: &'a [Item],
+        keys: RangeInclusive<u128>,
+        is_backward: bool,
+    ) -> TreeWalk<'a> {
+        let HistoryRoot { released_stamp, deleted_stamp, .. } = *self.root;
+        let lowest_stamp = if self.is_resident { released_stamp } else { deleted_stamp };
+        let path = vec![Level::new(None, root, keys)];
+        TreeWalk { history: self, root, path, lowest_stamp, is_backward }
+    }
+
+    pub(super) fn load_node(&self, item: &Item) -> Result<Arc<[Item]>, CheckpointError> {
+        if let Some(node) = self.cache.find_node(item) {
+            return Ok(node);
+        }
+        let bytes = self.read_chunk(&HistoryChunk(*item))?;
+        let mut items: Vec<Item> = postcard::from_bytes(&bytes).map_err(|error| {
+            let Item { segment, offset, .. } = item;
+            CheckpointError::Fatal(format!("segment {segment} has no node at {offset}: {error}"))
+        })?;
+        for child in items.iter_mut().filter(|child| child.segment.size == 0) {
+            child.segment = item.segment;
+        }
+        let node: Arc<[Item]> = items.into();
+        self.cache.insert_node(item, Arc::clone(&node));
+        Ok(node)
+    }
+}
+
+impl fmt::Debug for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "History({} segments)", self.root.count_segments())
+    }
+}
+
+/// The items of one node that a walk has yet to visit.
+struct Level {
+    /// `None` for the root.
+    node: Option<Arc<[Item]>>,
+    indexes: Range<usize>,
+    keys: RangeInclusive<u128>,
+}
+
+impl Level {
+    fn new(node: Option<Arc<[Item]>>, root: &[Item], keys: RangeInclusive<u128>) -> Self {
+        let items = node.as_deref().unwrap_or(root);
+        let start = items.partition_point(|item| item.get_last_key() < *keys.start());
+        let end = items.partition_point(|item| item.first_key <= *keys.end());
+        Self { node, indexes: start..end, keys }
+    }
+}
+
+pub(super) struct TreeWalk<'a> {
+    history: &'a History,
+    root: &'a [Item],
+    path: Vec<Level>,
+    pub(super) lowest_stamp: u64,
+    is_backward: bool,
+}
+
+impl Iterator for TreeWalk<'_> {
+    type Item = Result<Item, CheckpointError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let Level { node, indexes, keys } = self.path.last_mut()?;
+            let Some(index) = (if self.is_backward { indexes.next_back() } else { indexes.next() })
+            else {
+                self.path.pop();
+                continue;
+            };
+            let item =
+                node.as_deref().unwrap_or(self.root)[index].clip_to(*keys.start(), *keys.end());
+            let Some(item) = item.filter(|item| item.stamp >= self.lowest_stamp) else { continue };
+            if item.height == 0 {
+                return Some(Ok(item));
+            }
+            match self.history.load_node(&item) {
+                Ok(node) => self.path.push(Level::new(
+                    Some(node),
+                    self.root,
+                    item.first_key..=item.get_last_key(),
+                )),
+                Err(error) => {
+                    self.path.clear();
+                    return Some(Err(error));
+                }
+            }
+        }
+    }
+}
