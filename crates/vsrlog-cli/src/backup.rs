@@ -2,11 +2,14 @@
 
 use std::io::{IsTerminal, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use vsrlog::backup::{BackupOptions, Repository, create_backup, prune_backups, restore_backup};
+use vsrlog::backup::{
+    BackupOptions, BackupVerification, Repository, create_backup, prune_backups, restore_backup,
+};
 use vsrlog::{Client, Config, OpNumber, Role, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
@@ -40,8 +43,9 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct RepositoryArguments {
-    /// The backup directory.
-    backup_directory: PathBuf,
+    /// The backup directory, or a URL such as s3://BUCKET/PREFIX.
+    #[arg(value_name = "BACKUPS")]
+    location: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -78,10 +82,10 @@ pub struct RestoreArguments {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     let report = match command {
         Command::Create(arguments) => run_create(&arguments)?,
-        Command::List(arguments) => format_ranges(&Repository::open(arguments.backup_directory)?),
-        Command::Verify(arguments) => run_verify(&Repository::open(arguments.backup_directory)?)?,
+        Command::List(arguments) => format_ranges(&Repository::open(arguments.location)?),
+        Command::Verify(arguments) => run_verify(&Repository::open(arguments.location)?)?,
         Command::Prune { repository, keep } => {
-            format_ranges(&prune_backups(repository.backup_directory, keep)?)
+            format_ranges(&prune_backups(repository.location, keep)?)
         }
     };
     Ok(std::io::stdout().write_all(report.as_bytes())?)
@@ -90,15 +94,16 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
 pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
     install_progress_logger();
     let RestoreArguments { repository, directory, to_op, layout } = arguments;
-    let repository = Repository::open(&repository.backup_directory)?;
+    let repository = Repository::open(&repository.location)?;
     let locations = layout.to_locations(Some(&repository.load_config()?))?;
     let (config, head) = restore_backup(&repository, to_op.map(OpNumber), directory, &locations)?;
     let cluster_id = repository.get_cluster_id();
-    writeln!(std::io::stdout(), "Restored cluster {cluster_id} up to {}", format_head(&head))?;
+    let (gaps, head) = (format_gaps(&repository.list_gaps()), format_head(&head));
+    writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
     print_new_cluster(directory, &config)
 }
 
-/// Progress is shown only on a terminal, so that a scheduled backup prints one line.
+/// Progress is shown only on a terminal, so that a scheduled backup prints only its result.
 fn install_progress_logger() {
     let level = if std::io::stderr().is_terminal() { "info" } else { "off" };
     install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
@@ -117,10 +122,10 @@ fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
             fetch_commit(&connector.connect_in_background()?, &config, timeout).await
         })?);
     }
-    let directory = &arguments.repository.backup_directory;
-    let summary = create_backup(&config, data_directory, directory, &options)?;
+    let summary = create_backup(&config, data_directory, &arguments.repository.location, &options)?;
     Ok(format!(
-        "Backed up to {}: copied {}, reused {}\n",
+        "{}Backed up to {}: copied {}, reused {}\n",
+        format_gaps(&summary.gaps),
         format_head(&summary.head),
         format_mib(summary.copied_bytes),
         format_mib(summary.reused_bytes)
@@ -156,7 +161,8 @@ async fn fetch_commit(
 }
 
 fn run_verify(repository: &Repository) -> anyhow::Result<String> {
-    let (file_count, damaged_paths) = repository.verify_files()?;
+    let BackupVerification { file_count, damaged_paths, gaps, .. } = repository.verify_files()?;
+    std::io::stdout().write_all(format_gaps(&gaps).as_bytes())?;
     for path in &damaged_paths {
         writeln!(std::io::stdout(), "{}", path.display())?;
     }
@@ -173,5 +179,15 @@ fn format_ranges(repository: &Repository) -> String {
     for range in repository.list_ranges() {
         rows.push(vec![format_head(&range.checkpoint.head), format_head(&range.head)]);
     }
-    format!("Backups of cluster {}\n{}", repository.get_cluster_id(), format_table(&rows))
+    let (cluster_id, gaps) = (repository.get_cluster_id(), format_gaps(&repository.list_gaps()));
+    format!("Backups of cluster {cluster_id}\n{}{gaps}", format_table(&rows))
+}
+
+/// Returns one line, or nothing if there is no gap.
+fn format_gaps(gaps: &[RangeInclusive<OpNumber>]) -> String {
+    if gaps.is_empty() {
+        return String::new();
+    }
+    let gaps: Vec<_> = gaps.iter().map(|gap| format!("{} to {}", gap.start(), gap.end())).collect();
+    format!("The backups cannot be restored to ops {}\n", gaps.join(", "))
 }

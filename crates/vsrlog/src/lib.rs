@@ -24,6 +24,7 @@ mod config;
 mod create;
 mod files;
 mod log_reader;
+mod objects;
 mod peer_addresses;
 mod plain_log;
 mod replica;

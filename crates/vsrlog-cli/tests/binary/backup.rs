@@ -20,7 +20,7 @@ fn build_repository_command(arguments: &str, directory: &Path) -> Command {
 }
 
 /// Creates a cluster with `command`, checks that it commits, and returns the records that it had.
-fn read_new_cluster(replica_count: usize, command: &mut Command) -> String {
+pub(crate) fn read_new_cluster(replica_count: usize, command: &mut Command) -> String {
     let cluster = TestCluster::create_with(replica_count, command);
     expect_success(&mut cluster.build_command("verify --replica 0"));
     let _processes = cluster.start_replicas();
@@ -88,9 +88,10 @@ fn backups_share_chunks_and_survive_pruning_and_report_damage() {
     let ranges = expect_success(&mut build_repository_command("backup prune --keep 1", &directory));
     assert_eq!(ranges, expect_success(&mut build_repository_command("backup list", &directory)));
     let paths = list_chunk_files(&directory);
-    assert!(paths.len() < file_count && ranges.lines().count() == 3, "{ranges}");
+    assert!(paths.len() < file_count && ranges.lines().count() == 4, "{ranges}");
     let build_verify = || build_repository_command("backup verify", &directory);
-    assert_eq!(expect_success(&mut build_verify()), format!("{} files are intact\n", paths.len()));
+    let report = format!("{}\n{} files are intact\n", ranges.lines().last().unwrap(), paths.len());
+    assert_eq!(expect_success(&mut build_verify()), report);
     assert!(read_new_cluster(1, &mut build_repository_command("restore", &directory)) == expected);
 
     for path in paths.iter().filter(|path| path.metadata().unwrap().len() > 0) {

@@ -1,6 +1,7 @@
 //! Tests of the `vsrlog` binary, and with it of the operator commands, with real processes on loopback.
 
 mod backup;
+mod backup_store;
 mod certificates;
 mod damage;
 mod damage_relay;
@@ -13,6 +14,7 @@ mod member;
 mod monitoring;
 mod records;
 mod roles;
+mod store_fixture;
 mod verify;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_vsrlog");

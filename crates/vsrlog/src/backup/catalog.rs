@@ -4,6 +4,8 @@
 //! checkpoint always reaches the last piece. There is a gap wherever the replica trimmed entries between
 //! two backups.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
@@ -75,6 +77,19 @@ impl Catalog {
         self.checkpoints.iter().map(|checkpoint| self.find_range(checkpoint)).collect()
     }
 
+    /// Returns the ops up to `last_op` that no range has.
+    pub(super) fn list_gaps(&self, last_op: OpNumber) -> Vec<RangeInclusive<OpNumber>> {
+        let (mut gaps, mut next_op) = (Vec::new(), OpNumber(0));
+        for RestoreRange { checkpoint, head } in self.list_ranges() {
+            if next_op < checkpoint.head.op {
+                gaps.push(next_op..=checkpoint.head.op - 1);
+            }
+            next_op = next_op.max(head.op + 1);
+        }
+        gaps.extend((next_op <= last_op).then_some(next_op..=last_op));
+        gaps
+    }
+
     /// Returns the pieces that have any op after `op`.
     pub(super) fn get_pieces_after(&self, op: OpNumber) -> &[LogPiece] {
         &self.log_pieces[self.log_pieces.partition_point(|piece| piece.head.op <= op)..]
@@ -125,7 +140,15 @@ mod tests {
         let format_ranges = |catalog: &Catalog| RestoreRange::format_list(&catalog.list_ranges());
         assert_eq!(format_ranges(&catalog), "ops 0 to 20, ops 40 to 45, ops 50 to 50");
         assert_eq!(catalog.find_head().unwrap().op, OpNumber(50));
+        let list_gaps = |catalog: &Catalog, last_op| {
+            let gaps = catalog.list_gaps(OpNumber(last_op));
+            gaps.iter().map(|gap| (gap.start().0, gap.end().0)).collect::<Vec<_>>()
+        };
+        assert_eq!(list_gaps(&catalog, 50), [(21, 39), (46, 49)]);
+        assert_eq!(list_gaps(&create_catalog(&[0, 11], &[(1, 10)]), 11), []);
+        assert_eq!(list_gaps(&create_catalog(&[], &[(1, 10)]), 10), [(0, 10)]);
         catalog.keep_checkpoints(3);
+        assert_eq!(list_gaps(&catalog, 52), [(0, 14), (21, 39), (46, 49), (51, 52)]);
         assert_eq!(catalog, create_catalog(&[15, 40, 50], &[(11, 20), (41, 45)]));
     }
 

@@ -5,17 +5,21 @@
 //! newer checkpoint and keeps the chunks that it has.
 
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use bytes::Bytes;
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 
 use super::catalog::LogPiece;
+use super::parallel::run_in_parallel;
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
 use crate::log_reader::list_chunks;
@@ -44,7 +48,7 @@ impl Default for BackupOptions {
 }
 
 /// What [`create_backup`] did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct BackupSummary {
     /// The last entry that the repository can restore.
@@ -53,19 +57,22 @@ pub struct BackupSummary {
     pub copied_bytes: u64,
     /// The size of the checkpoint's chunks that the repository already had.
     pub reused_bytes: u64,
+    /// The repository's [gaps](Repository::list_gaps). A backup adds one if the replica has trimmed
+    /// entries since the previous backup.
+    pub gaps: Vec<RangeInclusive<OpNumber>>,
 }
 
 /// Adds the state in `data_directory`, which belongs to a running or stopped replica of the cluster
-/// `config`, to the repository in `directory`. That is created if it is missing or empty.
+/// `config`, to the repository at `location`. That is created if it is missing or empty.
 pub fn create_backup(
     config: &Config,
     data_directory: impl AsRef<Path>,
-    directory: impl AsRef<Path>,
+    location: impl AsRef<Path>,
     options: &BackupOptions,
 ) -> Result<BackupSummary, BackupError> {
     let source = Source { config, data_directory: data_directory.as_ref(), options };
     source.read_metadata()?;
-    let repository = Repository::open_for_backup(directory.as_ref(), config)?;
+    let repository = Repository::open_for_backup(location.as_ref(), config)?;
     let mut backup =
         Backup { source, repository, summary: BackupSummary::default(), progress: Progress::new() };
     let mut attempt_number = 1;
@@ -164,8 +171,9 @@ impl Backup<'_> {
         };
         catalog.log_pieces.extend(self.copy_log(log, parent, commit)?);
         self.summary.head = catalog.find_head().unwrap_or_default();
-        self.summary.copied_bytes = self.progress.copied_bytes;
+        self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.repository.catalog = catalog;
+        self.summary.gaps = self.repository.list_gaps();
         self.repository.save_catalog()
     }
 
@@ -173,52 +181,60 @@ impl Backup<'_> {
         let DirectoryMetadata { checkpoint, chunks, .. } = self.source.read_metadata()?;
         let ids =
             list_chunks(&*chunks, &checkpoint).map_err(|e| self.source.convert_chunk_error(e))?;
-        self.summary.reused_bytes = 0;
-        for id in ids {
-            if self.repository.chunks.contains_chunk(id) {
-                self.summary.reused_bytes += id.size;
-                continue;
+        let reused_bytes = AtomicU64::new(0);
+        run_in_parallel(ids.into_iter().map(Ok), |id| {
+            if self.repository.chunks.has_object(id)? {
+                reused_bytes.fetch_add(id.size, Ordering::Relaxed);
+                return Ok(());
             }
             let bytes = chunks.read_chunk(id).map_err(|e| self.source.convert_chunk_error(e))?;
-            if self.write_chunk(&bytes)? != id {
+            if ChunkId::compute(&bytes) != id {
                 return Err(self.source.convert_chunk_error(CheckpointError::Unavailable(id)));
             }
-        }
+            self.write_chunk(id, bytes)
+        })?;
+        self.summary.reused_bytes = reused_bytes.into_inner();
         Ok(checkpoint)
     }
 
     /// Copies the entries after `parent`, up to `commit`.
     fn copy_log(
-        &mut self,
+        &self,
         mut log: LogIterator,
         parent: LogHead,
         commit: OpNumber,
     ) -> Result<Vec<LogPiece>, BackupError> {
-        let (mut pieces, mut bytes) = (Vec::new(), Vec::new());
-        let (mut first_op, mut head) = (parent.op + 1, parent);
-        log.seek_to_op(first_op);
-        for entry in log.take(commit.count_since(parent.op) as usize) {
-            let entry = entry.map_err(|error| self.source.convert_error(error))?;
-            let header = entry.get_header();
-            if header.parent_checksum != head.checksum {
-                return Err(BackupError::BrokenChain(header.op));
+        let (mut pieces, mut head) = (Vec::new(), parent);
+        log.seek_to_op(parent.op + 1);
+        let mut entries = log.take(commit.count_since(parent.op) as usize);
+        let mut read_piece = || {
+            let (first_op, mut bytes) = (head.op + 1, Vec::new());
+            while bytes.len() < LOG_PIECE_BYTES
+                && let Some(entry) = entries.next()
+            {
+                let entry = entry.map_err(|error| self.source.convert_error(error))?;
+                let header = entry.get_header();
+                if header.parent_checksum != head.checksum {
+                    return Err(BackupError::BrokenChain(header.op));
+                }
+                head = header.to_head();
+                bytes.extend_from_slice(header.as_bytes());
+                bytes.extend_from_slice(entry.get_body());
             }
-            head = header.to_head();
-            bytes.extend_from_slice(header.as_bytes());
-            bytes.extend_from_slice(entry.get_body());
-            if bytes.len() >= LOG_PIECE_BYTES || head.op == commit {
-                pieces.push(LogPiece { first_op, head, id: self.write_chunk(&bytes)? });
-                first_op = head.op + 1;
-                bytes.clear();
-            }
-        }
+            Ok((!bytes.is_empty()).then(|| {
+                let id = ChunkId::compute(&bytes);
+                pieces.push(LogPiece { first_op, head, id });
+                (id, Bytes::from(bytes))
+            }))
+        };
+        let contents = std::iter::from_fn(|| read_piece().transpose());
+        run_in_parallel(contents, |(id, bytes)| self.write_chunk(id, bytes))?;
         Ok(pieces)
     }
 
-    fn write_chunk(&mut self, bytes: &[u8]) -> Result<ChunkId, BackupError> {
-        let id = ChunkId::compute(bytes);
-        self.repository.chunks.write_chunk(id, bytes)?;
+    fn write_chunk(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
+        self.repository.chunks.write_object(id, bytes)?;
         self.progress.record_bytes(id.size);
-        Ok(id)
+        Ok(())
     }
 }

@@ -1,20 +1,25 @@
 //! Backups, and new clusters from a backup or from the survivors of a lost quorum.
 //!
-//! A *repository* is a directory of ordinary files with checkpoints and committed entries of one
-//! cluster. [`create_backup`] adds what it lacks, from the data directory of a running replica.
+//! A *repository* is a directory, or a prefix in an object store, with checkpoints and committed entries
+//! of one cluster. Its `location` is a path, or a `file://`, `s3://`, `gs://` or `az://` URL; the last three
+//! need the feature `cloud`. [`create_backup`] adds what it lacks, from the data directory of a running replica.
 //! [`restore_backup`] and [`Survivors`] always create a cluster with a new id and new certificates, so
 //! no replica or client of the old one can join a history that may differ from its own.
 //!
 //! All functions block. `docs/operations.md` describes the commands that call them.
 
 mod catalog;
+mod chunk_objects;
 mod copy;
+mod parallel;
+mod prune;
 mod repository;
 mod restore;
 mod survivors;
+mod verify;
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::CheckpointError;
@@ -23,9 +28,12 @@ use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
 pub use self::copy::{BackupOptions, BackupSummary, create_backup};
-pub use self::repository::{Repository, prune_backups};
+pub use self::prune::prune_backups;
+pub use self::repository::Repository;
 pub use self::restore::restore_backup;
 pub use self::survivors::{Survivor, Survivors};
+pub use self::verify::BackupVerification;
+pub use crate::objects::ObjectError;
 use crate::{ConfigError, CreateError};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -36,8 +44,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 #[non_exhaustive]
 #[expect(missing_docs, reason = "the error messages describe the variants and their fields")]
 pub enum BackupError {
-    #[error("cannot {operation} {}: {cause}", path.display())]
-    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("invalid backup location: {0}")]
+    InvalidLocation(String),
+    #[error(transparent)]
+    Object(#[from] ObjectError),
     #[error("storage error in {}: {cause}", data_directory.display())]
     Storage { data_directory: PathBuf, cause: StorageError },
     #[error(transparent)]
@@ -71,28 +81,26 @@ pub enum BackupError {
     NoUsableSurvivor,
 }
 
-/// Logs how much a long copy has done.
-struct Progress {
-    copied_bytes: u64,
-    log_time: Instant,
-}
+/// Logs how much a long copy has done. It holds the copied bytes and the time of the last message.
+struct Progress(Mutex<(u64, Instant)>);
 
 impl Progress {
     fn new() -> Self {
-        Self { copied_bytes: 0, log_time: Instant::now() }
+        Self(Mutex::new((0, Instant::now())))
     }
 
-    fn record_bytes(&mut self, size_bytes: u64) {
-        self.copied_bytes += size_bytes;
-        if self.log_time.elapsed() >= PROGRESS_INTERVAL {
-            self.log_time = Instant::now();
-            tracing::info!("copied {} MiB so far", self.copied_bytes >> 20);
+    fn record_bytes(&self, size_bytes: u64) {
+        let (copied_bytes, log_time) = &mut *self.0.lock().expect("no holder panics");
+        *copied_bytes += size_bytes;
+        if log_time.elapsed() >= PROGRESS_INTERVAL {
+            *log_time = Instant::now();
+            tracing::info!("copied {} MiB so far", *copied_bytes >> 20);
         }
     }
-}
 
-fn create_io_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> BackupError {
-    move |cause| BackupError::Io { operation, path: path.to_owned(), cause }
+    fn get_copied_bytes(&self) -> u64 {
+        self.0.lock().expect("no holder panics").0
+    }
 }
 
 fn create_storage_error(data_directory: &Path) -> impl Fn(StorageError) -> BackupError + Copy {

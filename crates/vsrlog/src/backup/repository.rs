@@ -1,48 +1,43 @@
-//! The files of a repository: `catalog`, a copy of `cluster.toml`, and in `chunks/` one immutable file
-//! per chunk or piece of log, named by its BLAKE3 hash.
+//! The objects of a repository: `catalog`, a copy of `cluster.toml`, and [chunks](super::chunk_objects).
 //!
-//! Every file is written atomically, and the catalog last. An interrupted backup therefore leaves only
-//! complete files, which the next one reuses. Nothing needs direct I/O, so any file system will do.
+//! Every object is written atomically, and the catalog last. An interrupted backup therefore leaves only
+//! complete objects, which the next one reuses. Nothing needs direct I/O, so any file system will do.
 
-use std::collections::{BTreeSet, HashSet};
-use std::fs::{self, File, TryLockError};
-use std::io;
-use std::num::NonZeroUsize;
-use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
-use vsrlog_core::types::ClusterId;
+use vsrlog_core::types::{ClusterId, OpNumber};
 
 use super::catalog::{Catalog, RestoreRange};
-use super::{BackupError, check_cluster, create_io_error};
-use crate::files::{replace_file, sync_directory};
-use crate::log_reader::list_chunks;
-use crate::{CONFIG_FILE_NAME, Config};
+use super::chunk_objects::ChunkObjects;
+use super::{BackupError, check_cluster};
+use crate::objects::{Location, ObjectStorage, WriterLock};
+use crate::{CONFIG_FILE_NAME, Config, ConfigError};
 
-const CATALOG_FILE_NAME: &str = "catalog";
-const LOCK_FILE_NAME: &str = "lock";
+const CATALOG_NAME: &str = "catalog";
 
 /// The backups of one cluster.
 pub struct Repository {
-    directory: PathBuf,
+    pub(super) storage: Arc<ObjectStorage>,
     pub(super) catalog: Catalog,
-    pub(super) chunks: ChunkFiles,
-    /// Held by a writer. A reader needs none, so that it works on a read-only file system.
-    _lock: Option<File>,
+    pub(super) chunks: Arc<ChunkObjects>,
+    /// Held by a writer. A reader needs none, so that it works without the right to write.
+    pub(super) lock: Option<WriterLock>,
 }
 
 impl Repository {
-    /// Opens the repository in `directory` for reading. Fails if it holds no complete backup.
-    pub fn open(directory: impl AsRef<Path>) -> Result<Self, BackupError> {
-        let directory = directory.as_ref();
-        match read_catalog(directory)? {
+    /// Opens the repository at `location`, a directory or a URL, for reading. Fails if it holds no
+    /// complete backup.
+    pub fn open(location: impl AsRef<Path>) -> Result<Self, BackupError> {
+        let storage = open_storage(location.as_ref())?;
+        let is_missing =
+            matches!(storage.get_location(), Location::Directory(path) if !path.exists());
+        match if is_missing { None } else { read_catalog(&storage)? } {
             Some(catalog) if !catalog.checkpoints.is_empty() => {
-                Ok(Self::new(directory, catalog, None))
+                Ok(Self::new(storage, catalog, None))
             }
-            _ => Err(BackupError::NoBackup(directory.to_owned())),
+            _ => Err(BackupError::NoBackup(storage.get_location().to_path())),
         }
     }
 
@@ -53,7 +48,11 @@ impl Repository {
 
     /// Reads that cluster's configuration, as of the last backup.
     pub fn load_config(&self) -> Result<Config, BackupError> {
-        Ok(Config::load(self.directory.join(CONFIG_FILE_NAME))?)
+        let bytes = self.storage.read_object(CONFIG_FILE_NAME)?;
+        let config = bytes.ok_or_else(|| "it is missing".to_owned());
+        let path = self.storage.get_location().join_name(CONFIG_FILE_NAME);
+        (config.and_then(|bytes| Config::parse(&bytes, &self.get_config_directory())))
+            .map_err(|message| ConfigError::InvalidFile { path, message }.into())
     }
 
     /// Returns what can be restored, in ascending order.
@@ -61,175 +60,77 @@ impl Repository {
         self.catalog.list_ranges()
     }
 
-    /// Reads every file that a restore may need. Returns their number, and those that are missing or
-    /// damaged.
-    pub fn verify_files(&self) -> Result<(usize, Vec<PathBuf>), BackupError> {
-        let (ids, mut damaged_paths) = (self.list_used_chunks(true)?, Vec::new());
-        for &id in &ids {
-            if self.chunks.read_file(id)?.is_none() {
-                damaged_paths.push(self.chunks.get_path(id));
-            }
-        }
-        Ok((ids.len(), damaged_paths))
+    /// Returns the ops before the last one at which no restore can stop, in ascending order. Their
+    /// effects are part of every later state.
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<OpNumber>> {
+        self.catalog.list_gaps(self.catalog.find_head().unwrap_or_default().op)
     }
 
     /// Creates or opens the repository of `config`, and excludes other writers.
-    pub(super) fn open_for_backup(directory: &Path, config: &Config) -> Result<Self, BackupError> {
-        (fs::DirBuilder::new().recursive(true).mode(0o700).create(directory))
-            .map_err(create_io_error("create", directory))?;
+    pub(super) fn open_for_backup(location: &Path, config: &Config) -> Result<Self, BackupError> {
+        let storage = open_storage(location)?;
+        storage.create_directory()?;
         // A name with a leading dot is the temporary file of an interrupted write.
-        let is_foreign = |path: &PathBuf| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            !(name == LOCK_FILE_NAME || name == "lost+found" || name.starts_with(".catalog"))
+        let is_foreign = |name: &String| {
+            !(name == WriterLock::NAME || name == "lost+found" || name.starts_with(".catalog"))
         };
-        if read_catalog(directory)?.is_none() && list_directory(directory)?.iter().any(is_foreign) {
-            return Err(BackupError::ForeignDirectory(directory.to_owned()));
+        // The catalog is written first, so a repository that another process is creating has one.
+        if storage.list_children("")?.iter().any(is_foreign) && read_catalog(&storage)?.is_none() {
+            return Err(BackupError::ForeignDirectory(storage.get_location().to_path()));
         }
-        let repository = Self::open_locked(directory, config.cluster_id)?;
+        let repository = Self::open_locked(storage, config.cluster_id)?;
         repository.save_catalog()?;
-        let (chunk_directory, parent) = (&repository.chunks.directory, directory.join(".."));
-        for prefix in 0..=u8::MAX {
-            let path = chunk_directory.join(format!("{prefix:02x}"));
-            fs::create_dir_all(&path).map_err(create_io_error("create", &path))?;
-        }
-        for path in [chunk_directory, directory, &parent] {
-            sync_directory(path).map_err(create_io_error("sync", path))?;
-        }
-        config.save(directory.join(CONFIG_FILE_NAME))?;
+        let text = config.encode_file(&repository.get_config_directory())?;
+        repository.storage.write_object(CONFIG_FILE_NAME, text.into())?;
         Ok(repository)
     }
 
-    pub(super) fn save_catalog(&self) -> Result<(), BackupError> {
-        let path = self.directory.join(CATALOG_FILE_NAME);
-        replace_file(&path, &self.catalog.encode()).map_err(create_io_error("write", &path))
-    }
-
-    fn new(directory: &Path, catalog: Catalog, lock: Option<File>) -> Self {
-        let chunks = ChunkFiles { directory: directory.join("chunks") };
-        Self { directory: directory.to_owned(), catalog, chunks, _lock: lock }
-    }
-
-    fn open_locked(directory: &Path, cluster_id: ClusterId) -> Result<Self, BackupError> {
-        let path = directory.join(LOCK_FILE_NAME);
-        let lock = File::create(&path).map_err(create_io_error("create", &path))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => BackupError::Locked(directory.to_owned()),
-            TryLockError::Error(cause) => create_io_error("lock", &path)(cause),
-        })?;
+    pub(super) fn open_locked(
+        storage: Arc<ObjectStorage>,
+        cluster_id: ClusterId,
+    ) -> Result<Self, BackupError> {
+        let path = storage.get_location().to_path();
+        let lock =
+            WriterLock::acquire(&storage)?.ok_or_else(|| BackupError::Locked(path.clone()))?;
         let catalog =
-            read_catalog(directory)?.unwrap_or(Catalog { cluster_id, ..Catalog::default() });
-        check_cluster(directory, catalog.cluster_id, cluster_id)?;
-        Ok(Self::new(directory, catalog, Some(lock)))
+            read_catalog(&storage)?.unwrap_or(Catalog { cluster_id, ..Catalog::default() });
+        check_cluster(&path, catalog.cluster_id, cluster_id)?;
+        Ok(Self::new(storage, catalog, Some(lock)))
     }
 
-    /// If `allow_damage` is set, a damaged manifest counts as only its damaged chunk.
-    fn list_used_chunks(&self, allow_damage: bool) -> Result<BTreeSet<ChunkId>, BackupError> {
-        let mut ids: BTreeSet<_> = self.catalog.log_pieces.iter().map(|piece| piece.id).collect();
-        for checkpoint in &self.catalog.checkpoints {
-            match list_chunks(&self.chunks, checkpoint) {
-                Err(CheckpointError::Unavailable(id)) if allow_damage => ids.extend([id]),
-                result => ids.extend(result?),
-            }
+    pub(super) fn save_catalog(&self) -> Result<(), BackupError> {
+        self.confirm_lock()?;
+        Ok(self.storage.write_object(CATALOG_NAME, self.catalog.encode().into())?)
+    }
+
+    /// Fails if another writer has taken over while this process was paused or cut off.
+    pub(super) fn confirm_lock(&self) -> Result<(), BackupError> {
+        let is_held = self.lock.as_ref().expect("a writer has the lock").confirm_ownership()?;
+        is_held
+            .then_some(())
+            .ok_or_else(|| BackupError::Locked(self.storage.get_location().to_path()))
+    }
+
+    fn new(storage: Arc<ObjectStorage>, catalog: Catalog, lock: Option<WriterLock>) -> Self {
+        Self { chunks: Arc::new(ChunkObjects::new(&storage)), storage, catalog, lock }
+    }
+
+    /// Returns the directory to which the paths of the stored configuration are relative.
+    fn get_config_directory(&self) -> PathBuf {
+        match self.storage.get_location() {
+            Location::Directory(path) => std::path::absolute(path).unwrap_or_default(),
+            Location::Bucket(_) => "/".into(),
         }
-        Ok(ids)
     }
 }
 
-/// Keeps the last `checkpoint_count` checkpoints of the repository in `directory` and the log after
-/// them, and deletes all other data. Returns what remains.
-pub fn prune_backups(
-    directory: impl AsRef<Path>,
-    checkpoint_count: NonZeroUsize,
-) -> Result<Repository, BackupError> {
-    let cluster_id = Repository::open(&directory)?.get_cluster_id();
-    let mut repository = Repository::open_locked(directory.as_ref(), cluster_id)?;
-    repository.catalog.keep_checkpoints(checkpoint_count.get());
-    // If a file of the remaining backups is missing, the older ones may be the only usable ones.
-    let retained = repository.list_used_chunks(false)?;
-    if let Some(&id) = retained.iter().find(|&&id| !repository.chunks.contains_chunk(id)) {
-        return Err(CheckpointError::Unavailable(id).into());
-    }
-    repository.save_catalog()?;
-    repository.chunks.retain_chunks(&retained)?;
-    Ok(Repository { _lock: None, ..repository })
+fn open_storage(location: &Path) -> Result<Arc<ObjectStorage>, BackupError> {
+    let location = Location::parse(location).map_err(BackupError::InvalidLocation)?;
+    Ok(Arc::new(ObjectStorage::open(&location)?))
 }
 
-fn read_catalog(directory: &Path) -> Result<Option<Catalog>, BackupError> {
-    let path = directory.join(CATALOG_FILE_NAME);
-    let Some(bytes) = read_optional_file(&path)? else { return Ok(None) };
+fn read_catalog(storage: &ObjectStorage) -> Result<Option<Catalog>, BackupError> {
+    let Some(bytes) = storage.read_object(CATALOG_NAME)? else { return Ok(None) };
+    let path = storage.get_location().join_name(CATALOG_NAME);
     Catalog::decode(&bytes).map(Some).map_err(|reason| BackupError::InvalidCatalog { path, reason })
-}
-
-fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, BackupError> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).map_err(create_io_error("read", path)),
-    }
-}
-
-fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, BackupError> {
-    let list_paths =
-        || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>();
-    list_paths().map_err(create_io_error("list", directory))
-}
-
-/// The directory `chunks/`.
-pub(super) struct ChunkFiles {
-    directory: PathBuf,
-}
-
-impl ChunkFiles {
-    fn get_path(&self, id: ChunkId) -> PathBuf {
-        let name: String = id.hash.iter().map(|byte| format!("{byte:02x}")).collect();
-        self.directory.join(&name[..2]).join(name)
-    }
-
-    /// Returns `None` if the file is missing or damaged.
-    fn read_file(&self, id: ChunkId) -> Result<Option<Bytes>, BackupError> {
-        let bytes = read_optional_file(&self.get_path(id))?;
-        Ok(bytes.filter(|bytes| ChunkId::compute(bytes) == id).map(Bytes::from))
-    }
-}
-
-impl ChunkStore for ChunkFiles {
-    fn contains_chunk(&self, id: ChunkId) -> bool {
-        self.get_path(id).metadata().is_ok_and(|metadata| metadata.len() == id.size)
-    }
-
-    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        let path = self.get_path(id);
-        let result = replace_file(&path, bytes).map_err(create_io_error("write", &path));
-        result.map_err(CheckpointError::from_cause)
-    }
-
-    fn read_ranges(
-        &self,
-        ranges: &[(ChunkId, Range<usize>)],
-    ) -> Result<Vec<Bytes>, CheckpointError> {
-        let read_range = |(id, range): &(ChunkId, Range<usize>)| {
-            let bytes = self.read_file(*id).map_err(CheckpointError::from_cause)?;
-            Ok(bytes.ok_or(CheckpointError::Unavailable(*id))?.slice(range.clone()))
-        };
-        ranges.iter().map(read_range).collect()
-    }
-
-    /// Each write is synced.
-    fn sync_chunks(&self) -> Result<(), CheckpointError> {
-        Ok(())
-    }
-
-    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
-        let retained: HashSet<_> = retained.iter().map(|&id| self.get_path(id)).collect();
-        let remove_files = || {
-            for directory in list_directory(&self.directory)?.iter().filter(|path| path.is_dir()) {
-                for path in
-                    list_directory(directory)?.iter().filter(|path| !retained.contains(*path))
-                {
-                    fs::remove_file(path).map_err(create_io_error("delete", path))?;
-                }
-            }
-            Ok::<_, BackupError>(())
-        };
-        remove_files().map_err(CheckpointError::from_cause)
-    }
 }

@@ -35,7 +35,7 @@ pub fn restore_backup(
     else {
         return Err(BackupError::OpNotCovered { op, ranges });
     };
-    let (checkpoint, chunks) = (range.checkpoint, &repository.chunks);
+    let (checkpoint, chunks) = (range.checkpoint, &*repository.chunks);
     let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
     let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
         let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
@@ -73,7 +73,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
 
     fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
         let (Self { checkpoint, chunks, log }, mut targets) = (self, Targets::open(config)?);
-        let mut progress = Progress::new();
+        let progress = Progress::new();
         for id in list_chunks(chunks, &checkpoint)? {
             progress.record_bytes(id.size);
             let bytes = chunks.read_chunk(id)?;

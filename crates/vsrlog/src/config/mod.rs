@@ -135,9 +135,10 @@ impl Config {
     /// Validates the configuration, and atomically creates or replaces the file at `path`. Paths
     /// below the file's directory are written relative to it.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
-        self.validate()?;
         let path = path.as_ref();
-        self.write_file(path).map_err(create_io_error("write", path))
+        let directory = get_parent_directory(path).map_err(create_io_error("write", path))?;
+        let text = self.encode_file(&directory)?;
+        replace_file(path, text.as_bytes()).map_err(create_io_error("write", path))
     }
 
     /// Checks every value, without reading files or resolving host names.
@@ -204,7 +205,8 @@ impl Config {
         resolve_address(&format!("replicas[{replica}].{key}"), address)
     }
 
-    fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
+    /// Parses and validates the content of a file in `directory`.
+    pub(crate) fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
         let mut config: Self = syntax::parse_toml(bytes)?;
         config.complete_paths(directory);
         config.check_values()?;
@@ -277,21 +279,21 @@ impl Config {
         });
     }
 
-    fn write_file(&self, path: &Path) -> io::Result<()> {
-        let directory = get_parent_directory(path)?;
+    /// Validates the configuration, and returns the content of a file in the absolute `directory`.
+    pub(crate) fn encode_file(&self, directory: &Path) -> Result<String, ConfigError> {
+        self.validate()?;
         let working_directory = std::path::absolute(".").unwrap_or_default();
         let mut config = self.clone();
         config.visit_paths(|path, _| {
             let absolute_path = working_directory.join(&*path);
-            *path = match absolute_path.strip_prefix(&directory) {
+            *path = match absolute_path.strip_prefix(directory) {
                 // An empty path would be loaded as an omitted one.
                 Ok(relative_path) if relative_path.as_os_str().is_empty() => ".".into(),
                 Ok(relative_path) => relative_path.to_owned(),
                 Err(_) => absolute_path,
             };
         });
-        let text = toml::to_string(&config).map_err(io::Error::other)?;
-        replace_file(path, text.as_bytes())
+        toml::to_string(&config).map_err(|error| ConfigError::InvalidValue(error.to_string()))
     }
 }
 

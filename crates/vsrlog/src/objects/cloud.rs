@@ -1,0 +1,49 @@
+//! The clients of S3, Google Cloud Storage and Azure. Their credentials come from the environment.
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use url::Url;
+
+/// Creates the client of the bucket in `url`. It sends no request.
+#[cfg(feature = "cloud")]
+pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
+    use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+    use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+    use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+    use object_store::{ClientConfigKey, RetryConfig};
+
+    // The default of 10 retries in 3 minutes would hide an outage from callers that have other sources.
+    let retry = RetryConfig { max_retries: 3, ..RetryConfig::default() };
+    // The default of 30 s includes the body, which a slow link cannot send in that time.
+    let (key, timeout) = (ClientConfigKey::Timeout, format!("{}s", super::TIMEOUT.as_secs()));
+    let client: object_store::Result<Arc<dyn ObjectStore>> = match url.scheme() {
+        "s3" => {
+            let mut builder = AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry);
+            for (name, value) in url.query_pairs() {
+                builder = match &*name {
+                    "region" => builder.with_region(value),
+                    // `with_endpoint` would lose against `AWS_ENDPOINT_URL_S3`.
+                    _ => (builder.with_allow_http(value.starts_with("http://")))
+                        .with_config(AmazonS3ConfigKey::S3Endpoint, value),
+                };
+            }
+            let builder = builder.with_config(AmazonS3ConfigKey::Client(key), timeout);
+            builder.build().map(|client| Arc::new(client) as _)
+        }
+        "gs" => (GoogleCloudStorageBuilder::from_env().with_url(url.as_str()).with_retry(retry))
+            .with_config(GoogleConfigKey::Client(key), timeout)
+            .build()
+            .map(|client| Arc::new(client) as _),
+        _ => (MicrosoftAzureBuilder::from_env().with_url(url.as_str()).with_retry(retry))
+            .with_config(AzureConfigKey::Client(key), timeout)
+            .build()
+            .map(|client| Arc::new(client) as _),
+    };
+    client.map_err(|error| error.to_string())
+}
+
+#[cfg(not(feature = "cloud"))]
+pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
+    Err(format!("{}:// needs a build with the feature `cloud` of vsrlog", url.scheme()))
+}

@@ -1,0 +1,109 @@
+//! Where objects are stored: a directory, or a prefix in a bucket.
+
+use std::path::{Path, PathBuf};
+
+use url::Url;
+
+/// The keys that the query of an `s3://` URL may have. Credentials are not among them, because URLs are
+/// logged, and are part of the configuration that clients and backups hold.
+const S3_QUERY_KEYS: [&str; 2] = ["endpoint", "region"];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Location {
+    Directory(PathBuf),
+    /// An `s3://`, `gs://` or `az://` URL.
+    Bucket(Url),
+}
+
+impl Location {
+    /// Parses a URL, or else the path of a directory. An error does not repeat `text`, which may hold a
+    /// secret.
+    pub(crate) fn parse(text: &Path) -> Result<Self, String> {
+        let is_url =
+            |text: &&str| text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
+        let Some(text) = text.to_str().filter(is_url) else {
+            return Ok(Self::Directory(text.to_owned()));
+        };
+        let url = Url::parse(text).map_err(|error| format!("the URL is invalid: {error}"))?;
+        let scheme = url.scheme();
+        if !["file", "s3", "gs", "az"].contains(&scheme) {
+            return Err(format!("the URL has the scheme {scheme}, expected file, s3, gs or az"));
+        }
+        let query_keys = if scheme == "s3" { &S3_QUERY_KEYS[..] } else { &[] };
+        if let Some((key, _)) = url.query_pairs().find(|(key, _)| !query_keys.contains(&&**key)) {
+            return Err(format!(
+                "the URL has the query key {key:?}; only s3:// takes endpoint and region, and \
+                 credentials and other settings come from the environment"
+            ));
+        }
+        if !url.username().is_empty() || url.password().is_some() || url.fragment().is_some() {
+            return Err("the URL has a user, a password or a fragment, expected none".to_owned());
+        }
+        if scheme == "file" {
+            let message = |()| "the URL has a host, expected file:///ABSOLUTE/PATH".to_owned();
+            return url.to_file_path().map(Self::Directory).map_err(message);
+        }
+        if url.host_str().is_none_or(str::is_empty) || url.port().is_some() {
+            return Err(format!("the URL has no bucket name, expected {scheme}://BUCKET/PREFIX"));
+        }
+        if let Some((_, endpoint)) = url.query_pairs().find(|(key, _)| key == "endpoint")
+            && !Url::parse(&endpoint).is_ok_and(|it| ["http", "https"].contains(&it.scheme()))
+        {
+            return Err("the URL's endpoint is invalid, expected http[s]://HOST[:PORT]".to_owned());
+        }
+        object_store::path::Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
+        Ok(Self::Bucket(url))
+    }
+
+    /// Returns the path, or the URL without its query, for messages.
+    pub(crate) fn to_path(&self) -> PathBuf {
+        match self {
+            Self::Directory(path) => path.clone(),
+            Self::Bucket(url) => url[..url::Position::AfterPath].into(),
+        }
+    }
+
+    /// Returns the same for the object or prefix `name`.
+    pub(crate) fn join_name(&self, name: &str) -> PathBuf {
+        self.to_path().join(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_and_urls_are_distinguished() {
+        for (text, path) in [
+            ("backups", "backups"),
+            ("../a b#1?", "../a b#1?"),
+            ("./s3://bucket", "./s3://bucket"),
+            ("file:///var/a%20b", "/var/a b"),
+        ] {
+            assert_eq!(Location::parse(text.as_ref()), Ok(Location::Directory(path.into())));
+        }
+        let text = "s3://bucket/a/b?endpoint=http://127.0.0.1:1&region=local";
+        let location = Location::parse(text.as_ref()).unwrap();
+        assert_eq!(location.join_name("c/d").to_str(), Some("s3://bucket/a/b/c/d"));
+    }
+
+    #[test]
+    fn invalid_urls_are_refused_without_repeating_secrets() {
+        for (text, expected) in [
+            ("ftp://host/a", "scheme ftp"),
+            ("memory:///", "scheme memory"),
+            ("s3:///a", "no bucket name"),
+            ("s3://127.0.0.1:9000/a", "no bucket name"),
+            ("s3://bucket/a//b", "empty path segment"),
+            ("s3://user:hidden@bucket", "a password"),
+            ("s3://bucket?secret_access_key=hidden", "\"secret_access_key\""),
+            ("s3://bucket?endpoint=127.0.0.1:9000", "expected http"),
+            ("gs://bucket?region=a", "\"region\""),
+            ("file://relative/path", "has a host"),
+        ] {
+            let error = Location::parse(text.as_ref()).unwrap_err();
+            assert!(error.contains(expected) && !error.contains("hidden"), "{text}: {error}");
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Excludes other writers of a location.
+//!
+//! A directory has `flock`. In a bucket the lock is a lease: an object that its holder replaces every
+//! few seconds with a conditional write. Another process takes it over once it has seen it unchanged for
+//! [`EXPIRY`], so no clocks are compared.
+
+use std::fs::{File, TryLockError};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{RecvTimeoutError, Sender};
+use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+
+use super::{Location, ObjectError, ObjectStorage, TIMEOUT, allow_missing};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const EXPIRY: Duration = Duration::from_secs(30);
+
+pub(crate) enum WriterLock {
+    File(#[expect(dead_code, reason = "closing the file releases the lock")] File),
+    Lease { lease: Arc<Lease>, renewal: Option<(Sender<()>, JoinHandle<()>)> },
+}
+
+impl WriterLock {
+    /// The name of the file or object.
+    pub(crate) const NAME: &str = "lock";
+
+    /// Returns `None` if a running process has the lock.
+    pub(crate) fn acquire(storage: &Arc<ObjectStorage>) -> Result<Option<Self>, ObjectError> {
+        let to_error = |error| storage.create_error("lock", Self::NAME, error);
+        if let Location::Directory(path) = storage.get_location() {
+            let file = File::create(path.join(Self::NAME)).map_err(to_error)?;
+            return match file.try_lock() {
+                Ok(()) => Ok(Some(Self::File(file))),
+                Err(TryLockError::WouldBlock) => Ok(None),
+                Err(TryLockError::Error(error)) => Err(to_error(error)),
+            };
+        }
+        let Some(lease) = Lease::acquire(storage)?.map(Arc::new) else { return Ok(None) };
+        let ((stop_sender, stop_signal), renewed) = (crossbeam_channel::bounded(0), lease.clone());
+        let thread = std::thread::Builder::new().name("vsr-lease".to_owned()).spawn(move || {
+            while stop_signal.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                // `confirm_ownership` reports a lease that was lost.
+                let _ = renewed.renew();
+            }
+        });
+        Ok(Some(Self::Lease { lease, renewal: Some((stop_sender, thread.map_err(to_error)?)) }))
+    }
+
+    /// Returns whether the lock is still held, and will be for [`EXPIRY`]. Call it before each change
+    /// that could harm another writer.
+    pub(crate) fn confirm_ownership(&self) -> Result<bool, ObjectError> {
+        match self {
+            Self::File(_) => Ok(true),
+            Self::Lease { lease, .. } => lease.renew(),
+        }
+    }
+}
+
+impl Drop for WriterLock {
+    fn drop(&mut self) {
+        let Self::Lease { lease, renewal } = self else { return };
+        if let Some((stop_sender, thread)) = renewal.take() {
+            drop(stop_sender);
+            let _ = thread.join();
+        }
+        // A lease that cannot be deleted expires.
+        if lease.renew().is_ok_and(|is_held| is_held) {
+            let _ = lease.storage.delete_objects(&[Self::NAME.to_owned()]);
+        }
+    }
+}
+
+pub(crate) struct Lease {
+    storage: Arc<ObjectStorage>,
+    /// Starts the content of each version that this holder writes.
+    holder_id: String,
+    /// Orders the renewals of this holder.
+    renewal_mutex: Mutex<()>,
+}
+
+impl Lease {
+    fn acquire(storage: &Arc<ObjectStorage>) -> Result<Option<Self>, ObjectError> {
+        let holder_id = format!("{:032x}", rand::random::<u128>());
+        let lease = Self { storage: Arc::clone(storage), holder_id, renewal_mutex: Mutex::new(()) };
+        let (first, start_time) = (lease.read_version()?, Instant::now());
+        let mut current = first.clone();
+        if first.is_some() {
+            tracing::info!("waiting up to {} s for the lock of another process", EXPIRY.as_secs());
+        }
+        while current.is_some() && start_time.elapsed() < EXPIRY {
+            std::thread::sleep(POLL_INTERVAL);
+            current = lease.read_version()?;
+            if current.is_some() && current != first {
+                return Ok(None);
+            }
+        }
+        let mode = current.map_or(PutMode::Create, |(version, _)| PutMode::Update(version));
+        Ok(lease.write_version(mode)?.then_some(lease))
+    }
+
+    /// The version is read first, because a renewal whose answer was lost may have changed it.
+    fn renew(&self) -> Result<bool, ObjectError> {
+        let _guard = self.renewal_mutex.lock().unwrap_or_else(PoisonError::into_inner);
+        match self.read_version()? {
+            Some((version, true)) => self.write_version(PutMode::Update(version)),
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns the current version, and whether this holder wrote it.
+    fn read_version(&self) -> Result<Option<(UpdateVersion, bool)>, ObjectError> {
+        let holder_id = self.holder_id.clone();
+        self.storage.run_call("lock", WriterLock::NAME, TIMEOUT, |store, path| async move {
+            let Some(object) = allow_missing(store.get(&path).await)? else { return Ok(None) };
+            let (e_tag, version) = (object.meta.e_tag.clone(), object.meta.version.clone());
+            let is_own = object.bytes().await?.starts_with(holder_id.as_bytes());
+            Ok(Some((UpdateVersion { e_tag, version }, is_own)))
+        })
+    }
+
+    /// Returns whether this holder has the lease afterwards.
+    fn write_version(&self, mode: PutMode) -> Result<bool, ObjectError> {
+        // An entity tag is a hash of the content, so each version needs its own.
+        let content = format!("{} {:016x}\n", self.holder_id, rand::random::<u64>());
+        let is_written =
+            self.storage.run_call("lock", WriterLock::NAME, TIMEOUT, |store, path| async move {
+                match store.put_opts(&path, content.into(), mode.into()).await {
+                    Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
+                    result => result.map(|_| true),
+                }
+            })?;
+        // The retry of a write that succeeded fails its condition.
+        Ok(is_written || self.read_version()?.is_some_and(|(_, is_own)| is_own))
+    }
+}

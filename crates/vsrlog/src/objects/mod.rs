@@ -1,0 +1,251 @@
+//! Named immutable objects in a directory or a bucket, for archives and backups.
+//!
+//! A write is atomic, and durable on return. A call blocks its thread, but runs on the threads of a
+//! private runtime. So it ends at its timeout or at [`ObjectStorage::cancel_calls`] even if the server or
+//! the file system hangs, and nothing ever waits for those threads.
+
+mod cloud;
+mod location;
+mod lock;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::runtime::{Handle, Runtime};
+use vsrlog_transport::ThreadClass;
+
+pub(crate) use self::location::Location;
+pub(crate) use self::lock::WriterLock;
+use crate::files::sync_directory;
+
+/// The limit of a call, including its retries.
+const TIMEOUT: Duration = Duration::from_secs(120);
+/// The limit of a call that reads a range, for which a client waits.
+const RANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the threads that a hung file system can hold.
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+/// The number of objects that one request of S3 deletes.
+const DELETE_BATCH_COUNT: usize = 1_000;
+
+/// A call on an object store failed. A write or a deletion may still have taken effect.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot {operation} {}: {reason}", path.display())]
+pub struct ObjectError {
+    operation: &'static str,
+    path: PathBuf,
+    reason: String,
+}
+
+pub(crate) struct ObjectStorage {
+    location: Location,
+    backend: Backend,
+    handle: Handle,
+    /// The runtime, and a sender that is never sent on. Dropping it ends every waiting call.
+    running: Mutex<Option<(Runtime, Sender<()>)>>,
+    cancel_signal: Receiver<()>,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Directory(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
+}
+
+impl Backend {
+    /// A directory is resolved for each call. If it is missing, for example because it is not mounted,
+    /// the call fails; otherwise a write would create it, and a read would report a missing object.
+    async fn open_store(self) -> Result<Arc<dyn ObjectStore>, object_store::Error> {
+        match self {
+            Self::Bucket(store) => Ok(store),
+            Self::Directory(path) => {
+                let store = tokio::task::spawn_blocking(|| LocalFileSystem::new_with_prefix(path));
+                Ok(Arc::new(store.await??.with_fsync(true).with_automatic_cleanup(true)))
+            }
+        }
+    }
+}
+
+impl ObjectStorage {
+    /// Neither sends a request nor accesses the directory.
+    pub(crate) fn open(location: &Location) -> Result<Self, ObjectError> {
+        let to_error = |reason| ObjectError { operation: "open", path: location.to_path(), reason };
+        let backend = match location {
+            Location::Directory(path) => Backend::Directory(path.clone()),
+            Location::Bucket(url) => {
+                let prefix = Path::from_url_path(url.path()).expect("the location was validated");
+                let client = cloud::create_client(url).map_err(to_error)?;
+                Backend::Bucket(Arc::new(PrefixStore::new(client, prefix)))
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .thread_name("vsr-objects")
+            .on_thread_start(|| ThreadClass::Background.assign_current_thread())
+            .enable_all()
+            .build()
+            .map_err(|error| to_error(error.to_string()))?;
+        let (cancel_sender, cancel_signal) = crossbeam_channel::bounded(0);
+        Ok(Self {
+            location: location.clone(),
+            backend,
+            handle: runtime.handle().clone(),
+            running: Mutex::new(Some((runtime, cancel_sender))),
+            cancel_signal,
+        })
+    }
+
+    pub(crate) fn get_location(&self) -> &Location {
+        &self.location
+    }
+
+    /// Creates a missing directory, which only its owner can read. A bucket must exist.
+    pub(crate) fn create_directory(&self) -> Result<(), ObjectError> {
+        let Location::Directory(path) = &self.location else { return Ok(()) };
+        let create_durably = || {
+            let path = std::path::absolute(path)?;
+            let missing: Vec<_> = path.ancestors().take_while(|path| !path.exists()).collect();
+            std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            missing.iter().filter_map(|path| path.parent()).try_for_each(sync_directory)
+        };
+        create_durably().map_err(|error: io::Error| self.create_error("create", "", error))
+    }
+
+    /// Creates or replaces an object.
+    pub(crate) fn write_object(&self, name: &str, bytes: Bytes) -> Result<(), ObjectError> {
+        self.run_call("write", name, TIMEOUT, |store, path| async move {
+            store.put(&path, bytes.into()).await.map(drop)
+        })
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub(crate) fn read_object(&self, name: &str) -> Result<Option<Bytes>, ObjectError> {
+        self.run_call("read", name, TIMEOUT, |store, path| async move {
+            allow_missing(async { store.get(&path).await?.bytes().await }.await)
+        })
+    }
+
+    /// Returns `None` if the object does not exist, or ends before `range` does.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only archives read ranges"))]
+    pub(crate) fn read_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, ObjectError> {
+        self.run_call("read", name, RANGE_TIMEOUT, |store, path| async move {
+            match allow_missing(store.get_range(&path, range.clone()).await) {
+                Ok(bytes) => Ok(bytes.filter(|it| it.len() as u64 == range.end - range.start)),
+                // A range that starts after the end has no error variant of its own.
+                Err(error) => match store.head(&path).await {
+                    Ok(metadata) if metadata.size < range.end => Ok(None),
+                    _ => Err(error),
+                },
+            }
+        })
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub(crate) fn read_size(&self, name: &str) -> Result<Option<u64>, ObjectError> {
+        self.run_call("read", name, TIMEOUT, |store, path| async move {
+            allow_missing(store.head(&path).await.map(|metadata| metadata.size))
+        })
+    }
+
+    /// Returns the names of the objects and of the prefixes that are directly below `prefix`.
+    pub(crate) fn list_children(&self, prefix: &str) -> Result<Vec<String>, ObjectError> {
+        self.run_call("list", prefix, TIMEOUT, |store, path| async move {
+            let list = store.list_with_delimiter(Some(&path)).await?;
+            let objects = list.objects.into_iter().map(|object| object.location);
+            Ok(objects.chain(list.common_prefixes).map(String::from).collect())
+        })
+    }
+
+    /// Deletes those of `names` that exist.
+    pub(crate) fn delete_objects(&self, names: &[String]) -> Result<(), ObjectError> {
+        names.chunks(DELETE_BATCH_COUNT).try_for_each(|names| {
+            let paths: Vec<_> = names.iter().map(Path::parse).collect();
+            self.run_call("delete", &names[0], TIMEOUT, |store, _| async move {
+                let results = store.delete_stream(stream::iter(paths).err_into().boxed());
+                results.map(|result| allow_missing(result).map(drop)).try_collect().await
+            })
+        })
+    }
+
+    /// Makes the current calls and all later ones fail at once.
+    pub(crate) fn cancel_calls(&self) {
+        let running = self.running.lock().unwrap_or_else(PoisonError::into_inner).take();
+        if let Some((runtime, _cancel_sender)) = running {
+            runtime.shutdown_background();
+        }
+    }
+
+    fn run_call<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+        &self,
+        operation: &'static str,
+        name: &str,
+        timeout: Duration,
+        call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Send + 'static,
+    ) -> Result<T, ObjectError> {
+        let path = Path::parse(name).map_err(|error| self.create_error(operation, name, error))?;
+        let ((sender, receiver), backend) = (crossbeam_channel::bounded(1), self.backend.clone());
+        let task = self.handle.spawn(async move {
+            let _ = sender.send(async { call(backend.open_store().await?, path).await }.await);
+        });
+        let cancelled = || "the call was cancelled".to_owned();
+        let result = crossbeam_channel::select! {
+            recv(receiver) -> result => match result {
+                Ok(result) => result.map_err(|error| describe_error(&error)),
+                Err(_) => Err(cancelled()),
+            },
+            recv(self.cancel_signal) -> _ => Err(cancelled()),
+            default(timeout) => Err(format!("no answer within {} s", timeout.as_secs())),
+        };
+        task.abort();
+        result.map_err(|reason| self.create_error(operation, name, reason))
+    }
+
+    fn create_error(
+        &self,
+        operation: &'static str,
+        name: &str,
+        cause: impl ToString,
+    ) -> ObjectError {
+        ObjectError { operation, path: self.location.join_name(name), reason: cause.to_string() }
+    }
+}
+
+impl Drop for ObjectStorage {
+    fn drop(&mut self) {
+        self.cancel_calls();
+    }
+}
+
+fn allow_missing<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns one line that includes the root cause, which the message of an HTTP error leaves out.
+fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
+    let mut text = error.to_string();
+    let root_cause = std::iter::successors(Some(error), |error| error.source()).last();
+    if let Some(cause) = root_cause.map(ToString::to_string).filter(|it| !text.contains(it)) {
+        text = format!("{text}: {cause}");
+    }
+    text.split_whitespace().collect::<Vec<_>>().join(" ")
+}
