@@ -3,19 +3,20 @@
 use fernhollow::LedgerError;
 use fernhollow::wire::ReplyError;
 use pyo3::prelude::*;
-use vsrlog::{CallError, ClientError, Execution};
+use vsrlog::{CallError, ClientError, Execution, OpNumber};
 
 /// An error that becomes an exception once a Python thread receives it.
 pub(crate) struct Failure {
     class_name: &'static str,
     message: String,
     execution: Execution,
-    first_op: Option<u64>,
+    /// The attributes of the exception that are ops.
+    ops: Vec<(&'static str, OpNumber)>,
 }
 
 impl Failure {
     fn new(class_name: &'static str, message: String, execution: Execution) -> Self {
-        Self { class_name, message, execution, first_op: None }
+        Self { class_name, message, execution, ops: Vec::new() }
     }
 
     fn create_exception<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
@@ -27,8 +28,8 @@ impl Failure {
             Execution::Executed => "EXECUTED",
         };
         exception.setattr("execution", module.getattr("Execution")?.getattr(execution)?)?;
-        if let Some(first_op) = self.first_op {
-            exception.setattr("first_op", first_op)?;
+        for (name, op) in &self.ops {
+            exception.setattr(name, op.0)?;
         }
         Ok(exception)
     }
@@ -44,16 +45,20 @@ impl From<Failure> for PyErr {
 
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
-        let mut first_op = None;
+        let mut ops = Vec::new();
         let class_name = match &error {
             ClientError::Call(CallError::Timeout { .. }) => "CallTimeoutError",
             ClientError::Call(CallError::Cancelled { .. }) => "CallCancelledError",
             ClientError::Call(CallError::Closed { .. }) => "ClosedError",
             ClientError::Call(CallError::QueueFull { .. }) => "QueueFullError",
             ClientError::Call(CallError::NotPermitted { .. }) => "NotPermittedError",
-            ClientError::Call(CallError::Trimmed { first_op: op }) => {
-                first_op = Some(op.0);
+            ClientError::Call(CallError::Trimmed { first_op }) => {
+                ops.push(("first_op", *first_op));
                 "TrimmedError"
+            }
+            ClientError::Call(CallError::LostHistory { restored_op, next_op, .. }) => {
+                ops.extend([("restored_op", *restored_op), ("next_op", *next_op)]);
+                "LostHistoryError"
             }
             ClientError::Call(
                 CallError::RequestTooLarge { .. }
@@ -66,7 +71,7 @@ impl From<ClientError> for Failure {
             | ClientError::Transport(_) => "ConnectError",
             _ => "Error",
         };
-        Self { first_op, ..Self::new(class_name, error.to_string(), error.get_execution()) }
+        Self { ops, ..Self::new(class_name, error.to_string(), error.get_execution()) }
     }
 }
 

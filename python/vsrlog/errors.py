@@ -64,5 +64,14 @@ class TrimmedError(Error):
     """The first op that is available."""
 
 
+class LostHistoryError(Error):
+    """The position or op is from a history that a restore has discarded."""
+
+    restored_op: int
+    """The last op that the restore kept, or 0 if this cluster was never restored."""
+    next_op: int
+    """The op that follows it in this cluster, or 0."""
+
+
 class ForkError(Error):
     """The object was created before `fork`, and only the parent process can use it."""

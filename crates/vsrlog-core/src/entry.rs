@@ -315,6 +315,23 @@ impl EntryRange {
         self.iter().map(Entry::get_encoded_size).sum()
     }
 
+    /// Returns the same content as a chain that follows `parent`, with converted session ids.
+    pub(crate) fn renumber_after(
+        &self,
+        mut parent: LogHead,
+        convert_session: impl Fn(SessionId) -> SessionId,
+    ) -> Self {
+        let entries = self.iter().map(|Entry { header, body }| {
+            let (op, parent_checksum) = (parent.op + 1, parent.checksum);
+            let session = convert_session(header.session);
+            let mut header = EntryHeader { op, parent_checksum, session, ..*header };
+            header.checksum = header.compute_checksum();
+            parent = header.to_head();
+            Entry { header, body: body.clone() }
+        });
+        Self { indexes: 0..self.len(), entries: entries.collect() }
+    }
+
     /// Returns the entries from `first_op` to `last_op` inclusive, if the range has any of them.
     pub fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
         let first_op = first_op.max(self.get_first_op());

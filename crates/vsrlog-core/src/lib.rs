@@ -19,6 +19,7 @@ pub mod history_store;
 mod load;
 mod membership_encoding;
 pub mod message;
+pub mod op_gaps;
 pub mod operator;
 pub mod quorum;
 pub mod replica;

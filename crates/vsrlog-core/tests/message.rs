@@ -136,6 +136,8 @@ fn create_samples() -> Vec<Message> {
         Payload::StaleRead(StaleRead { read_id: 1, min_op: op }, body.clone()),
         Payload::RequestEntries(RequestEntries { read_id: 1, first_op: op }),
         Payload::Entries(ReadReply { read_id: 1, op }, entries),
+        Payload::CheckOp(CheckOp { read_id: 1, op }),
+        Payload::LostHistory(LostHistory { read_id: 1, op, restored_op: op - 1, next_op: op + 1 }),
         Payload::LogTrimmed(LogTrimmed { read_id: 1, first_op: op }),
         Payload::RequestStatus(StatusQuery { query_id: 1 }),
         Payload::OperatorRequest(StatusQuery { query_id: 1 }, body.clone()),

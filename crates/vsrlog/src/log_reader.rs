@@ -8,7 +8,8 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{
     CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore, Manifest,
 };
-use vsrlog_core::entry::{Entry, LogHead};
+use vsrlog_core::entry::{Entry, EntryRange, LogHead};
+use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
@@ -16,7 +17,11 @@ use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, 
 pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageError> {
     let disk = Arc::new(FileDisk::open_read_only(data_directory)?);
     let entries = LogIterator::open(disk.clone())?;
-    Ok(LogReader { entries, metadata: DirectoryMetadata::read_from(disk)? })
+    let metadata = DirectoryMetadata::read_from(disk)?;
+    // `verify_data` reports a damaged checkpoint, whose log must stay readable.
+    let op_gaps =
+        OpGaps::load_from(metadata.chunks.clone(), &metadata.checkpoint).unwrap_or_default();
+    Ok(LogReader { entries, metadata, op_gaps })
 }
 
 /// The verified entries of a log, in op order, from the first one that is not trimmed. They are
@@ -25,7 +30,8 @@ pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageEr
 /// Only entries of kind [`Request`](crate::EntryKind::Request) reach the state machine. No replica
 /// can start on the directory while the reader exists.
 pub struct LogReader {
-    entries: LogIterator,
+    pub(crate) entries: LogIterator,
+    op_gaps: OpGaps,
     pub(crate) metadata: DirectoryMetadata,
 }
 
@@ -69,7 +75,7 @@ impl LogReader {
 
     /// Returns the op before the first entry.
     pub fn get_trimmed_op(&self) -> OpNumber {
-        self.entries.get_stored_state().trimmed_op
+        self.op_gaps.to_original_op(self.entries.get_stored_state().trimmed_op)
     }
 
     /// Returns the latest checkpoint, which is at op 0 if there is none.
@@ -84,7 +90,7 @@ impl LogReader {
 
     /// Continues the iteration at `op`, or at the first entry if that is later.
     pub fn seek_to_op(&mut self, op: OpNumber) {
-        self.entries.seek_to_op(op);
+        self.entries.seek_to_op(self.op_gaps.to_stored_op(op));
     }
 
     /// Reads every entry and every chunk of the checkpoint, checks their checksums and the chain of the
@@ -161,6 +167,10 @@ impl Iterator for LogReader {
     type Item = Result<Entry, StorageError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.entries.next()
+        let convert_entry = |entry| {
+            let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
+            self.op_gaps.to_original_entries(entries)[0].clone()
+        };
+        Some(self.entries.next()?.map(convert_entry))
     }
 }

@@ -12,6 +12,7 @@ mod flooding;
 mod log_fixture;
 mod member;
 mod monitoring;
+mod positions;
 mod records;
 mod roles;
 mod store_fixture;

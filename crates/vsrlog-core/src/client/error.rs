@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::message::RejectionReason;
+use crate::op_gaps::MAX_LEAD_OPS;
 use crate::types::{ClientRole, Epoch, OpNumber, ReplicaId};
 
 /// Whether the request of a failed call took effect.
@@ -74,6 +75,11 @@ pub enum CallError {
     /// A subscription's position is no longer retained. It can start again at `first_op`.
     #[error("the requested position is trimmed; the first available op is {first_op}")]
     Trimmed { first_op: OpNumber },
+    /// `op` is not of this cluster's history, which a restore cut after `restored_op` and continued at
+    /// `next_op`. Both are zero if the cluster was never restored. If `op` is from another restore, the
+    /// histories may part at the op to which that one was restored.
+    #[error("op {op} is not in this cluster's history: {}", describe_parting(*op, *restored_op, *next_op))]
+    LostHistory { op: OpNumber, restored_op: OpNumber, next_op: OpNumber },
 }
 
 impl CallError {
@@ -88,10 +94,26 @@ impl CallError {
             | Self::UnknownReplica { .. }
             | Self::NotPermitted { .. }
             | Self::Trimmed { .. }
+            | Self::LostHistory { .. }
             | Self::ReadTooLarge => Execution::NotExecuted,
             Self::SessionExpired | Self::LimitsChanged => Execution::Unknown,
             Self::ReplyUnavailable => Execution::Executed,
         }
+    }
+}
+
+fn describe_parting(op: OpNumber, restored_op: OpNumber, next_op: OpNumber) -> String {
+    let restore = format!("the cluster was restored to that op, and continues at op {next_op}");
+    if next_op == OpNumber(0) {
+        "it is far beyond the log, like an op of a cluster that was restored from a backup"
+            .to_owned()
+    } else if op > restored_op + MAX_LEAD_OPS {
+        format!(
+            "it is from another restore, and the histories part after the op to which that one was \
+             restored or after op {restored_op}, whichever is lower; {restore}"
+        )
+    } else {
+        format!("the histories part after op {restored_op}; {restore}")
     }
 }
 

@@ -27,7 +27,7 @@ pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
 use self::requests::RequestPipeline;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
-use crate::message::{LogTrimmed, Message, Payload, ReadReply, RejectionReason};
+use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
 use crate::quorum::Membership;
 use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
 
@@ -185,6 +185,18 @@ impl Client {
         self.start_query(now, target, kind, Body::new(Bytes::new()), deadline)
     }
 
+    /// Asks `replica` whether `op` is of its history, and waits like [`Client::read_stale`] if the
+    /// replica cannot tell yet.
+    pub fn check_op(
+        &mut self,
+        now: Instant,
+        (replica, op): (ReplicaId, OpNumber),
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let (target, kind) = (ReadTarget::Replica(replica), QueryKind::CheckOp { op });
+        self.start_query(now, target, kind, Body::new(Bytes::new()), deadline)
+    }
+
     /// Asks `replica` for its status. The body of the reply is JSON.
     pub fn query_status(
         &mut self,
@@ -309,6 +321,10 @@ impl Client {
             }
             Payload::Entries(ReadReply { read_id, op }, entries) => {
                 self.complete_query(CallId(read_id), Ok(Reply { op, body: entries.encode() }));
+            }
+            Payload::LostHistory(LostHistory { read_id, op, restored_op, next_op }) => {
+                let error = CallError::LostHistory { op, restored_op, next_op };
+                self.complete_query(CallId(read_id), Err(error));
             }
             Payload::LogTrimmed(LogTrimmed { read_id, first_op }) => {
                 self.complete_query(CallId(read_id), Err(CallError::Trimmed { first_op }));

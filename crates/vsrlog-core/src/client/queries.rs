@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::context::{Call, Context};
 use super::{CallError, CallId, Execution, ReadTarget, Reply};
-use crate::message::{Payload, Read, RejectionReason, RequestEntries, StaleRead, StatusQuery};
+use crate::message::{
+    CheckOp, Payload, Read, RejectionReason, RequestEntries, StaleRead, StatusQuery,
+};
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +17,7 @@ pub(super) enum QueryKind {
     Read,
     StaleRead { min_op: OpNumber },
     Entries { first_op: OpNumber },
+    CheckOp { op: OpNumber },
     Status,
     Operator,
 }
@@ -50,6 +53,7 @@ impl Query {
             QueryKind::Entries { first_op } => {
                 Payload::RequestEntries(RequestEntries { read_id: id, first_op })
             }
+            QueryKind::CheckOp { op } => Payload::CheckOp(CheckOp { read_id: id, op }),
             QueryKind::Status => Payload::RequestStatus(StatusQuery { query_id: id }),
         };
         if let Some(receiver) = self.receiver {

@@ -8,6 +8,7 @@ use super::DeferredRead;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
 use crate::entry::EntryRange;
 use crate::message::{Message, ReplyMark};
+use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionSummary;
 use crate::types::{ClientAddress, ConnectionId, RequestNumber, SessionId, View};
@@ -62,6 +63,8 @@ pub enum ExecutorEvent {
     RestoreBegan,
     /// A `Reconfigure` entry with this membership was applied, or a checkpoint after it restored.
     MembershipApplied(Membership),
+    /// The checkpoint that is being restored has these gaps.
+    OpGapsLoaded(OpGaps),
     /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
     CheckpointAdopted,
     /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].

@@ -7,6 +7,7 @@
 
 mod command;
 mod reads;
+mod rebase;
 mod replies;
 mod state;
 
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
+pub use rebase::Rebase;
 use zerocopy::FromBytes;
 
 pub use self::reads::DeferredRead;
@@ -225,6 +227,7 @@ impl<S: StateMachine> Executor<S> {
             header.op,
             parent.op
         );
+        let original_op = self.state.op_gaps.to_original_op(header.op);
         match header.kind {
             EntryKind::ViewStart => {
                 let parameters = ViewParameters::decode(entry.get_body())
@@ -238,8 +241,8 @@ impl<S: StateMachine> Executor<S> {
             EntryKind::Register => {
                 let registration = Registration::read_from_bytes(entry.get_body())
                     .expect("the primary wrote a registration");
-                self.state.sessions.register_session(SessionId(header.op.0), registration);
-                self.send_registered(SessionId(header.op.0), emit);
+                self.state.sessions.register_session(SessionId(original_op.0), registration);
+                self.send_registered(SessionId(original_op.0), emit);
             }
             EntryKind::Request => self.apply_request(entry, emit)?,
             EntryKind::Expire => {
@@ -276,7 +279,7 @@ impl<S: StateMachine> Executor<S> {
         let registration = self.state.sessions.find_registration(header.session);
         let context = ApplyContext {
             caller: registration.expect("the primary admits only live sessions").owner,
-            op: header.op,
+            op: self.state.op_gaps.to_original_op(header.op),
             timestamp: header.timestamp,
             version,
             format: self.state.format,
@@ -336,12 +339,18 @@ impl<S: StateMachine> Executor<S> {
     ) -> Result<(), CheckpointError> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
-        let state = ExecutorState::read_from(&self.checkpoint)?;
+        let mut state = ExecutorState::read_from(&self.checkpoint)?;
         assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
         if let Some(membership) = &state.membership {
             self.report_membership(membership, state.version, emit)?;
         }
-        self.state_machine.restore(&self.checkpoint)?;
+        emit(ExecutorOutput::Event(ExecutorEvent::OpGapsLoaded(state.op_gaps.clone())));
+        if !std::mem::take(&mut state.is_initial) {
+            self.state_machine.restore(&self.checkpoint)?;
+        } else if self.state.applied.op > state.applied.op {
+            let message = "a state machine cannot return to its initial state; restart the replica";
+            return Err(CheckpointError::Fatal(message.to_owned()));
+        }
         self.routes.advance_view(state.applied.view);
         self.routes.retain_awaited(&state.sessions);
         self.state = state;

@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::{ExecutorEvent, ExecutorOutput};
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
 use crate::entry::LogHead;
-use crate::format::FIRST_FORMAT;
+use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use crate::membership_encoding::FirstFormatMembership;
 use crate::message::ReplyMark;
+use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionTable;
 use crate::types::OpNumber;
@@ -29,6 +30,10 @@ pub(super) struct ExecutorState {
     pub(super) periodic_mark: ReplyMark,
     /// That of the last `ViewStart` entry.
     pub(super) format: u32,
+    pub(super) op_gaps: OpGaps,
+    /// Whether the checkpoint stands for the state machine's initial state, and has none of its data.
+    /// Only the restore of a backup without a checkpoint writes such a one.
+    pub(super) is_initial: bool,
     /// That of the last `ViewStart` entry.
     pub(super) history_budget_bytes: Option<u64>,
 }
@@ -61,7 +66,9 @@ impl ExecutorState {
         &self,
         writer: &mut CheckpointWriter<'_>,
     ) -> Result<(), CheckpointError> {
-        if self.format != FIRST_FORMAT {
+        // Release 0.1.0 never wrote a checkpoint of a cluster with gaps, whatever its entries are.
+        if self.format != FIRST_FORMAT || self.op_gaps.find_last().is_some() {
+            writer.set_format(CURRENT_FORMAT);
             return writer.write_section(Section::Executor, self);
         }
         let state = FirstFormatState {
@@ -92,6 +99,7 @@ impl ExecutorState {
             periodic_mark: state.periodic_mark,
             format: FIRST_FORMAT,
             history_budget_bytes: None,
+            ..Self::default()
         })
     }
 }

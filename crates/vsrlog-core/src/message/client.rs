@@ -125,6 +125,31 @@ define_wire_struct! {
     }
 }
 
+define_wire_struct! {
+    /// Asks a verified replica whether an op is, or may become, part of its history. If so, it answers
+    /// with an empty [`ReadReply`].
+    CheckOp {
+        /// Chosen by the client.
+        read_id: u64,
+        /// The op.
+        op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Answers a [`StaleRead`], [`RequestEntries`] or [`CheckOp`] for an op of another history.
+    LostHistory {
+        /// The read.
+        read_id: u64,
+        /// Its op.
+        op: OpNumber,
+        /// The last op before the [gap](crate::op_gaps), or zero if the cluster has none.
+        restored_op: OpNumber,
+        /// The first op after it, or zero.
+        next_op: OpNumber,
+    }
+}
+
 /// Why a replica refuses a message, and which message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u64)]

@@ -254,10 +254,12 @@ define_commands! {
         RequestStatus = 68,
         AwaitReply = 69,
         RequestEntries = 71,
+        CheckOp = 80,
         Registered = 128,
         Rejection = 131,
         ViewNotice = 132,
         LogTrimmed = 135,
+        LostHistory = 144,
     }
     with_body {
         Chunk = 17,

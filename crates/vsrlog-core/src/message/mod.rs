@@ -75,6 +75,7 @@ pub enum Payload {
     Read(Read, Body),
     StaleRead(StaleRead, Body),
     RequestEntries(RequestEntries),
+    CheckOp(CheckOp),
     RequestStatus(StatusQuery),
     OperatorRequest(StatusQuery, Body),
     // To a client.
@@ -83,6 +84,7 @@ pub enum Payload {
     ReadReply(ReadReply, Body),
     Entries(ReadReply, EntryRange),
     LogTrimmed(LogTrimmed),
+    LostHistory(LostHistory),
     Rejection(Rejection),
     ViewNotice(ViewNotice),
     MembershipNotice(NoFields, Body),
@@ -149,12 +151,14 @@ impl Payload {
             | Self::Read(..)
             | Self::StaleRead(..)
             | Self::RequestEntries(_)
+            | Self::CheckOp(_)
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReadReply(..)
             | Self::Entries(..)
             | Self::LogTrimmed(_)
+            | Self::LostHistory(_)
             | Self::Rejection(_)
             | Self::OperatorResponse(..)
             | Self::ViewNotice(_)

@@ -70,6 +70,7 @@ impl Replica {
             ExecutorEvent::RelayedReply(connection, message) => {
                 self.route_to_client(connection, *message)
             }
+            ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
             ExecutorEvent::MembershipApplied(membership) => {
                 self.handle_membership_applied(membership)
@@ -119,6 +120,7 @@ impl Replica {
             primary.admission.forget_session_request();
         }
         self.determinism.record_restore(checkpoint);
+        self.local_reads.has_restored = true;
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 

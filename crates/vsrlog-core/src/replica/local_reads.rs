@@ -15,17 +15,21 @@ use super::action::Action;
 use super::log::Reader;
 use crate::entry::{Body, EntryRange};
 use crate::executor::ExecutorCommand;
+use crate::message::{CheckOp, LostHistory, StaleRead, Standing};
 use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
-use crate::message::{StaleRead, Standing};
+use crate::op_gaps::{OpGap, OpGaps};
 use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
 
 /// Below a client's default retry timeout, so that a waiting poll is not repeated.
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A poll for this op waits for its expiry, because an immediate rejection would make the client spin.
+const UNREACHABLE_OP: OpNumber = OpNumber(u64::MAX);
 
 #[derive(Clone, Debug)]
 struct Poll {
     connection: ConnectionId,
     read_id: u64,
+    /// A stored op, or [`UNREACHABLE_OP`].
     op: OpNumber,
     /// Empty in a request for entries.
     query: Bytes,
@@ -68,6 +72,9 @@ pub(super) struct LocalReads {
     /// Requests for committed entries that are not cached. They share one disk read at a time, so
     /// that subscribers cannot crowd out repair and replay.
     stored_entry_requests: PollQueue,
+    /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
+    pub(super) has_restored: bool,
+    pub(super) op_gaps: Option<OpGaps>,
 }
 
 impl Replica {
@@ -77,8 +84,11 @@ impl Replica {
         StaleRead { read_id, min_op }: StaleRead,
         query: &Body,
     ) {
-        // A replica that is replaying its log first catches up with its own commit number.
-        let op = min_op.max(self.log.get_commit());
+        let Some(min_op) = self.check_op(connection, read_id, min_op) else { return };
+        // A replica that is replaying its log first catches up with its own commit number. After the
+        // last gap, the op of the reply is an original one.
+        let last_gap = self.local_reads.op_gaps.as_ref().and_then(OpGaps::find_last);
+        let op = min_op.max(self.log.get_commit()).max(last_gap.unwrap_or_default().next_op);
         if let Some(poll) = self.admit_poll(connection, read_id, op, query.get_bytes().clone()) {
             self.local_reads.stale_reads.push_poll(poll);
         }
@@ -89,9 +99,56 @@ impl Replica {
         connection: ConnectionId,
         RequestEntries { read_id, first_op }: RequestEntries,
     ) {
-        if let Some(poll) = self.admit_poll(connection, read_id, first_op, Bytes::new()) {
+        if let Some(op) = self.check_op(connection, read_id, first_op)
+            && let Some(poll) = self.admit_poll(connection, read_id, op, Bytes::new())
+        {
             self.local_reads.entry_requests.push_poll(poll);
         }
+    }
+
+    pub(super) fn handle_check_op(
+        &mut self,
+        connection: ConnectionId,
+        CheckOp { read_id, op }: CheckOp,
+    ) {
+        match self.check_op(connection, read_id, op) {
+            Some(UNREACHABLE_OP) => {
+                let request = RequestEntries { read_id, first_op: UNREACHABLE_OP };
+                self.handle_request_entries(connection, request);
+            }
+            Some(_) => {
+                let reply = ReadReply { read_id, op: self.log.get_commit() };
+                self.send_to_client(connection, Payload::ReadReply(reply, Body::new(Vec::new())));
+            }
+            None => {}
+        }
+    }
+
+    /// Returns the stored op for `op`, or [`UNREACHABLE_OP`] if this replica cannot judge it yet. If `op`
+    /// is from another history, it tells the client.
+    fn check_op(
+        &mut self,
+        connection: ConnectionId,
+        read_id: u64,
+        op: OpNumber,
+    ) -> Option<OpNumber> {
+        let LocalReads { has_restored, op_gaps, .. } = &self.local_reads;
+        // Every replica of a restored cluster starts from a checkpoint.
+        let has_no_gaps = !has_restored && self.apply_feed.get_sent_op() > OpNumber(0);
+        let no_gaps = OpGaps::default();
+        let Some(gaps) = op_gaps.as_ref().or(has_no_gaps.then_some(&no_gaps)) else {
+            return Some(UNREACHABLE_OP);
+        };
+        let head_op = self.log.get_head().op.max(self.known_commit);
+        let Some(OpGap { restored_op, next_op }) = gaps.find_parting(op, head_op) else {
+            return Some(gaps.to_stored_op(op));
+        };
+        if self.standing != Standing::Verified {
+            return Some(UNREACHABLE_OP);
+        }
+        let refusal = LostHistory { read_id, op, restored_op, next_op };
+        self.send_to_client(connection, Payload::LostHistory(refusal));
+        None
     }
 
     pub(super) fn advance_local_reads(&mut self) {
@@ -175,10 +232,9 @@ impl Replica {
             if op <= self.log.get_trimmed_op() {
                 self.report_trimmed(&poll);
             } else {
-                // The entry is damaged. The poll waits for an op that never comes, because an
-                // immediate rejection would make the client spin until the repair.
+                // The entry is damaged.
                 let expiry_time = self.get_now() + POLL_TIMEOUT;
-                let poll = Poll { op: OpNumber(u64::MAX), expiry_time, ..poll };
+                let poll = Poll { op: UNREACHABLE_OP, expiry_time, ..poll };
                 self.local_reads.entry_requests.push_poll(poll);
             }
         }
@@ -187,12 +243,20 @@ impl Replica {
     fn answer_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
         let reply = ReadReply { read_id: poll.read_id, op: self.log.get_commit() };
         assert!(entries.get_last_op() <= reply.op);
+        let entries =
+            self.local_reads.op_gaps.iter().fold(entries, |it, gaps| gaps.to_original_entries(it));
         self.reads.release_read(0);
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
 
     fn report_trimmed(&mut self, poll: &Poll) {
-        let trimmed = LogTrimmed { read_id: poll.read_id, first_op: self.log.get_trimmed_op() + 1 };
+        let stored_op = self.log.get_trimmed_op() + 1;
+        let first_op = self
+            .local_reads
+            .op_gaps
+            .as_ref()
+            .map_or(stored_op, |gaps| gaps.to_original_op(stored_op));
+        let trimmed = LogTrimmed { read_id: poll.read_id, first_op };
         self.reads.release_read(0);
         self.send_to_client(poll.connection, Payload::LogTrimmed(trimmed));
     }

@@ -355,6 +355,7 @@ impl Replica {
             Payload::StaleRead(read, query) => {
                 self.handle_stale_read(client.connection, read, &query)
             }
+            Payload::CheckOp(request) => self.handle_check_op(client.connection, request),
             Payload::RequestEntries(request) => {
                 self.handle_request_entries(client.connection, request)
             }

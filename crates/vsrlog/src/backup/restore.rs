@@ -1,8 +1,8 @@
 //! Creates a cluster whose replicas all start with the same checkpoint and committed log.
 //!
-//! Entries and chunks do not name their cluster, so they keep their ops, times and checksums. One call
-//! writes every data directory, because replicas that were restored to different ops would each take
-//! their own log as committed.
+//! Entries and chunks do not name their cluster, so they keep their times and original ops. New ops
+//! continue after a [gap](vsrlog_core::op_gaps). One call writes every data directory, because replicas
+//! that were restored to different ops would each take their own log as committed.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::executor::Rebase;
+use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber};
@@ -30,31 +32,40 @@ pub fn restore_backup(
     locations: &[ReplicaLocation],
 ) -> Result<(Config, LogHead), BackupError> {
     let ranges = repository.list_ranges();
-    let op = last_op.unwrap_or(repository.catalog.find_head().unwrap_or_default().op);
+    let chunks = &repository.chunks;
+    let gaps = ranges.last().map(|range| OpGaps::load_from(chunks.clone(), &range.checkpoint));
+    let gaps = gaps.transpose()?.unwrap_or_default();
+    let head_op = repository.catalog.find_head().unwrap_or_default().op;
+    let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
     let Some(range) = ranges.iter().rfind(|it| (it.checkpoint.head.op..=it.head.op).contains(&op))
     else {
-        return Err(BackupError::OpNotCovered { op, ranges });
+        return Err(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges });
     };
-    let (checkpoint, chunks) = (range.checkpoint, &*repository.chunks);
+    let checkpoint = range.checkpoint;
     let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
     let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
         let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
         let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
         Ok(entries.slice_ops(checkpoint.head.op + 1, op))
     });
-    let state = State { checkpoint, chunks, log: log.filter_map(Result::transpose) };
-    state.create_cluster(&repository.load_config()?, directory.as_ref(), locations)
+    let log = log.filter_map(Result::transpose);
+    let state = State { checkpoint, chunks: chunks.clone(), log, common_op: op };
+    let (config, head) =
+        state.create_cluster(&repository.load_config()?, directory.as_ref(), locations)?;
+    Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))
 }
 
 /// The initial state of a new cluster.
-pub(super) struct State<'a, Log> {
+pub(super) struct State<Log> {
     pub(super) checkpoint: CheckpointDescriptor,
-    pub(super) chunks: &'a dyn ChunkStore,
+    pub(super) chunks: Arc<dyn ChunkStore>,
     /// The entries after the checkpoint.
     pub(super) log: Log,
+    /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
+    pub(super) common_op: OpNumber,
 }
 
-impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
+impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
     pub(super) fn create_cluster(
         self,
         previous: &Config,
@@ -72,18 +83,21 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
     }
 
     fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
-        let (Self { checkpoint, chunks, log }, mut targets) = (self, Targets::open(config)?);
+        let Self { checkpoint, chunks, log, common_op } = self;
+        let mut targets = Targets::open(config)?;
         let progress = Progress::new();
-        for id in list_chunks(chunks, &checkpoint)? {
+        for id in list_chunks(&*chunks, &checkpoint)? {
             progress.record_bytes(id.size);
             let bytes = chunks.read_chunk(id)?;
             targets.run_on_each(|storage, _| Ok(storage.chunks.write_chunk(id, &bytes)?))?;
         }
-        if checkpoint.find_manifest().is_some() {
-            targets.run_on_each(|storage, _| Ok(storage.chunks.sync_chunks()?))?;
-            targets.perform_write(&WriteOperation::ResetLog(checkpoint))?;
-            targets.perform_write(&WriteOperation::SaveCheckpoint(checkpoint))?;
+        let mut rebase = Rebase::new(chunks, checkpoint, common_op, rand::random())?;
+        let mut rebased = CheckpointDescriptor::default();
+        for (storage, _) in &targets.0 {
+            rebased = rebase.write_checkpoint(storage.chunks.clone())?;
         }
+        targets.perform_write(&WriteOperation::ResetLog(rebased))?;
+        targets.perform_write(&WriteOperation::SaveCheckpoint(rebased))?;
         let mut head = checkpoint.head;
         for entries in log {
             let entries = entries?;
@@ -92,7 +106,9 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             }
             head = entries.get_head();
             progress.record_bytes(entries.compute_encoded_size() as u64);
-            targets.perform_write(&WriteOperation::Append { entries, commit: head.op })?;
+            let entries = rebase.convert_entries(&entries);
+            let commit = entries.get_last_op();
+            targets.perform_write(&WriteOperation::Append { entries, commit })?;
         }
         // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
         // adopts only those above its own.

@@ -2,7 +2,8 @@
 //!
 //! This is a view change by hand: the log with the highest viewstamp is kept whole, because its
 //! uncommitted suffix may have been acknowledged. Unlike a view change it accepts too few logs, and says
-//! whether that can lose anything.
+//! whether that can lose anything. In that case a later view may have committed other entries at the ops
+//! of the suffix, so the suffix gets new ops.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -121,11 +122,14 @@ impl Survivors {
         locations: &[ReplicaLocation],
     ) -> Result<Config, BackupError> {
         let (survivor, head) = self.get_selected();
+        let commit = self.readers.iter().map(LogReader::get_commit).max().unwrap_or_default();
+        let common_op = if self.may_lose_requests() { commit.min(head.op) } else { head.op };
         let (path, reader) =
             (survivor.data_directory.clone(), &mut self.readers[self.selected_index]);
         let (checkpoint, chunks) = (reader.get_checkpoint(), Arc::clone(&reader.metadata.chunks));
-        reader.seek_to_op(checkpoint.head.op + 1);
-        let mut entries = reader.take(head.op.count_since(checkpoint.head.op) as usize);
+        reader.entries.seek_to_op(checkpoint.head.op + 1);
+        let mut entries =
+            reader.entries.by_ref().take(head.op.count_since(checkpoint.head.op) as usize);
         let mut read_range = || {
             let (mut range, mut size) = (Vec::new(), 0);
             while size < APPEND_BYTES
@@ -141,7 +145,7 @@ impl Survivors {
             EntryRange::new(range).map(Some).map_err(|_| BackupError::BrokenChain(op))
         };
         let log = std::iter::from_fn(|| read_range().transpose());
-        let state = State { checkpoint, chunks: &*chunks, log };
+        let state = State { checkpoint, chunks, log, common_op };
         Ok(state.create_cluster(&self.config, directory.as_ref(), locations)?.0)
     }
 }

@@ -46,6 +46,7 @@ pub(super) enum CallKind {
     Read(ReadTarget),
     StaleRead(ReplicaId, OpNumber),
     Entries(ReplicaId, OpNumber),
+    CheckOp(ReplicaId, OpNumber),
     Status(ReplicaId),
 }
 
@@ -156,6 +157,7 @@ impl Driver {
                 CallKind::Entries(replica, op) => {
                     state.core.read_entries(now, (replica, op), deadline)
                 }
+                CallKind::CheckOp(replica, op) => state.core.check_op(now, (replica, op), deadline),
                 CallKind::Status(replica) => state.core.query_status(now, replica, deadline),
             }?;
             state.result_senders.insert(id, sender);
@@ -390,6 +392,7 @@ impl State {
             CallKind::Read(ReadTarget::Replica(replica))
             | CallKind::StaleRead(replica, _)
             | CallKind::Entries(replica, _)
+            | CallKind::CheckOp(replica, _)
             | CallKind::Status(replica) => self.to_error(replica),
             _ if self.are_all_incompatible() => self.to_error(self.iter_peers().next()?),
             _ => None,

@@ -160,7 +160,8 @@ impl Client {
     }
 
     /// Like [`Client::read_stale`], but waits for a state that includes `min_op`, at `replica` or,
-    /// for `None`, at any replica. With the op of an earlier reply, the read never goes back.
+    /// for `None`, at any replica. With the op of an earlier reply, the read never goes back: if
+    /// a restore has discarded that op, it fails with [`CallError::LostHistory`].
     pub fn read_at<Q: Into<Bytes>>(
         &self,
         replica: Option<ReplicaId>,

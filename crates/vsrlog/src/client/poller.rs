@@ -26,6 +26,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 pub(crate) enum Question {
     StaleRead { min_op: OpNumber, query: Bytes },
     Entries { first_op: OpNumber },
+    CheckOp { op: OpNumber },
 }
 
 /// What the client's timeout limits.
@@ -94,6 +95,7 @@ impl Poller {
                 Question::StaleRead { min_op, query } => {
                     (CallKind::StaleRead(replica, min_op), query)
                 }
+                Question::CheckOp { op } => (CallKind::CheckOp(replica, op), Bytes::new()),
                 Question::Entries { first_op } => {
                     (CallKind::Entries(replica, first_op), Bytes::new())
                 }

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::client::{Execution, Reply};
+use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::entry::{EntryKind, EntryRange};
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
@@ -35,6 +35,19 @@ impl Position {
     /// Returns the position from which a subscription continues after the record at this one.
     pub fn to_next(self) -> Self {
         Self { index: self.index.saturating_add(1), ..self }
+    }
+
+    /// Returns the position after the gap that `error` names, if this one directly follows the last op
+    /// before that gap. Its consumer has then seen nothing that was lost.
+    fn skip_gap(self, error: ClientError) -> Result<Self, ClientError> {
+        match error {
+            ClientError::Call(CallError::LostHistory { restored_op, next_op, .. })
+                if self == (restored_op + 1).into() =>
+            {
+                Ok(next_op.into())
+            }
+            _ => Err(error),
+        }
     }
 }
 
@@ -95,8 +108,9 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, 
 /// Committed records in log order, each once, from any replica and across failovers.
 ///
 /// It waits without a limit while the log is idle. It fails with
-/// [`CallError::Trimmed`](crate::CallError::Trimmed) if its position is no longer retained, and with
-/// a timeout if no replica responds for the client's timeout. An error or a cancelled call loses
+/// [`CallError::Trimmed`] if its position is no longer retained, with [`CallError::LostHistory`] if a
+/// restore has discarded records before its position, and with a
+/// timeout if no replica responds for the client's timeout. An error or a cancelled call loses
 /// nothing: the next call continues at the same position.
 ///
 /// It is also a [`Stream`](futures_core::Stream) of records that never ends.
@@ -150,7 +164,14 @@ impl Subscription {
         let Source { create_question, decode_reply } = self.source;
         while self.buffer.is_empty() {
             let position = self.fetch_position;
-            let reply = ready!(self.poller.poll_reply(context, &create_question(position.op)))?;
+            let reply = match ready!(self.poller.poll_reply(context, &create_question(position.op)))
+            {
+                Ok(reply) => reply,
+                Err(error) => {
+                    self.fetch_position = position.skip_gap(error)?;
+                    continue;
+                }
+            };
             let mut records = Vec::new();
             self.fetch_position = (decode_reply(reply, &mut records)? + 1).into();
             self.buffer = records.into();
@@ -158,6 +179,24 @@ impl Subscription {
             self.poller.start_attempt(&create_question(self.fetch_position.op));
         }
         Poll::Ready(Ok(()))
+    }
+}
+
+impl Client {
+    /// Returns the position at which a consumer that has stored `position` continues: the same one, or
+    /// the first after a restore if it had consumed exactly the ops that were restored.
+    ///
+    /// Fails with [`CallError::LostHistory`] if the consumer has seen ops that this cluster does not
+    /// have. A [`Subscription`] does this by itself. It needs no quorum, and does not wait for `position`.
+    pub async fn resolve_position(
+        &self,
+        position: impl Into<Position>,
+    ) -> Result<Position, ClientError> {
+        let position = position.into();
+        let question = Question::CheckOp { op: position.op };
+        let mut poller = Poller::new(self.clone(), None, TimeLimit::Reply);
+        let result = poll_fn(|context| poller.poll_reply(context, &question)).await;
+        result.map(|_| position).or_else(|error| position.skip_gap(error))
     }
 }
 

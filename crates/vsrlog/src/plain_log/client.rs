@@ -109,7 +109,13 @@ impl LogClient {
     /// Permanently removes the records before `first_op`. The next checkpoint frees their space.
     ///
     /// It needs an operator's certificate: connect with [`Config::to_operator_config`].
+    ///
+    /// `u64::MAX` removes all records. An op of a lost history fails with [`CallError::LostHistory`],
+    /// because it may be above records that its consumer has not seen.
     pub async fn trim(&self, first_op: OpNumber) -> Result<(), ClientError> {
+        if first_op != OpNumber(u64::MAX) {
+            self.client.resolve_position(first_op).await?;
+        }
         self.submit_request(Request::Trim { first_op }).await
     }
 

@@ -14,6 +14,7 @@ mod handover;
 mod local_reads;
 mod membership;
 mod plain_log;
+mod positions;
 mod relay;
 mod replication;
 mod roles;

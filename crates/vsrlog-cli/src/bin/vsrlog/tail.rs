@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
 
+use vsrlog::{CallError, Client, ClientError};
 use vsrlog::{LogBounds, LogClient, OpNumber, Position, Record, ReplicaId, Subscription};
 use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 
@@ -47,9 +48,10 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             None => log.subscribe(op),
         };
         let bounds = log.get_bounds().await?;
-        let start = match arguments.last {
-            Some(count) => find_last_records(subscribe, bounds, count).await?,
-            None => arguments.from.unwrap_or(bounds.first_op.into()),
+        let start = match (arguments.last, arguments.from) {
+            (Some(count), _) => find_last_records(client, subscribe, bounds, count).await?,
+            (None, Some(position)) => client.resolve_position(position).await?,
+            (None, None) => bounds.first_op.into(),
         };
         let end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
         // From the start of the op, because the wait for a record after its last would never end.
@@ -81,7 +83,7 @@ impl RangeReader {
         Self { subscription, end_op }
     }
 
-    async fn read_batch(&mut self) -> Result<Option<Vec<Record>>, vsrlog::ClientError> {
+    async fn read_batch(&mut self) -> Result<Option<Vec<Record>>, ClientError> {
         if self.subscription.get_position().op > self.end_op {
             return Ok(None);
         }
@@ -94,13 +96,22 @@ impl RangeReader {
 /// Returns the position of the first of the last `count` records. The log is read only forward, so
 /// this reads suffixes of doubling length.
 async fn find_last_records(
+    client: &Client,
     subscribe: impl Fn(OpNumber) -> Subscription,
     bounds: LogBounds,
     count: usize,
 ) -> anyhow::Result<Position> {
-    let mut op_count = 1u64;
+    let (mut op_count, mut end_op) = (1u64, bounds.last_op + 1);
     loop {
-        let first_op = (bounds.last_op + 1 - op_count).max(bounds.first_op);
+        let first_op = (end_op - op_count).max(bounds.first_op);
+        match client.resolve_position(first_op).await {
+            // The suffixes continue before the ops that a restore has skipped.
+            Err(ClientError::Call(CallError::LostHistory { restored_op, .. })) => {
+                (op_count, end_op) = (1, restored_op + 1);
+                continue;
+            }
+            result => result?,
+        };
         let mut reader = RangeReader::new(subscribe(first_op), bounds.last_op);
         let mut positions = VecDeque::new();
         while let Some(records) = reader.read_batch().await? {

@@ -1,0 +1,116 @@
+//! Stored positions after `restore` and `force-new-cluster`.
+
+use std::path::{Path, PathBuf};
+
+use vsrlog::read_log;
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::fixture::{TestCluster, create_command, expect_error, expect_success};
+use crate::log_fixture::terminate_replica;
+
+impl TestCluster {
+    fn create_backup(&self) -> PathBuf {
+        let directory = self.get_directory().join("backup");
+        expect_success(&mut self.build_backup_command(0, &directory));
+        directory
+    }
+
+    #[track_caller]
+    fn expect_lost_position(&self, position: &str, expected: &str) {
+        for options in ["", " --follow"] {
+            let mut command =
+                self.build_client_command(&format!("tail{options} --from {position}"));
+            expect_error(&mut command, expected);
+        }
+    }
+}
+
+fn start_restored(backup: &Path, options: &[String]) -> (TestCluster, ReplicaProcesses) {
+    let cluster =
+        TestCluster::create_with(1, create_command().arg("restore").args(options).arg(backup));
+    let processes = cluster.start_replicas();
+    (cluster, processes)
+}
+
+#[test]
+fn lost_position_fails_and_kept_position_continues_after_several_restores() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let ops = ["a", "b"].map(|record| original.append_record(record));
+    let backup = original.create_backup();
+    let lost_op = original.append_record("lost");
+
+    let (first, _processes) = start_restored(&backup, &[format!("--to-op={}", ops[1])]);
+    let parting = format!("the histories part after op {};", ops[1]);
+    first.expect_lost_position(&format!("{lost_op}.1"), &parting);
+    let new_op = first.append_record("c");
+    assert!(new_op < 1 << 53);
+    for position in [format!("{lost_op}.1"), format!("{}.1", ops[1] + 1), (ops[1] + 2).to_string()]
+    {
+        first.expect_lost_position(&position, &parting);
+    }
+    assert_eq!(first.run_client(&format!("tail --from {}.1", ops[0])), "b\nc\n");
+    assert_eq!(first.run_client(&format!("tail --from {}.1", ops[1])), "c\n");
+    assert_eq!(first.run_client(&format!("tail --from {}", ops[1] + 1)), "c\n");
+    assert_eq!(first.run_client("tail -n 2"), "b\nc\n");
+    original.expect_lost_position(&new_op.to_string(), "far beyond the log");
+
+    let backup = first.create_backup();
+    let second_lost_op = first.append_record("lost");
+    let (second, _processes) = start_restored(&backup, &[format!("--to-op={new_op}")]);
+    second.append_record("d");
+    second.expect_lost_position(&lost_op.to_string(), &parting);
+    second.expect_lost_position(&second_lost_op.to_string(), &format!("part after op {new_op};"));
+    assert_eq!(second.run_client(&format!("tail --from {}", ops[1])), "b\nc\nd\n");
+    assert_eq!(second.run_client(&format!("tail --from {new_op}.1")), "d\n");
+    assert_eq!(second.run_client("tail -n 9"), "a\nb\nc\nd\n");
+
+    // This op is among the entries that the first restore carried over.
+    let (third, _processes) = start_restored(&backup, &[format!("--to-op={}", ops[0])]);
+    third.append_record("e");
+    third.expect_lost_position(&format!("{}.1", ops[1]), &format!("part after op {};", ops[0]));
+    assert_eq!(third.run_client(&format!("tail --from {}", ops[0])), "a\ne\n");
+}
+
+#[test]
+fn position_of_one_restore_fails_in_another_restore_of_the_same_backup() {
+    let mut original = TestCluster::create(1);
+    original.trim_log_early();
+    let _processes = original.start_replicas();
+    let op = original.append_record("a");
+    let lines = original.append_lines("b", 1_100);
+    original.wait_for_checkpoint(op);
+    let backup = original.create_backup();
+    let clusters = [(); 2].map(|()| start_restored(&backup, &[]));
+    let new_ops = clusters.each_ref().map(|(cluster, _)| cluster.append_record("c"));
+    for ((cluster, _), other_op) in clusters.iter().zip(new_ops.into_iter().rev()) {
+        cluster.expect_lost_position(&format!("{other_op}.1"), "from another restore");
+        let mut trim = cluster.build_client_command(&format!("trim --before-op {other_op}"));
+        expect_error(&mut trim, "from another restore");
+        assert!(cluster.run_client(&format!("tail --from {op}.1")) == format!("{lines}c\n"));
+    }
+}
+
+#[test]
+fn position_after_the_survivors_log_fails_in_a_forced_cluster() {
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    let op = cluster.append_record("a");
+    crate::fixture::wait_until("replica 0 knows that the record is committed", || {
+        (cluster.get_status()["replicas"][0]["status"]["applied_op"].as_u64() >= Some(op))
+            .then_some(())
+    });
+    terminate_replica(&processes, 0);
+    let lost_op = cluster.append_record("lost");
+    drop(processes);
+
+    let directory = &cluster.config.replicas[0].data_directory;
+    let head_op = read_log(directory).unwrap().get_head().op;
+    let arguments = format!("force-new-cluster --timeout-ms=50 --accept-loss-after-op {head_op}");
+    let mut command = cluster.build_command(&arguments);
+    let forced = TestCluster::create_with(1, command.arg("--data-directory").arg(directory));
+    let _processes = forced.start_replicas();
+    forced.append_record("b");
+    forced.expect_lost_position(&format!("{lost_op}.1"), "the histories part after op");
+    assert_eq!(forced.run_client(&format!("tail --from {op}.1")), "b\n");
+}

@@ -1,0 +1,93 @@
+//! Moves a checkpoint and the log after it to the [stored ops](crate::op_gaps) of a restored cluster.
+
+use std::sync::Arc;
+
+use super::state::ExecutorState;
+use crate::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkStore, Manifest,
+};
+use crate::entry::{EntryRange, LogHead};
+use crate::op_gaps::OpGaps;
+use crate::types::{OpNumber, SessionId};
+
+/// The renumbering of one restore.
+pub struct Rebase {
+    previous: CheckpointDescriptor,
+    state: ExecutorState,
+    /// The stored op after which the gap is, as the previous cluster numbered it.
+    common_op: OpNumber,
+    shift: u64,
+    head: LogHead,
+}
+
+impl Rebase {
+    /// Prepares a restore of `checkpoint` that keeps the original ops up to the stored op `common_op`.
+    /// Any later entries become new ops. `random` selects the first of those.
+    pub fn new(
+        store: Arc<dyn ChunkStore>,
+        checkpoint: CheckpointDescriptor,
+        common_op: OpNumber,
+        random: u64,
+    ) -> Result<Self, CheckpointError> {
+        assert!(checkpoint.head.op <= common_op);
+        let mut state = read_state(store, &checkpoint)?;
+        let shift = state.op_gaps.add_gap(common_op, random);
+        state.applied.op = state.applied.op + shift;
+        state.view_start_op = state.view_start_op + shift;
+        Ok(Self { previous: checkpoint, head: state.applied, state, common_op, shift })
+    }
+
+    /// Writes and syncs the new checkpoint in `store`, which holds the chunks of the previous one.
+    pub fn write_checkpoint(
+        &self,
+        store: Arc<dyn ChunkStore>,
+    ) -> Result<CheckpointDescriptor, CheckpointError> {
+        let previous = open_checkpoint(store, &self.previous)?;
+        let mut writer = CheckpointWriter::new(&previous);
+        self.state.write_to(&mut writer)?;
+        let (_, manifest) = writer.finish_checkpoint()?;
+        let (head, view_start_op) = (self.state.applied, self.state.view_start_op);
+        Ok(CheckpointDescriptor { head, view_start_op, manifest })
+    }
+
+    /// Renumbers the next `entries` of the log after the checkpoint.
+    pub fn convert_entries(&mut self, entries: &EntryRange) -> EntryRange {
+        // The id of a session is the original op of its registration.
+        let convert_session =
+            |id: SessionId| if id.0 > self.common_op.0 { SessionId(id.0 + self.shift) } else { id };
+        let entries = entries.renumber_after(self.head, convert_session);
+        self.head = entries.get_head();
+        entries
+    }
+}
+
+impl OpGaps {
+    /// Reads the gaps of the cluster that took `checkpoint`.
+    pub fn load_from(
+        store: Arc<dyn ChunkStore>,
+        checkpoint: &CheckpointDescriptor,
+    ) -> Result<Self, CheckpointError> {
+        Ok(read_state(store, checkpoint)?.op_gaps)
+    }
+}
+
+fn open_checkpoint(
+    store: Arc<dyn ChunkStore>,
+    descriptor: &CheckpointDescriptor,
+) -> Result<Checkpoint, CheckpointError> {
+    let mut checkpoint = Checkpoint::new(store);
+    if let Some(root) = descriptor.find_manifest() {
+        checkpoint.manifest = Arc::new(Manifest::load_from(&*checkpoint.store, root)?);
+    }
+    Ok(checkpoint)
+}
+
+fn read_state(
+    store: Arc<dyn ChunkStore>,
+    descriptor: &CheckpointDescriptor,
+) -> Result<ExecutorState, CheckpointError> {
+    if descriptor.find_manifest().is_none() {
+        return Ok(ExecutorState { is_initial: true, ..ExecutorState::default() });
+    }
+    ExecutorState::read_from(&open_checkpoint(store, descriptor)?)
+}

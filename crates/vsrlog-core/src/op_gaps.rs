@@ -1,0 +1,147 @@
+//! The op numbers that a restored cluster skips, so that none has two meanings.
+//!
+//! A restore keeps the ops up to one, and continues at a random op far above it. Every position of
+//! the lost history, and of any other restore, is then either in a gap or far beyond the log.
+//!
+//! The protocol and the write-ahead log need consecutive numbers. So the entries that a restore
+//! carries over are *stored* directly below the first new op, where no position can name them, and
+//! state machines and clients get their *original* ops. After the last gap the two are equal.
+
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{EntryRange, LogHead};
+use crate::types::OpNumber;
+
+/// An op that is further than this beyond a verified replica's log is from another history.
+pub(crate) const MAX_LEAD_OPS: u64 = 1 << 34;
+/// The least size of a gap, and the least number of sizes among which one is drawn.
+const MIN_GAP_OPS: u64 = 1 << 40;
+/// Many JSON parsers round a higher number.
+const MAX_EXACT_OP: u64 = 1 << 53;
+/// A gap takes at most this fraction of the ops below [`MAX_EXACT_OP`] that are left.
+const GAP_SHARE_DIVISOR: u64 = 16;
+
+/// The ops between these two do not exist.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpGap {
+    /// The last op that a restore kept.
+    pub restored_op: OpNumber,
+    /// The op that follows it.
+    pub next_op: OpNumber,
+}
+
+impl OpGap {
+    fn count_ops(&self) -> u64 {
+        self.next_op.count_since(self.restored_op + 1)
+    }
+}
+
+/// The gaps of all restores that led to a cluster, in ascending order. They never change afterwards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpGaps(Vec<OpGap>);
+
+impl OpGaps {
+    /// Returns the gap of the last restore.
+    pub fn find_last(&self) -> Option<OpGap> {
+        self.0.last().copied()
+    }
+
+    /// Returns the op under which state machines and clients know the entry at `stored_op`.
+    pub fn to_original_op(&self, stored_op: OpNumber) -> OpNumber {
+        let subtract_gap =
+            |op, gap: &OpGap| if op < gap.next_op { op - gap.count_ops() } else { op };
+        self.0.iter().rfold(stored_op, subtract_gap)
+    }
+
+    /// Reverses [`OpGaps::to_original_op`].
+    pub fn to_stored_op(&self, op: OpNumber) -> OpNumber {
+        op + self.0.iter().filter(|gap| op <= gap.restored_op).map(OpGap::count_ops).sum()
+    }
+
+    /// Returns the first of `entries` up to the next gap, with their original ops.
+    pub fn to_original_entries(&self, entries: EntryRange) -> EntryRange {
+        let stored_op = entries.get_first_op();
+        let first_op = self.to_original_op(stored_op);
+        let Some(gap) = self.0.iter().find(|gap| first_op <= gap.restored_op) else {
+            return entries;
+        };
+        let entries = entries.slice_ops(stored_op, self.to_stored_op(gap.restored_op));
+        let entries = entries.expect("the first entry precedes the gap");
+        let checksum = entries[0].get_header().parent_checksum;
+        entries
+            .renumber_after(LogHead { checksum, op: first_op - 1, ..LogHead::default() }, |it| it)
+    }
+
+    /// If `op` is not of the history of a log that ends at `head_op`, returns the gap that holds it,
+    /// or else the last gap, or else zeros.
+    pub fn find_parting(&self, op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
+        let gap = self.0.iter().find(|gap| gap.restored_op < op && op < gap.next_op).copied();
+        gap.or_else(|| (op > head_op + MAX_LEAD_OPS).then(|| self.find_last().unwrap_or_default()))
+    }
+
+    /// Ends the history at `stored_op`, and returns by how much all stored ops must be raised.
+    pub(crate) fn add_gap(&mut self, stored_op: OpNumber, random: u64) -> u64 {
+        let restored_op = self.to_original_op(stored_op);
+        let size_count = MAX_EXACT_OP.saturating_sub(stored_op.0) / GAP_SHARE_DIVISOR;
+        let shift = MIN_GAP_OPS + random % size_count.max(MIN_GAP_OPS);
+        self.0.retain(|gap| gap.restored_op < restored_op);
+        self.0.push(OpGap { restored_op, next_op: stored_op + shift + 1 });
+        shift
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Restores at random ops, also within carried entries, and tracks the ops in a plain list.
+    #[test]
+    fn kept_ops_survive_repeated_restores_and_all_others_are_refused() {
+        for seed in 0..200 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (mut gaps, mut head_op) = (OpGaps::default(), OpNumber(0));
+            let (mut kept_ops, mut lost_ops) = (Vec::new(), Vec::new());
+            for _ in 0..20 {
+                let new_count = rng.u64(0..5);
+                kept_ops.extend((1..=new_count).map(|index| head_op + index));
+                let lost_count = rng.usize(0..=kept_ops.len().min(6));
+                lost_ops.extend(kept_ops.drain(kept_ops.len() - lost_count..));
+                head_op = head_op + new_count - lost_count as u64;
+                head_op = head_op + gaps.add_gap(head_op, rng.u64(..));
+                for (&op, distance) in kept_ops.iter().rev().zip(0..) {
+                    assert_eq!(gaps.to_stored_op(op), head_op - distance);
+                    assert_eq!(gaps.to_original_op(head_op - distance), op);
+                    assert_eq!(gaps.find_parting(op, head_op), None);
+                }
+                for &op in &lost_ops {
+                    let common_op = kept_ops.iter().rfind(|&&kept_op| kept_op < op);
+                    let gap = gaps.find_parting(op, head_op).unwrap();
+                    assert_eq!(gap.restored_op, common_op.copied().unwrap_or_default());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn ops_of_two_restores_of_one_backup_are_refused_in_both_directions() {
+        let [(low_gaps, low_op), (high_gaps, high_op)] = [1 << 45, 1 << 46].map(|random| {
+            let mut gaps = OpGaps::default();
+            let next_op = OpNumber(8) + gaps.add_gap(OpNumber(7), random);
+            (gaps, next_op)
+        });
+        assert_eq!(low_gaps.find_parting(high_op, low_op), low_gaps.find_last());
+        assert_eq!(high_gaps.find_parting(low_op, high_op), high_gaps.find_last());
+        assert_eq!(low_gaps.find_parting(low_op + 1_000_000, low_op), None);
+        assert_eq!(OpGaps::default().find_parting(low_op, OpNumber(9)), Some(OpGap::default()));
+    }
+
+    #[test]
+    fn ops_stay_exact_in_json_after_ninety_of_the_largest_gaps() {
+        let (mut gaps, mut op) = (OpGaps::default(), OpNumber(0));
+        for _ in 0..90 {
+            let size_count = (MAX_EXACT_OP - op.0 - 1) / GAP_SHARE_DIVISOR;
+            op = op + 1 + gaps.add_gap(op + 1, size_count.max(MIN_GAP_OPS) - 1);
+        }
+        assert!(op.0 < MAX_EXACT_OP, "{op}");
+    }
+}

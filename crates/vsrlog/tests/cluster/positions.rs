@@ -1,0 +1,118 @@
+//! Ops, subscriptions and reads of a cluster that was restored.
+
+use std::path::Path;
+
+use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
+use vsrlog::testing::{TestCluster, find_free_address};
+use vsrlog::{
+    CallError, Client, ClientError, Config, Connector, OpNumber, Position, Replica, ReplicaId,
+    ReplicaLocation,
+};
+
+use crate::fixture::{
+    RequestCounter, create_client_options, create_directory, get_count, wait_until,
+};
+
+fn create_locations(count: u8) -> Vec<ReplicaLocation> {
+    (0..count).map(|zone| ReplicaLocation::new(find_free_address().unwrap(), zone)).collect()
+}
+
+fn start_replica(config: &Config, id: ReplicaId) -> Replica {
+    Replica::start(config, id, Default::default(), RequestCounter::default()).unwrap()
+}
+
+async fn connect_client(config: &Config) -> Client {
+    Connector::new(config, create_client_options()).unwrap().connect().await.unwrap()
+}
+
+async fn read_requests(client: &Client, from: Position, count: usize) -> Vec<(OpNumber, String)> {
+    let (mut subscription, mut requests) = (client.subscribe(from), Vec::new());
+    for _ in 0..count {
+        let record = subscription.next_record().await.unwrap();
+        requests.push((record.position.op, String::from_utf8(record.body.to_vec()).unwrap()));
+    }
+    requests
+}
+
+#[track_caller]
+fn get_restored_op<T: std::fmt::Debug>(result: Result<T, ClientError>) -> OpNumber {
+    match result {
+        Err(ClientError::Call(CallError::LostHistory { restored_op, .. })) => restored_op,
+        other => panic!("expected LostHistory, got {other:?}"),
+    }
+}
+
+fn list_logged_ops(directory: &Path) -> Vec<OpNumber> {
+    vsrlog::read_log(directory).unwrap().map(|entry| entry.unwrap().get_header().op).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_cluster_keeps_original_ops_and_refuses_lost_ones_also_on_a_replaced_replica() {
+    let (cluster, directory) =
+        (TestCluster::start(1, RequestCounter::default).unwrap(), create_directory());
+    let client = cluster.connect_client().await.unwrap();
+    let mut expected = Vec::new();
+    for request in ["a", "b", "lost"] {
+        expected.push((client.submit(request).await.unwrap().op, request.to_owned()));
+    }
+    let (lost_op, kept_op) = (expected.pop().unwrap().0, expected[1].0);
+    let (backup, mut options) = (directory.path().join("backup"), BackupOptions::default());
+    options.commit = Some((cluster.get_replica(ReplicaId(0)).get_status().view, kept_op));
+    let data_directory = cluster.get_data_directory(ReplicaId(0));
+    create_backup(cluster.get_config(), data_directory, &backup, &options).unwrap();
+    let (repository, target) = (Repository::open(backup).unwrap(), directory.path().join("new"));
+    let (config, head) =
+        restore_backup(&repository, Some(kept_op), target, &create_locations(3)).unwrap();
+    assert_eq!(head.op, kept_op);
+    let data_directory = &config.replicas[2].data_directory;
+    assert_eq!(list_logged_ops(data_directory), Vec::from_iter((1..=kept_op.0).map(OpNumber)));
+
+    let mut replicas =
+        Vec::from_iter(config.iter_replica_ids().map(|id| start_replica(&config, id)));
+    let client = connect_client(&config).await;
+    expected.push((client.submit("c").await.unwrap().op, "c".to_owned()));
+    wait_until("all are ready", || replicas.iter().all(|it| it.get_status().wait_reason.is_none()))
+        .await;
+    replicas.pop().unwrap().shutdown().unwrap();
+    std::fs::remove_dir_all(data_directory).unwrap();
+    replicas.push(start_replica(&config, ReplicaId(2)));
+
+    assert_eq!(read_requests(&client, OpNumber(1).into(), 3).await, expected);
+    assert_eq!(read_requests(&client, lost_op.into(), 1).await, expected[2..]);
+    for replica in config.iter_replica_ids() {
+        let reply = client.read_at(Some(replica), expected[2].0, "").await.unwrap();
+        assert_eq!(get_count(&reply), 3);
+        assert!(client.read_at(Some(replica), kept_op, "").await.unwrap().op >= expected[2].0);
+        assert_eq!(get_restored_op(client.read_at(Some(replica), lost_op, "").await), kept_op);
+        let mut subscription =
+            client.subscribe(Position::from(lost_op).to_next()).with_replica(replica);
+        assert_eq!(get_restored_op(subscription.next_record().await), kept_op);
+    }
+}
+
+/// The survivor is an old primary whose last entries a later view replaced.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let (survivor, client) =
+        (cluster.wait_until_ready().unwrap(), cluster.connect_client().await.unwrap());
+    let kept_op = client.submit("a").await.unwrap().op;
+    let others =
+        Vec::from_iter(cluster.get_config().iter_replica_ids().filter(|&it| it != survivor));
+    others.iter().for_each(|&id| cluster.stop_replica(id).unwrap());
+    let _calls = Vec::from_iter((0..20).map(|_| client.submit("unconfirmed")));
+    let get_synced_op = || cluster.get_replica(survivor).get_status().synced_op;
+    wait_until("the entries are synced", || get_synced_op() >= kept_op + 20).await;
+    cluster.stop_replica(survivor).unwrap();
+
+    let (directory, paths) = (create_directory(), [cluster.get_data_directory(survivor).into()]);
+    let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let _replica = start_replica(&config, ReplicaId(0));
+    let client = connect_client(&config).await;
+    let mut subscription = client.subscribe(kept_op + 5);
+    assert_eq!(get_restored_op(subscription.next_record().await), kept_op);
+    let requests = read_requests(&client, kept_op.into(), 21).await;
+    assert!(requests[0].0 == kept_op && requests[1].0 > kept_op + (1 << 40), "{requests:?}");
+    assert_eq!(get_count(&client.read("").await.unwrap()), 21);
+}
