@@ -47,6 +47,7 @@ pub struct LogWriter {
     is_sealed: bool,
     /// The trimmed op on disk.
     saved_trimmed_op: OpNumber,
+    has_unsaved_commit: bool,
     is_disk_full: bool,
     has_failed: bool,
     buffer: Vec<Block>,
@@ -74,6 +75,7 @@ impl LogWriter {
             superblock_files,
             is_superblock_dirty: false,
             is_sealed: true,
+            has_unsaved_commit: false,
             is_disk_full: false,
             has_failed: false,
             buffer: Vec::new(),
@@ -121,9 +123,19 @@ impl LogWriter {
                 writer.write_record(&[], anchor.head, anchor.commit)?;
                 return Ok(true);
             }
-            writer.is_superblock_dirty |= anchor.position != writer.saved_position;
+            writer.is_superblock_dirty |= std::mem::take(&mut writer.has_unsaved_commit)
+                || anchor.position != writer.saved_position;
             writer.flush_superblock()
         })
+    }
+
+    /// Makes the next idle steps record that the log, as it is synced, is committed up to `op`. An append
+    /// records only what was committed before it.
+    pub fn record_commit(&mut self, op: OpNumber) {
+        let anchor = &mut self.superblock.anchor;
+        if (anchor.commit + 1..=anchor.head.op).contains(&op) {
+            (anchor.commit, self.has_unsaved_commit) = (op, true);
+        }
     }
 
     /// Returns false if the WAL has reached `max_log_size` or the disk is full. The replica should

@@ -70,6 +70,7 @@ pub(super) fn run_writer(
         }
         is_sealed = false;
         let result = if queue.is_empty() {
+            writer.record_commit(disk_load.get_synced_commit());
             writer.run_idle_step().inspect(|has_written| is_sealed = !has_written).map(|_| None)
         } else {
             writer.write_batch(&mut queue)
@@ -89,6 +90,7 @@ pub(super) fn run_writer(
     }
     // Unwritten commands were never acknowledged, so they are dropped. Sealing lets the next boot
     // tell damage to the last write from a torn write.
+    writer.record_commit(disk_load.get_synced_commit());
     loop {
         match writer.run_idle_step() {
             Ok(true) => {}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use vsrlog_core::types::OpNumber;
 use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
@@ -24,14 +25,20 @@ const MAX_CREDIT: Duration = Duration::from_millis(2);
 const MIN_COST_BYTES: usize = 16 << 10;
 const RATE_WINDOW: Duration = Duration::from_millis(250);
 
-/// The inputs of pacing that other threads measure.
+/// The inputs of pacing and of sealing the log that other threads measure.
 #[derive(Default)]
 pub(in crate::replica) struct DiskLoad {
     log_bytes_per_s: AtomicU64,
     is_checkpoint_urgent: AtomicBool,
+    synced_commit: AtomicU64,
 }
 
 impl DiskLoad {
+    /// Returns an op up to which the log is both synced and committed.
+    pub(in crate::replica) fn get_synced_commit(&self) -> OpNumber {
+        OpNumber(self.synced_commit.load(Ordering::Relaxed))
+    }
+
     pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
         self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
     }
@@ -41,6 +48,7 @@ impl DiskLoad {
     }
 
     pub(in crate::replica) fn record_status(&self, status: &ReplicaStatus) {
+        self.synced_commit.store(status.commit.min(status.synced_op).0, Ordering::Relaxed);
         let is_urgent =
             status.is_waiting_for_checkpoint || status.wait_reason == Some(WaitReason::LogSpace);
         self.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
