@@ -86,7 +86,7 @@ fn position_of_one_restore_fails_in_another_restore_of_the_same_backup() {
     for ((cluster, _), other_op) in clusters.iter().zip(new_ops.into_iter().rev()) {
         cluster.expect_lost_position(&format!("{other_op}.1"), "from another restore");
         let mut trim = cluster.build_client_command(&format!("trim --before-op {other_op}"));
-        expect_error(&mut trim, "from another restore");
+        expect_error(&mut trim, &format!("op {other_op} is "));
         assert!(cluster.run_client(&format!("tail --from {op}.1")) == format!("{lines}c\n"));
     }
 }
