@@ -7,6 +7,7 @@
 pub mod driver;
 pub mod emulator;
 mod faults;
+pub mod injector;
 pub mod launcher;
 mod load;
 mod metrics;
@@ -19,4 +20,6 @@ pub mod runner;
 pub mod scenario;
 pub mod verifier;
 
-pub use faults::{DelayedDisk, NEXT_VERSION_ARGUMENT};
+pub use faults::NEXT_VERSION_ARGUMENT;
+pub use injector::DelayedDisk;
+pub use load::{Arrival, Schedule};

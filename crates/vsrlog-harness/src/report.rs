@@ -25,6 +25,8 @@ pub struct Figures {
     pub commit_gap_ms: f64,
     /// The median over faults of each one's longest gap.
     pub median_commit_gap_ms: Option<f64>,
+    /// The longest time until the latency had returned to its level from before the faults.
+    pub recovery_s: Option<f64>,
     /// Views started during the measured time.
     pub view_changes: u64,
     /// The number of voters after the load.
@@ -308,7 +310,7 @@ mod tests {
     fn json_has_every_documented_key() {
         let json = serde_json::to_value(Report::default()).unwrap();
         let keys = "verified transfers_per_s throughput_ratio p50_ms p99_ms p999_ms max_ms \
-            commit_gap_ms median_commit_gap_ms view_changes catch_up_s uncommitted_ops_at_kill \
+            commit_gap_ms median_commit_gap_ms recovery_s view_changes catch_up_s uncommitted_ops_at_kill \
             lag_ops_at_restart dropped_ops checkpoints checkpoints_during_transfer \
             checkpoint_transfers final_voters repeated_ids_after_restore rss_gib disk_gib";
         for key in keys.split_whitespace() {

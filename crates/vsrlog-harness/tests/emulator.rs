@@ -319,7 +319,7 @@ fn bandwidth_limit_paces_packets_and_bounds_its_queue() {
 fn ingress_limit_is_shared_by_all_senders_to_one_replica() {
     let limit = BandwidthLimit { bytes_per_second: 100_000, queue_bytes: 1_000_000 };
     let mut rules = Rules::default();
-    rules.set_ingress_limit(0, Some(limit));
+    rules.set_ingress_limit(REPLICA, Some(limit));
     let mut fixture = Fixture::start_with_config(&rules, |_| {});
     let start = Instant::now();
     let delivery_count = fixture.count_deliveries(20, |fixture| {
@@ -331,6 +331,34 @@ fn ingress_limit_is_shared_by_all_senders_to_one_replica() {
     });
     assert_eq!(delivery_count, 20);
     assert!(start.elapsed() >= Duration::from_millis(200));
+}
+
+#[test]
+fn egress_limit_is_shared_by_all_links_of_one_sender_and_bounds_its_queue() {
+    let limit = BandwidthLimit { bytes_per_second: 10_000, queue_bytes: 10_000 };
+    let mut rules = Rules::default();
+    rules.set_egress_limit(CLIENTS, Some(limit));
+    let mut fixture = Fixture::start_with_config(&rules, |_| {});
+    let start = Instant::now();
+    let delivery_count = fixture.count_deliveries(20, |fixture| {
+        for route in fixture.emulator.get_addresses(CLIENTS).repeat(10) {
+            fixture.client.send_to(&[0; 972], route).unwrap();
+        }
+    });
+    assert!(start.elapsed() >= delivery_count as u32 * Duration::from_millis(100));
+    let dropped_bytes = fixture.sum_counter(|counters| counters.dropped_by_bandwidth_bytes);
+    assert!((10..20).contains(&delivery_count), "{delivery_count} of 20 packets were delivered");
+    assert_eq!(dropped_bytes, (20 - delivery_count) * 972);
+}
+
+#[test]
+fn mtu_of_a_link_lowers_that_of_the_network_and_never_raises_it() {
+    let packets = [1372, 1373, 1472, 1473].map(|size| vec![0; size]);
+    for (mtu, expected_count) in [(1400, 1), (9000, 3)] {
+        let mut fixture =
+            Fixture::start_with_rule(LinkRule { mtu: Some(mtu), ..LinkRule::default() });
+        assert_eq!(fixture.relay_packets(&packets), packets[..expected_count]);
+    }
 }
 
 #[test]

@@ -26,6 +26,8 @@ macro_rules! define_packet_counters {
 define_packet_counters! {
     /// Packets read from senders.
     received,
+    /// The payload bytes of the received packets.
+    received_bytes,
     /// Packets sent on, whether or not the receiver was running.
     delivered,
     /// The payload bytes of the delivered packets.
@@ -38,6 +40,8 @@ define_packet_counters! {
     dropped_by_mtu,
     /// Packets dropped by the full queue of a bandwidth limit.
     dropped_by_bandwidth,
+    /// The payload bytes of those packets.
+    dropped_by_bandwidth_bytes,
     /// Packets that were copied.
     duplicated,
     /// Packets that were delayed to reorder them.

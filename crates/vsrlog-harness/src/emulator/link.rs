@@ -46,6 +46,16 @@ fn lock_state<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
     state.lock().expect("no thread panics with this lock")
 }
 
+/// Returns when the packet has passed a node's limit, if it has one, or `None` if it is dropped.
+fn pass_shared_limit(
+    limit: Option<(BandwidthLimit, &Mutex<Bottleneck>)>,
+    size: usize,
+    arrival_ns: u64,
+) -> Option<u64> {
+    let Some((limit, bottleneck)) = limit else { return Some(arrival_ns) };
+    lock_state(bottleneck).admit_packet(limit, size, arrival_ns)
+}
+
 /// A packet that will be delivered.
 pub(super) struct ScheduledPacket {
     pub(super) due_ns: u64,
@@ -68,6 +78,8 @@ pub(super) struct Link<'a> {
     pub(super) state: &'a Mutex<LinkState>,
     /// The receiver's ingress limit, which all links to it share.
     pub(super) ingress: Option<(BandwidthLimit, &'a Mutex<Bottleneck>)>,
+    /// The sender's egress limit, which all links from it share.
+    pub(super) egress: Option<(BandwidthLimit, &'a Mutex<Bottleneck>)>,
     /// The due time of the flow's latest ordered packet in this direction.
     pub(super) last_due_ns: &'a mut u64,
     pub(super) random: &'a mut SmallRng,
@@ -97,6 +109,11 @@ impl Link<'_> {
 
     /// Returns when the packet has passed the bandwidth limits, or `None` if it is dropped.
     fn admit_packet(&mut self, size: usize, arrival_ns: u64) -> Option<u64> {
+        // A packet occupies its sender's interface also if the network then loses it.
+        let Some(sent_ns) = pass_shared_limit(self.egress, size, arrival_ns) else {
+            self.count_overflow(size);
+            return None;
+        };
         if self.rule.is_cut {
             self.counters.dropped_by_cut += 1;
             return None;
@@ -110,11 +127,18 @@ impl Link<'_> {
             return None;
         }
         let departure_ns = self.pass_bottlenecks(size, arrival_ns);
-        self.counters.dropped_by_bandwidth += u64::from(departure_ns.is_none());
-        departure_ns
+        if departure_ns.is_none() {
+            self.count_overflow(size);
+        }
+        Some(departure_ns?.max(sent_ns))
     }
 
-    /// Both limits are charged at arrival, and the slower one decides. Charging the ingress limit
+    fn count_overflow(&mut self, size: usize) {
+        self.counters.dropped_by_bandwidth += 1;
+        self.counters.dropped_by_bandwidth_bytes += size as u64;
+    }
+
+    /// All limits are charged at arrival, and the slowest one decides. Charging the ingress limit
     /// at the later departure from the link would block it for other links in the meantime.
     fn pass_bottlenecks(&mut self, size: usize, arrival_ns: u64) -> Option<u64> {
         let mut departure_ns = arrival_ns;
@@ -122,11 +146,7 @@ impl Link<'_> {
             departure_ns =
                 lock_state(self.state).bottleneck.admit_packet(limit, size, arrival_ns)?;
         }
-        if let Some((limit, bottleneck)) = self.ingress {
-            let mut bottleneck = lock_state(bottleneck);
-            departure_ns = departure_ns.max(bottleneck.admit_packet(limit, size, arrival_ns)?);
-        }
-        Some(departure_ns)
+        Some(departure_ns.max(pass_shared_limit(self.ingress, size, arrival_ns)?))
     }
 
     /// Returns whether the current packet falls into a loss burst.
@@ -190,6 +210,7 @@ mod tests {
             max_payload_size: 1472,
             state: &Mutex::default(),
             ingress: None,
+            egress: None,
             last_due_ns: &mut 0,
             random: &mut SmallRng::seed_from_u64(1),
             counters: &mut PacketCounters::default(),

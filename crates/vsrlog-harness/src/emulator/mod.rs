@@ -1,4 +1,4 @@
-//! A packet-level network emulator: an unprivileged process that relays UDP on loopback.
+//! A packet-level network emulator: it relays UDP on loopback, without privileges.
 //!
 //! A *node* is a replica, or all the clients of one zone. A *route* is a port on which one node
 //! reaches one replica, so the port tells the emulator who sends a packet and who receives it.
@@ -12,11 +12,13 @@
 //! ```
 //!
 //! Routes stay bound while a replica is dead, so no sender ever receives an ICMP error.
-//! [`run_emulator`] is the main function of the process, and [`Emulator`] controls it.
+//! [`Emulator`] controls it. It runs on threads of the caller, or in a process whose main function is
+//! [`run_emulator`].
 
 mod config;
 mod counters;
 mod flow;
+mod handle;
 mod link;
 mod network;
 mod process;
@@ -29,7 +31,8 @@ use std::io;
 
 pub use config::{EmulatorConfig, Node};
 pub use counters::{Counters, PacketCounters};
-pub use process::{Emulator, run_emulator};
+pub use handle::Emulator;
+pub use process::run_emulator;
 pub use rules::{BandwidthLimit, BurstLoss, LinkRule, Rules};
 
 /// A failure to start or to control the emulator.

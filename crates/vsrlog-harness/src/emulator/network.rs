@@ -1,4 +1,4 @@
-//! The inside of the emulator process: binds the routes and divides them among relay threads.
+//! The inside of an emulator: binds the routes and divides them among relay threads.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock};
@@ -37,8 +37,10 @@ impl Network {
         let nodes = 0..config.count_nodes();
         let links =
             nodes.clone().map(|_| nodes.clone().map(|_| Mutex::default()).collect()).collect();
-        let ingress_bottlenecks = nodes.map(|_| Mutex::default()).collect();
-        let shared = Arc::new(SharedState { config, rules, links, ingress_bottlenecks });
+        let [ingress_bottlenecks, egress_bottlenecks] =
+            [(); 2].map(|()| nodes.clone().map(|_| Mutex::default()).collect());
+        let shared =
+            Arc::new(SharedState { config, rules, links, ingress_bottlenecks, egress_bottlenecks });
         let mut workers = Vec::new();
         for (index, routes) in (0..).zip(routes_by_thread) {
             let seed = shared.config.seed.rotate_left(8) ^ index;

@@ -3,15 +3,13 @@
 //! input closes, so it does not outlive a parent that is killed.
 
 use std::io::{self, BufRead, BufReader, Write};
-use std::net::SocketAddr;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::network::{Network, RouteAddresses};
-use super::rules::RuleTable;
-use super::{Counters, EmulatorConfig, EmulatorError, Node, Rules};
+use super::{Counters, EmulatorConfig, EmulatorError, Rules};
 
 /// The first line on standard input. The response holds the [`RouteAddresses`].
 #[derive(Serialize, Deserialize)]
@@ -67,59 +65,37 @@ pub fn run_emulator() -> Result<(), EmulatorError> {
     Ok(())
 }
 
-/// Controls an emulator process, and ends it when dropped. Each call blocks for one round trip
-/// over a pipe.
-pub struct Emulator {
+/// The parent's end of an emulator process, which it ends when dropped.
+pub(super) struct EmulatorProcess {
     child: Child,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
-    config: EmulatorConfig,
-    addresses: RouteAddresses,
 }
 
-impl Emulator {
-    /// Spawns `command`, which must call [`run_emulator`], and waits until it relays packets.
-    pub fn start_process(
+impl EmulatorProcess {
+    pub(super) fn start_process(
         mut command: Command,
         config: EmulatorConfig,
         rules: &Rules,
-    ) -> Result<Self, EmulatorError> {
-        // JSON cannot carry every invalid value (NaN), so both processes validate.
-        config.validate()?;
-        RuleTable::new(&config, rules)?;
+    ) -> Result<(Self, RouteAddresses), EmulatorError> {
         let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
             .map_err(EmulatorError::describe_io("start its process"))?;
         let input = child.stdin.take().expect("standard input is piped");
         let output = BufReader::new(child.stdout.take().expect("standard output is piped"));
-        let request = StartRequest { config: config.clone(), rules: rules.clone() };
-        let mut emulator = Self { child, input, output, config, addresses: Vec::new() };
-        emulator.addresses = emulator.send_request(&request)?;
-        Ok(emulator)
+        let mut process = Self { child, input, output };
+        let addresses = process.send_request(&StartRequest { config, rules: rules.clone() })?;
+        Ok((process, addresses))
     }
 
-    /// Returns the address that `source` must use for each replica, in the replicas' order.
-    ///
-    /// # Panics
-    /// If `source` is not a node of the emulator's configuration.
-    pub fn get_addresses(&self, source: Node) -> &[SocketAddr] {
-        let index = self.config.get_node_index(source).unwrap_or_else(|error| panic!("{error}"));
-        &self.addresses[index]
-    }
-
-    /// Replaces all rules atomically. They apply to every packet sent after this call returns.
-    pub fn set_rules(&mut self, rules: &Rules) -> Result<(), EmulatorError> {
-        RuleTable::new(&self.config, rules)?;
+    pub(super) fn set_rules(&mut self, rules: &Rules) -> Result<(), EmulatorError> {
         self.send_request(&Request::SetRules(rules.clone()))
     }
 
-    /// Returns the activity since the previous call, or since the start. Each relay thread pauses
-    /// for one system call per flow.
-    pub fn take_counters(&mut self) -> Result<Counters, EmulatorError> {
+    pub(super) fn take_counters(&mut self) -> Result<Counters, EmulatorError> {
         self.send_request(&Request::TakeCounters)
     }
 
-    /// Returns the id of the emulator process.
-    pub fn get_process_id(&self) -> u32 {
+    pub(super) fn get_process_id(&self) -> u32 {
         self.child.id()
     }
 
@@ -133,7 +109,7 @@ impl Emulator {
     }
 }
 
-impl Drop for Emulator {
+impl Drop for EmulatorProcess {
     fn drop(&mut self) {
         // The emulator has no state to save. Both calls fail only if it is already gone.
         let _ = self.child.kill();

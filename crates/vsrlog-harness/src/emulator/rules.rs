@@ -1,6 +1,7 @@
 //! What the network does to packets. A [`Rules`] value describes the whole network and replaces
 //! the previous one atomically. Packets that are already in flight keep their fate.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,8 @@ pub struct LinkRule {
     pub corrupt_probability: f64,
     /// A limit on all flows of the link together.
     pub bandwidth: Option<BandwidthLimit>,
+    /// An MTU for this link, which applies in addition to [`Rules::mtu`].
+    pub mtu: Option<usize>,
 }
 
 /// The behavior of the whole network. The default has perfect links and an MTU of 1,500 bytes.
@@ -61,12 +64,20 @@ pub struct Rules {
     /// A UDP payload of more than `mtu - 28` bytes is dropped.
     pub mtu: usize,
     links: Vec<(Node, Node, LinkRule)>,
-    ingress_limits: Vec<(usize, BandwidthLimit)>,
+    ingress_limits: Vec<(Node, BandwidthLimit)>,
+    egress_limits: Vec<(Node, BandwidthLimit)>,
+    moved_replicas: Vec<(usize, SocketAddr)>,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { mtu: 1500, links: Vec::new(), ingress_limits: Vec::new() }
+        Self {
+            mtu: 1500,
+            links: Vec::new(),
+            ingress_limits: Vec::new(),
+            egress_limits: Vec::new(),
+            moved_replicas: Vec::new(),
+        }
     }
 }
 
@@ -81,34 +92,52 @@ impl Rules {
         &mut self.links[index].2
     }
 
-    /// Sets or removes the limit on what `replica` receives from all nodes together.
-    pub fn set_ingress_limit(&mut self, replica: usize, limit: Option<BandwidthLimit>) {
-        self.ingress_limits.retain(|&(index, _)| index != replica);
-        self.ingress_limits.extend(limit.map(|limit| (replica, limit)));
+    /// Returns every rule that [`Self::get_link_mut`] has created, after its sender and its receiver.
+    pub fn iter_links_mut(&mut self) -> impl Iterator<Item = (Node, Node, &mut LinkRule)> {
+        self.links.iter_mut().map(|(sender, receiver, rule)| (*sender, *receiver, rule))
     }
+
+    /// Sets or removes the limit on what `receiver` receives from all nodes together.
+    pub fn set_ingress_limit(&mut self, receiver: Node, limit: Option<BandwidthLimit>) {
+        set_entry(&mut self.ingress_limits, receiver, limit);
+    }
+
+    /// Sets or removes the limit on what `sender` sends to all nodes together.
+    pub fn set_egress_limit(&mut self, sender: Node, limit: Option<BandwidthLimit>) {
+        set_entry(&mut self.egress_limits, sender, limit);
+    }
+
+    /// Makes the routes to `replica` lead to `address`, which must have the configured IP address.
+    pub fn move_replica(&mut self, replica: usize, address: SocketAddr) {
+        set_entry(&mut self.moved_replicas, replica, Some(address));
+    }
+}
+
+fn set_entry<K: PartialEq, V>(entries: &mut Vec<(K, V)>, key: K, value: Option<V>) {
+    entries.retain(|entry| entry.0 != key);
+    entries.extend(value.map(|value| (key, value)));
 }
 
 /// Validated rules, indexed by node index.
 pub(super) struct RuleTable {
-    pub(super) max_payload_size: usize,
+    mtu: usize,
+    pub(super) replica_addresses: Vec<SocketAddr>,
     /// Indexed by sender, then by receiver.
     pub(super) links: Vec<Vec<LinkRule>>,
     pub(super) ingress_limits: Vec<Option<BandwidthLimit>>,
+    pub(super) egress_limits: Vec<Option<BandwidthLimit>>,
 }
 
 impl RuleTable {
     pub(super) fn new(config: &EmulatorConfig, rules: &Rules) -> Result<Self, EmulatorError> {
-        if rules.mtu <= PACKET_OVERHEAD_BYTES {
-            return Err(EmulatorError::InvalidSetting(format!(
-                "mtu is {}, expected more than {PACKET_OVERHEAD_BYTES}",
-                rules.mtu
-            )));
-        }
+        validate_mtu(rules.mtu).map_err(EmulatorError::InvalidSetting)?;
         let node_count = config.count_nodes();
         let mut table = Self {
-            max_payload_size: rules.mtu - PACKET_OVERHEAD_BYTES,
+            mtu: rules.mtu,
+            replica_addresses: config.replica_addresses.clone(),
             links: vec![vec![LinkRule::default(); node_count]; node_count],
             ingress_limits: vec![None; node_count],
+            egress_limits: vec![None; node_count],
         };
         for &(sender, receiver, rule) in &rules.links {
             validate_link(&rule).map_err(|cause| {
@@ -116,14 +145,41 @@ impl RuleTable {
             })?;
             table.links[config.get_node_index(sender)?][config.get_node_index(receiver)?] = rule;
         }
-        for &(replica, limit) in &rules.ingress_limits {
-            validate_limit(&limit).map_err(|cause| {
-                EmulatorError::InvalidSetting(format!("ingress of replica {replica}: {cause}"))
-            })?;
-            table.ingress_limits[config.get_node_index(Node::Replica(replica))?] = Some(limit);
+        for (name, limits, limits_by_index) in [
+            ("ingress", &rules.ingress_limits, &mut table.ingress_limits),
+            ("egress", &rules.egress_limits, &mut table.egress_limits),
+        ] {
+            for &(node, limit) in limits {
+                validate_limit(&limit).map_err(|cause| {
+                    EmulatorError::InvalidSetting(format!("{name} of {node:?}: {cause}"))
+                })?;
+                limits_by_index[config.get_node_index(node)?] = Some(limit);
+            }
+        }
+        for &(replica, address) in &rules.moved_replicas {
+            let previous =
+                &mut table.replica_addresses[config.get_node_index(Node::Replica(replica))?];
+            if address.ip() != previous.ip() || address.port() == 0 {
+                return Err(EmulatorError::InvalidSetting(format!(
+                    "replica {replica} cannot move to {address}, expected a port of {}",
+                    previous.ip()
+                )));
+            }
+            *previous = address;
         }
         Ok(table)
     }
+
+    pub(super) fn get_max_payload_size(&self, link: &LinkRule) -> usize {
+        self.mtu.min(link.mtu.unwrap_or(usize::MAX)) - PACKET_OVERHEAD_BYTES
+    }
+}
+
+fn validate_mtu(mtu: usize) -> Result<(), String> {
+    if mtu <= PACKET_OVERHEAD_BYTES {
+        return Err(format!("mtu is {mtu}, expected more than {PACKET_OVERHEAD_BYTES}"));
+    }
+    Ok(())
 }
 
 fn validate_link(rule: &LinkRule) -> Result<(), String> {
@@ -153,6 +209,7 @@ fn validate_link(rule: &LinkRule) -> Result<(), String> {
     if rule.reorder_probability > 0.0 && rule.reorder_delay.is_zero() {
         return Err("reorder_probability is set, but reorder_delay is zero".to_owned());
     }
+    rule.mtu.map_or(Ok(()), validate_mtu)?;
     rule.bandwidth.as_ref().map_or(Ok(()), validate_limit)
 }
 

@@ -47,6 +47,7 @@ pub(super) struct SharedState {
     pub(super) links: Vec<Vec<Mutex<LinkState>>>,
     /// Indexed by node index.
     pub(super) ingress_bottlenecks: Vec<Mutex<Bottleneck>>,
+    pub(super) egress_bottlenecks: Vec<Mutex<Bottleneck>>,
 }
 
 /// The port on which the node with `source_index` reaches the replica with `replica_index`.
@@ -221,7 +222,8 @@ impl Worker {
         let rules = self.get_rules();
         for batch in batches {
             self.counters.packets.received += batch.count_packets() as u64;
-            let addresses = &self.shared.config.replica_addresses;
+            self.counters.packets.received_bytes += batch.bytes.len() as u64;
+            let addresses = &rules.replica_addresses;
             let replica_ip = addresses[self.routes[route_index].replica_index].ip();
             let open_upstream = |id: FlowId| {
                 let socket = RelaySocket::bind_free_port(replica_ip, addresses)?;
@@ -243,12 +245,13 @@ impl Worker {
         // An earlier event of the same wait may have evicted the flow.
         let Some(flow) = self.flows.get_flow(id) else { return Ok(()) };
         let replica_index = self.routes[flow.route_index].replica_index;
-        let replica_address = self.shared.config.replica_addresses[replica_index];
         let batches = flow.upstream.receive_batches(buffer)?;
         let rules = self.get_rules();
+        let replica_address = rules.replica_addresses[replica_index];
         // The port may have belonged to another socket, whose peers still send to it.
         for batch in batches.filter(|batch| batch.sender == replica_address) {
             self.counters.packets.received += batch.count_packets() as u64;
+            self.counters.packets.received_bytes += batch.bytes.len() as u64;
             self.enqueue_batch(id, Direction::ToSource, batch, &rules);
         }
         Ok(())
@@ -272,11 +275,13 @@ impl Worker {
             Direction::ToSource => (replica_index, source_index),
         };
         let ingress_bottleneck = &self.shared.ingress_bottlenecks[receiver];
+        let egress_bottleneck = &self.shared.egress_bottlenecks[sender];
         let mut link = Link {
             rule: &rules.links[sender][receiver],
-            max_payload_size: rules.max_payload_size,
+            max_payload_size: rules.get_max_payload_size(&rules.links[sender][receiver]),
             state: &self.shared.links[sender][receiver],
             ingress: rules.ingress_limits[receiver].map(|limit| (limit, ingress_bottleneck)),
+            egress: rules.egress_limits[sender].map(|limit| (limit, egress_bottleneck)),
             last_due_ns: &mut flow.last_due_ns[direction as usize],
             random: &mut self.random,
             counters: &mut self.counters.packets,
@@ -289,7 +294,11 @@ impl Worker {
     }
 
     fn send_due_packets(&mut self) {
-        let Self { queue, flows, routes, counters, shared, .. } = self;
+        if self.queue.get_next_due_ns().is_none_or(|due_ns| due_ns > read_time_ns()) {
+            return;
+        }
+        let rules = self.get_rules();
+        let Self { queue, flows, routes, counters, .. } = self;
         loop {
             let now_ns = read_time_ns();
             let was_due = queue.pop_due(now_ns, |delivery| {
@@ -298,7 +307,7 @@ impl Worker {
                     let (socket, destination) = match delivery.direction {
                         Direction::ToSource => (&route.socket, flow.source_address),
                         Direction::ToReplica => {
-                            (&flow.upstream, shared.config.replica_addresses[route.replica_index])
+                            (&flow.upstream, rules.replica_addresses[route.replica_index])
                         }
                     };
                     socket.send_batch(destination, &delivery.bytes, delivery.segment_size).is_ok()

@@ -8,16 +8,16 @@ use super::Occurrence;
 
 impl Occurrence<'_> {
     pub(super) async fn back_up_replica(&mut self) -> anyhow::Result<()> {
-        let (injector, replica) = (self.injector, self.record.replicas[0]);
-        let _guard = injector.backup_lock.lock().await;
-        let find_status = || injector.monitor.get_latest(replica);
-        let status = injector.monitor.wait_until("the source's status", find_status).await?;
+        let (scheduler, replica) = (self.scheduler, self.record.replicas[0]);
+        let _guard = scheduler.backup_lock.lock().await;
+        let find_status = || scheduler.monitor.get_latest(replica);
+        let status = scheduler.monitor.wait_until("the source's status", find_status).await?;
         let mut options = BackupOptions::default();
         options.commit = Some((status.view, status.commit));
         let (config, source, repository) = (
-            injector.operator_config.clone(),
-            injector.data_directories[replica].clone(),
-            injector.backup_directory.clone(),
+            scheduler.operator_config.clone(),
+            scheduler.data_directories[replica].clone(),
+            scheduler.backup_directory.clone(),
         );
         let summary =
             spawn_blocking(move || create_backup(&config, source, repository, &options)).await??;

@@ -5,9 +5,6 @@
 //! all replicas. That does not count toward `catch_up_s`.
 
 mod backup;
-mod data_directory;
-mod disk;
-mod effects;
 mod membership;
 mod network;
 mod target;
@@ -28,14 +25,13 @@ use vsrlog::LogHead;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::Epoch;
 
-pub use self::disk::DelayedDisk;
-use self::effects::Effect;
-pub(crate) use self::effects::{EffectTable, build_initial_rules};
 pub use self::membership::NEXT_VERSION_ARGUMENT;
+pub(crate) use self::network::build_initial_rules;
 use self::network::{Impairment, Loss};
-pub(crate) use self::target::list_replica_zones;
-use self::target::{Roles, list_all_nodes, list_replicas};
+pub(crate) use self::target::Topology;
+use self::target::{Roles, list_nodes, list_replicas};
 use crate::emulator::Node;
+use crate::injector::{Effect, Injector, STALL, data_directory};
 use crate::launcher::ReplicaProcesses;
 use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::scenario::{DiskChange, Fault, FaultKind, REPLICA_COUNT, Scenario, Target};
@@ -90,9 +86,9 @@ pub(crate) struct Backlog {
 }
 
 /// All that faults act on.
-pub(crate) struct Injector {
+pub(crate) struct Scheduler {
     pub(crate) scenario: Arc<Scenario>,
-    pub(crate) effects: Arc<EffectTable>,
+    pub(crate) injector: Arc<Injector>,
     pub(crate) processes: Arc<ReplicaProcesses>,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) data_directories: Vec<PathBuf>,
@@ -115,23 +111,23 @@ pub(crate) struct Injector {
 
 /// One occurrence of a fault while it runs.
 struct Occurrence<'a> {
-    injector: &'a Injector,
+    scheduler: &'a Scheduler,
     id: usize,
     fault: &'a Fault,
     record: FaultRecord,
 }
 
-impl Injector {
+impl Scheduler {
     /// Runs all faults, and returns their records in order of time when all are undone.
     pub(crate) async fn run_faults(self) -> anyhow::Result<Vec<FaultRecord>> {
-        let injector = Arc::new(self);
+        let scheduler = Arc::new(self);
         let mut tasks = JoinSet::new();
-        for fault in &injector.scenario.faults {
+        for fault in &scheduler.scenario.faults {
             for at_s in fault.get_start_times_s() {
-                let (injector, fault, id) = (Arc::clone(&injector), fault.clone(), tasks.len());
+                let (scheduler, fault, id) = (Arc::clone(&scheduler), fault.clone(), tasks.len());
                 tasks.spawn(async move {
-                    let result = injector.run_fault(id, &fault, at_s).await;
-                    injector.unfinished_count.fetch_sub(fault.has_end().into(), Ordering::Relaxed);
+                    let result = scheduler.run_fault(id, &fault, at_s).await;
+                    scheduler.unfinished_count.fetch_sub(fault.has_end().into(), Ordering::Relaxed);
                     result.with_context(|| format!("the {} fault at {at_s} s failed", fault.kind))
                 });
             }
@@ -163,7 +159,7 @@ impl Injector {
             deviation,
             ..FaultRecord::new(fault.kind, list_replicas(&targets), self.origin.elapsed())
         };
-        let mut occurrence = Occurrence { injector: self, id, fault, record };
+        let mut occurrence = Occurrence { scheduler: self, id, fault, record };
         if let Some((replicas, _)) = &old_copies {
             occurrence.use_copied_replicas(replicas);
         }
@@ -185,15 +181,20 @@ impl Injector {
             FaultKind::Drop => {
                 let loss = Loss { probability, mean_burst_packets: fault.mean_burst_packets };
                 let impairment = Impairment::Drop { targets, peers, loss, is_one_way };
-                occurrence.hold_effects(vec![Effect::Network(impairment)]).await?
+                occurrence.hold_effects(vec![impairment.into_effect()]).await?
             }
             FaultKind::Flap => {
                 let outage = Impairment::Drop { targets, peers, loss: Loss::TOTAL, is_one_way };
-                occurrence.flap_links(Effect::Network(outage)).await?
+                occurrence.flap_links(outage.into_effect()).await?
             }
             FaultKind::Corrupt => {
                 let impairment = Impairment::Corrupt { targets, probability };
-                occurrence.hold_effects(vec![Effect::Network(impairment)]).await?
+                occurrence.hold_effects(vec![impairment.into_effect()]).await?
+            }
+            FaultKind::Mtu => {
+                let mtu = fault.bytes.expect("mtu was validated").into();
+                let impairment = Impairment::LimitMtu { targets, mtu };
+                occurrence.hold_effects(vec![impairment.into_effect()]).await?
             }
             FaultKind::Upgrade => occurrence.upgrade_replicas().await.map(|()| false)?,
             FaultKind::Replace => occurrence.replace_replicas().await.map(|()| false)?,
@@ -228,7 +229,7 @@ impl Injector {
             let find_primary = || self.monitor.find_primary().filter(|&index| is_running(index));
             primary = (self.monitor.wait_until("a primary", find_primary)).await?;
         }
-        let roles = Roles::new(primary, is_running);
+        let roles = Roles::new(self.scenario.get_topology(), primary, is_running);
         let targets = fault.target.map_or(Vec::new(), |target| roles.resolve_target(target));
         Ok((targets, roles.resolve_target(fault.peers.unwrap_or(Target::All))))
     }
@@ -253,16 +254,17 @@ impl Injector {
 impl Occurrence<'_> {
     fn announce_step(&self, step: &str) {
         let FaultRecord { kind, replicas, .. } = &self.record;
-        let time_s = self.injector.origin.elapsed().as_secs_f64() - self.injector.scenario.warmup_s;
+        let time_s =
+            self.scheduler.origin.elapsed().as_secs_f64() - self.scheduler.scenario.warmup_s;
         let target = self.fault.target.map(|target| format!(" of {target} {replicas:?}"));
-        (self.injector.announce)(format!(
+        (self.scheduler.announce)(format!(
             "at {time_s:.1} s: {kind}{} {step}",
             target.unwrap_or_default()
         ));
     }
 
     fn check_load_is_running(&mut self) {
-        if self.injector.origin.elapsed() > self.injector.scenario.get_load_duration() {
+        if self.scheduler.origin.elapsed() > self.scheduler.scenario.get_load_duration() {
             self.record.deviation = Some("it ended after the load".to_owned());
         }
     }
@@ -272,7 +274,7 @@ impl Occurrence<'_> {
     }
 
     fn set_effects(&self, effects: Vec<Effect>) -> anyhow::Result<()> {
-        self.injector.effects.set_effects(self.id, effects)
+        self.scheduler.injector.set_effects(self.id, effects)
     }
 
     fn use_copied_replicas(&mut self, replicas: &[usize]) {
@@ -286,25 +288,25 @@ impl Occurrence<'_> {
     }
 
     fn limit_ingress(&self) -> anyhow::Result<()> {
-        if let Some(mib_per_s) = self.injector.scenario.network.backup_ingress_mib_s
+        if let Some(mib_per_s) = self.scheduler.scenario.network.backup_ingress_mib_s
             && self.fault.target == Some(Target::Backup)
         {
             let replica = self.record.replicas[0];
-            let effect = Effect::Network(Impairment::LimitIngress { replica, mib_per_s });
-            self.injector.effects.set_effects(FIRST_INGRESS_LIMIT_ID + replica, vec![effect])?;
+            let effect = Impairment::LimitIngress { replica, mib_per_s }.into_effect();
+            self.scheduler.injector.set_effects(FIRST_INGRESS_LIMIT_ID + replica, vec![effect])?;
         }
         Ok(())
     }
 
     async fn wait_for_end(&self) -> bool {
-        let start = self.injector.origin + self.record.start;
+        let start = self.scheduler.origin + self.record.start;
         let timer = async {
             match self.fault.for_s {
                 Some(for_s) => sleep_until((start + Duration::from_secs_f64(for_s)).into()).await,
                 None => std::future::pending().await,
             }
         };
-        self.injector.run_until_over(timer).await.is_some()
+        self.scheduler.run_until_over(timer).await.is_some()
     }
 
     async fn hold_effects(&self, effects: Vec<Effect>) -> anyhow::Result<bool> {
@@ -313,7 +315,7 @@ impl Occurrence<'_> {
     }
 
     async fn flap_links(&self, outage: Effect) -> anyhow::Result<bool> {
-        let mut change_time = self.injector.origin + self.record.start;
+        let mut change_time = self.scheduler.origin + self.record.start;
         let alternate = async {
             loop {
                 let down = (vec![outage.clone()], self.fault.down_ms);
@@ -331,7 +333,7 @@ impl Occurrence<'_> {
     }
 
     async fn kill_replicas(&mut self, old_copies: Vec<PathBuf>) -> anyhow::Result<bool> {
-        let Injector { monitor, .. } = self.injector;
+        let Scheduler { monitor, .. } = self.scheduler;
         self.set_effects(self.map_replicas(Effect::Kill))?;
         // A status from before the kill would overstate the lag.
         sleep(2 * POLL_INTERVAL).await;
@@ -347,11 +349,11 @@ impl Occurrence<'_> {
             while get_lag_ops() < self.fault.until_lag_ops.unwrap_or(0) {
                 sleep(POLL_INTERVAL).await;
             }
-            if self.injector.waits_for_trimming {
-                self.injector.wait_for_trimmed_gap().await;
+            if self.scheduler.waits_for_trimming {
+                self.scheduler.wait_for_trimmed_gap().await;
             }
         };
-        is_on_schedule &= self.injector.run_until_over(wait_for_lag).await.is_some();
+        is_on_schedule &= self.scheduler.run_until_over(wait_for_lag).await.is_some();
         self.record.lag_ops = Some(get_lag_ops());
         Ok(is_on_schedule)
     }
@@ -360,16 +362,17 @@ impl Occurrence<'_> {
     async fn change_disks(&mut self, old_copies: Vec<PathBuf>) -> anyhow::Result<()> {
         let mut old_copies = old_copies.into_iter();
         for &replica in &self.record.replicas {
-            let processes = Arc::clone(&self.injector.processes);
-            let directory = self.injector.data_directories[replica].clone();
+            let processes = Arc::clone(&self.scheduler.processes);
+            let directory = self.scheduler.data_directories[replica].clone();
             let (change, old_copy) = (self.fault.disk, old_copies.next());
-            let seed = self.injector.scenario.seed ^ (self.id * REPLICA_COUNT + replica) as u64;
+            let seed = self.scheduler.scenario.seed ^ (self.id * REPLICA_COUNT + replica) as u64;
             let change_disk = move || {
                 processes.reap_replica(replica);
                 match change {
                     None => Ok(()),
                     Some(DiskChange::Erase | DiskChange::OldCopy) => {
-                        Ok(data_directory::replace_directory(&directory, old_copy.as_deref())?)
+                        data_directory::replace_directory(&directory, old_copy.as_deref())?;
+                        Ok(())
                     }
                     Some(DiskChange::Corrupt) => {
                         let rng = &mut SmallRng::seed_from_u64(seed);
@@ -384,11 +387,12 @@ impl Occurrence<'_> {
     }
 
     async fn kill_with_backlog(&mut self) -> anyhow::Result<bool> {
-        let Injector { monitor, origin, .. } = self.injector;
+        let Scheduler { monitor, origin, .. } = self.scheduler;
         let primary = self.record.replicas[0];
         // The next two primaries are the ones cut off, which is the hardest case: the view change
         // must either skip them or transfer the backlog to them.
-        let membership = Membership::new(Epoch(0), list_replica_zones())?;
+        let membership =
+            Membership::new(Epoch(0), self.scheduler.scenario.get_topology().list_replica_zones())?;
         let view = membership.find_next_view(vsrlog::View(0), vsrlog::ReplicaId(primary as u8));
         let backups = (1..REPLICA_COUNT as u32).map(|step| membership.get_primary(view + step));
         let backups: Vec<usize> = backups.map(|replica| replica.to_index()).collect();
@@ -396,12 +400,12 @@ impl Occurrence<'_> {
 
         let cut = Impairment::Drop {
             targets: cut_backups.iter().copied().map(Node::Replica).collect(),
-            peers: list_all_nodes().collect(),
+            peers: list_nodes(REPLICA_COUNT).collect(),
             loss: Loss::TOTAL,
             is_one_way: false,
         };
-        let stalls = stalled_backups.iter().map(|&replica| Effect::DelayDisk(replica, disk::STALL));
-        self.set_effects(stalls.chain([Effect::Network(cut)]).collect())?;
+        let stalls = stalled_backups.iter().map(|&replica| Effect::DelayDisk(replica, STALL));
+        self.set_effects(stalls.chain([cut.into_effect()]).collect())?;
 
         let stall_start = self.record.start;
         let observe_backlog = || {
@@ -422,7 +426,9 @@ impl Occurrence<'_> {
                 sleep(Duration::from_millis(1)).await;
             }
         };
-        self.injector.run_until_over(tokio::time::timeout(BACKLOG_TIMEOUT, wait_for_backlog)).await;
+        self.scheduler
+            .run_until_over(tokio::time::timeout(BACKLOG_TIMEOUT, wait_for_backlog))
+            .await;
         self.record.backlog = Some(observe_backlog());
         if monitor.find_primary() != Some(primary) {
             self.record.deviation = Some("the primary was replaced before the kill".to_owned());
@@ -438,7 +444,7 @@ impl Occurrence<'_> {
     }
 
     fn undo_effects(mut self, is_on_schedule: bool) -> anyhow::Result<FaultRecord> {
-        let end = self.injector.origin.elapsed();
+        let end = self.scheduler.origin.elapsed();
         self.set_effects(Vec::new())?;
         self.announce_step("ends");
         self.record.end = end;

@@ -1,21 +1,25 @@
 //! The topology of every scenario, and the nodes that a fault's target stands for.
 
 use crate::emulator::Node;
-use crate::scenario::{REPLICA_COUNT, Target, ZONE_COUNT};
+use crate::scenario::{Target, ZONE_COUNT};
 
-pub(super) fn get_zone(node: Node) -> usize {
-    match node {
-        Node::Replica(index) => index % REPLICA_COUNT * ZONE_COUNT / REPLICA_COUNT,
-        Node::Clients(zone) => zone,
+/// Three zones with equally many voters. Any further replicas repeat their pattern.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Topology {
+    pub(crate) voter_count: usize,
+}
+
+impl Topology {
+    pub(super) fn get_zone(self, node: Node) -> usize {
+        match node {
+            Node::Replica(index) => index % self.voter_count * ZONE_COUNT / self.voter_count,
+            Node::Clients(zone) => zone,
+        }
     }
-}
 
-pub(crate) fn list_replica_zones() -> Vec<u8> {
-    (0..REPLICA_COUNT).map(|index| get_zone(Node::Replica(index)) as u8).collect()
-}
-
-pub(super) fn list_all_nodes() -> impl Iterator<Item = Node> {
-    list_nodes(REPLICA_COUNT)
+    pub(crate) fn list_replica_zones(self) -> Vec<u8> {
+        (0..self.voter_count).map(|index| self.get_zone(Node::Replica(index)) as u8).collect()
+    }
 }
 
 pub(super) fn list_nodes(replica_count: usize) -> impl Iterator<Item = Node> {
@@ -23,30 +27,41 @@ pub(super) fn list_nodes(replica_count: usize) -> impl Iterator<Item = Node> {
 }
 
 pub(super) fn list_replicas(nodes: &[Node]) -> Vec<usize> {
-    (0..REPLICA_COUNT).filter(|&index| nodes.contains(&Node::Replica(index))).collect()
+    let get_index = |node: &Node| match *node {
+        Node::Replica(index) => Some(index),
+        Node::Clients(_) => None,
+    };
+    nodes.iter().filter_map(get_index).collect()
 }
 
 /// The replicas that the targets `primary` and `backup` stand for at one time.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Roles {
-    pub(super) primary: usize,
+    topology: Topology,
+    primary: usize,
     /// A replica in another zone than the primary.
-    pub(super) backup: usize,
+    backup: usize,
 }
 
 impl Roles {
     /// Chooses as the backup the first replica after `primary` that is in another zone, and that
     /// is running if there is such a replica.
-    pub(super) fn new(primary: usize, is_running: impl Fn(usize) -> bool) -> Self {
-        let backup = ((1..REPLICA_COUNT).map(|offset| (primary + offset) % REPLICA_COUNT))
-            .filter(|&index| get_zone(Node::Replica(index)) != get_zone(Node::Replica(primary)))
+    pub(super) fn new(
+        topology: Topology,
+        primary: usize,
+        is_running: impl Fn(usize) -> bool,
+    ) -> Self {
+        let (zones, count) = (topology.list_replica_zones(), topology.voter_count);
+        let backup = ((1..count).map(|offset| (primary + offset) % count))
+            .filter(|&index| zones[index] != zones[primary])
             .min_by_key(|&index| !is_running(index));
-        Self { primary, backup: backup.expect("there are several zones") }
+        Self { topology, primary, backup: backup.expect("there are several zones") }
     }
 
     /// A zone target contains the zone's replicas but not its clients.
     pub(super) fn resolve_target(self, target: Target) -> Vec<Node> {
         let (primary, backup) = (Node::Replica(self.primary), Node::Replica(self.backup));
+        let get_zone = |node| self.topology.get_zone(node);
         let is_target = |&node: &Node| {
             let is_replica = matches!(node, Node::Replica(_));
             match target {
@@ -59,7 +74,7 @@ impl Roles {
                 Target::All => true,
             }
         };
-        list_all_nodes().filter(is_target).collect()
+        list_nodes(self.topology.voter_count).filter(is_target).collect()
     }
 }
 
@@ -69,7 +84,7 @@ mod tests {
 
     #[test]
     fn targets_follow_the_primary() {
-        let roles = Roles::new(4, |index| index != 0);
+        let roles = Roles::new(Topology { voter_count: 6 }, 4, |index| index != 0);
         let resolve = |target| list_replicas(&roles.resolve_target(target));
         assert_eq!(resolve(Target::Primary), [4]);
         assert_eq!(resolve(Target::Backup), [1]);

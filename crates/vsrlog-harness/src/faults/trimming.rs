@@ -3,10 +3,10 @@
 use tokio::sync::MutexGuard;
 use tokio::time::sleep;
 
-use super::Injector;
+use super::Scheduler;
 use crate::monitor::{POLL_INTERVAL, is_serving};
 
-impl Injector {
+impl Scheduler {
     /// Waits until no other `kill` is active, and all replicas serve from a trimmed log. The next
     /// `kill` waits until the returned guard is dropped.
     pub(super) async fn wait_for_trimmed_logs(&self) -> MutexGuard<'_, ()> {

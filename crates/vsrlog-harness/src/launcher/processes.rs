@@ -44,7 +44,7 @@ struct State {
     slots: Vec<Slot>,
     /// `None` after `shut_down`.
     group: Option<ProcessGroup>,
-    first_exit: Option<UnexpectedExit>,
+    exits: Vec<UnexpectedExit>,
     peak_rss_bytes: u64,
 }
 
@@ -56,24 +56,31 @@ pub struct ReplicaProcesses {
 }
 
 impl ReplicaProcesses {
-    /// Spawns one process per command. The output of replica `i` is appended to `replica-i.log` in
+    /// Creates a set without replicas. The output of replica `i` is appended to `replica-i.log` in
     /// `log_directory`.
-    pub fn start_all(commands: Vec<Command>, log_directory: &Path) -> anyhow::Result<Self> {
+    pub fn new(log_directory: &Path) -> anyhow::Result<Self> {
         let group = ProcessGroup::create().context("cannot start the watchdog /bin/sh")?;
-        let replica_count = commands.len();
-        let slots = commands.into_iter().map(|mut command| {
-            group.add_command(&mut command);
-            Slot { command, child: None, is_killed: false, earlier_processor_time: Duration::ZERO }
-        });
-        let state = State {
-            slots: slots.collect(),
-            group: Some(group),
-            first_exit: None,
-            peak_rss_bytes: 0,
-        };
-        let processes = Self { state: Mutex::new(state), log_directory: log_directory.to_owned() };
-        (0..replica_count).try_for_each(|replica| processes.start_replica(replica))?;
+        let state =
+            State { slots: Vec::new(), group: Some(group), exits: Vec::new(), peak_rss_bytes: 0 };
+        Ok(Self { state: Mutex::new(state), log_directory: log_directory.to_owned() })
+    }
+
+    /// Adds and starts one replica per command.
+    pub fn start_all(commands: Vec<Command>, log_directory: &Path) -> anyhow::Result<Self> {
+        let processes = Self::new(log_directory)?;
+        for command in commands {
+            processes.start_replica(processes.add_replica(command))?;
+        }
         Ok(processes)
+    }
+
+    /// Adds a replica that runs `command` and is not started yet, and returns its index.
+    pub fn add_replica(&self, mut command: Command) -> usize {
+        let mut state = self.lock_state();
+        state.group.iter().for_each(|group| group.add_command(&mut command));
+        let earlier_processor_time = Duration::ZERO;
+        state.slots.push(Slot { command, child: None, is_killed: false, earlier_processor_time });
+        state.slots.len() - 1
     }
 
     /// Starts `replica` unless it is running. Blocks until its killed predecessor has exited.
@@ -115,7 +122,8 @@ impl ReplicaProcesses {
         self.lock_state().slots.len()
     }
 
-    fn stop_replica(&self, replica: usize, signal: Signal) {
+    /// Sends `signal`, after which an exit of `replica` is expected, and returns at once.
+    pub(crate) fn stop_replica(&self, replica: usize, signal: Signal) {
         // An earlier exit must not be mistaken for the effect of this signal.
         let _ = self.check_for_exit();
         let mut state = self.lock_state();
@@ -144,9 +152,9 @@ impl ReplicaProcesses {
         }
     }
 
-    /// Sends SIGSTOP or SIGCONT to `replica`, if it is running.
+    /// Sends SIGSTOP or SIGCONT to `replica`, if it has a process.
     pub fn set_paused(&self, replica: usize, is_paused: bool) {
-        if let Some(child) = self.lock_state().slots[replica].get_running_child() {
+        if let Some(child) = &self.lock_state().slots[replica].child {
             let signal = if is_paused { Signal::STOP } else { Signal::CONT };
             let _ = kill_process(Pid::from_child(child), signal);
         }
@@ -181,10 +189,16 @@ impl ReplicaProcesses {
             if let Some(Ok(Some(status))) = slot.get_running_child().map(Child::try_wait) {
                 slot.child = None;
                 let log_tail = self.read_log_tail(replica);
-                state.first_exit.get_or_insert(UnexpectedExit { replica, status, log_tail });
+                state.exits.push(UnexpectedExit { replica, status, log_tail });
             }
         }
-        state.first_exit.clone().map_or(Ok(()), Err)
+        state.exits.first().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns the replicas that have exited by themselves, which [`Self::check_for_exit`] then forgets.
+    pub(crate) fn take_exits(&self) -> Vec<UnexpectedExit> {
+        let _ = self.check_for_exit();
+        std::mem::take(&mut self.lock_state().exits)
     }
 
     /// Completes when any replica has exited by itself.

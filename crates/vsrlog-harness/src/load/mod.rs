@@ -26,7 +26,7 @@ use vsrlog::ReplicaId;
 
 use self::recorder::ScheduledSend;
 pub(crate) use self::recorder::{RecordedClient, Recorder};
-use self::schedule::{Arrival, Schedule};
+pub use self::schedule::{Arrival, Schedule};
 pub(crate) use self::threads::ClientThreads;
 use self::threads::PreciseTimer;
 pub(crate) use self::workload::{BatchDescription, Workload};

@@ -19,20 +19,23 @@ const MAX_DUPLICATE_DELAY_S: f64 = 30.0;
 
 /// A batch that is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Arrival {
+pub struct Arrival {
     /// The intended send time, since the start of the warm-up.
-    pub(super) intended: Duration,
+    pub intended: Duration,
     /// The intended send time of the first submission. It differs only for a duplicate.
-    pub(super) created: Duration,
+    pub created: Duration,
     /// Determines the transfers.
-    pub(super) seed: u64,
-    pub(super) transfer_count: u32,
-    pub(super) client: u32,
-    pub(super) is_duplicate: bool,
+    pub seed: u64,
+    /// The size of the batch.
+    pub transfer_count: u32,
+    /// The index of the client that submits it.
+    pub client: u32,
+    /// Whether another client has submitted the same batch.
+    pub is_duplicate: bool,
 }
 
 /// The arrivals of one shard, in order of time.
-pub(super) struct Schedule {
+pub struct Schedule {
     load: Load,
     size_classes: WeightedIndex<f64>,
     /// `(end in seconds, batches per second)` of each remaining step, the current one last.
@@ -45,7 +48,11 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub(super) fn new(scenario: &Scenario, shard: usize, shard_count: usize) -> Self {
+    /// Returns the share of `shard`, which is one of `shard_count`, in the load of `scenario`.
+    ///
+    /// # Panics
+    /// If a value of `scenario.load` is one that [`Scenario::parse`] refuses.
+    pub fn new(scenario: &Scenario, shard: usize, shard_count: usize) -> Self {
         let load = scenario.load.clone();
         let end_s = scenario.warmup_s + scenario.duration_s;
         let batches_per_s = load.transfers_per_s / load.get_mean_batch_size() / shard_count as f64;

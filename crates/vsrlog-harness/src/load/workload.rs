@@ -18,7 +18,7 @@ const RANK_MULTIPLIER: u64 = (1 << 61) - 1;
 pub(crate) enum BatchDescription {
     /// The accounts with consecutive indexes.
     Accounts { first_index: u64, count: u32 },
-    /// Random transfers whose ids have the time `id_time_ms`.
+    /// Random transfers whose ids have the time `id_time_ms`, less their `id_delay_ms`.
     Transfers { seed: u64, id_time_ms: u64, count: u32 },
     /// Random transfers whose id times ascend evenly over `span_ms` from `first_time_ms`.
     OldTransfers { seed: u64, first_time_ms: u64, span_ms: u32, count: u16 },
@@ -30,6 +30,7 @@ pub(crate) struct Workload {
     account_key: u64,
     rank_stride: u64,
     limited_fraction: f64,
+    id_delay_ms: [u64; 2],
     /// `None` for uniform popularity.
     zipf: Option<Zipf<f64>>,
 }
@@ -57,6 +58,7 @@ impl Workload {
             account_key: mix_bits(!scenario.seed),
             rank_stride: RANK_MULTIPLIER % load.accounts,
             limited_fraction: load.limited_account_fraction,
+            id_delay_ms: load.id_delay_ms,
             zipf: (load.zipf_exponent > 0.0).then_some(zipf),
         }
     }
@@ -69,7 +71,9 @@ impl Workload {
             }
             BatchDescription::Transfers { seed, id_time_ms, count } => {
                 let rng = &mut SmallRng::seed_from_u64(seed);
-                Batch::Transfers((0..count).map(|_| self.draw_transfer(id_time_ms, rng)).collect())
+                let draw_transfer =
+                    |_| self.draw_transfer(id_time_ms - self.draw_id_delay_ms(rng), rng);
+                Batch::Transfers((0..count).map(draw_transfer).collect())
             }
             BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count } => {
                 let (rng, count) = (&mut SmallRng::seed_from_u64(seed), u64::from(count));
@@ -108,6 +112,11 @@ impl Workload {
     /// lines and pages.
     fn get_id_of_rank(&self, rank: u64) -> u128 {
         self.get_account_id(rank * self.rank_stride % self.account_count)
+    }
+
+    fn draw_id_delay_ms(&self, rng: &mut SmallRng) -> u64 {
+        let [min, max] = self.id_delay_ms;
+        if min == max { min } else { rng.random_range(min..=max) }
     }
 
     fn draw_rank(&self, rng: &mut SmallRng) -> u64 {
@@ -176,6 +185,13 @@ mod tests {
             assert_eq!((id >> 80, id >> 76 & 0xf, id >> 62 & 3), (77, 7, 2));
             assert_ne!(debit_account_id, credit_account_id);
         }
+    }
+
+    #[test]
+    fn id_times_cover_the_range_of_delays() {
+        let transfers = generate_transfers(&create_workload("id_delay_ms = [7, 10]"), 1000);
+        let times_ms: HashSet<_> = transfers.iter().map(|transfer| transfer.id >> 80).collect();
+        assert_eq!(times_ms, HashSet::from([67, 68, 69, 70]));
     }
 
     #[test]

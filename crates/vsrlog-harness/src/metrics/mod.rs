@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod gaps;
+mod recovery;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ pub(crate) use self::checkpoints::{
     CheckpointCounters, count_checkpoints, count_transfers, list_fetch_intervals,
 };
 pub(crate) use self::gaps::CommitGaps;
+pub(crate) use self::recovery::find_recovery_time;
 pub(crate) use self::replicas::{AcknowledgedOps, StatusSample, count_view_changes};
 
 /// The timing of one batch, over all attempts to submit it.

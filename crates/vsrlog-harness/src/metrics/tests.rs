@@ -156,3 +156,22 @@ fn checkpoint_counters_add_up_over_boots_and_intervals() {
     assert_eq!(count_transfers(&samples, ms(350)), 1);
     assert_eq!(list_fetch_intervals(&samples), [ms(300)..ms(399), ms(500)..ms(599)]);
 }
+
+#[test]
+fn recovery_ends_with_the_first_of_five_seconds_at_twice_the_earlier_p99() {
+    let find_recovery_s = |latencies_ms: &[u64], start_times_s: &[u64]| {
+        let timings: Vec<_> = (latencies_ms.iter().zip((500..).step_by(1000)))
+            .map(|(latency_ms, time_ms)| create_timing(time_ms, time_ms + latency_ms, 1))
+            .collect();
+        let start_times: Vec<_> = start_times_s.iter().map(|time_s| ms(1000 * time_s)).collect();
+        let load_end = ms(1000 * timings.len() as u64);
+        find_recovery_time(&timings, ms(0)..start_times[0], &start_times, load_end)
+            .map(|time| time.as_secs())
+    };
+    assert_eq!(find_recovery_s(&[1, 2, 2, 2, 2, 2], &[1]), Some(0));
+    assert_eq!(find_recovery_s(&[1, 9, 2, 2, 2, 2, 3, 2, 2, 2, 2, 2], &[1]), Some(6));
+    assert_eq!(find_recovery_s(&[1, 1, 1, 1, 1, 1, 9, 9, 1, 1, 1, 1, 1], &[1, 6]), Some(2));
+    assert_eq!(find_recovery_s(&[1, 900, 9, 1, 1, 1, 1, 1], &[2]), Some(1));
+    assert_eq!(find_recovery_s(&[1, 9, 1, 1, 1, 1], &[1]), None);
+    assert_eq!(find_recovery_s(&[1; 9], &[0]), None);
+}

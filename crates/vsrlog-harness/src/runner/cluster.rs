@@ -1,4 +1,4 @@
-//! The cluster of a run: a temporary directory, the emulator, and six replica processes.
+//! The cluster of a run: a temporary directory, the emulator, and the replica processes.
 //!
 //! Each replica and each zone of clients has its own configuration, in which the other replicas'
 //! addresses are its own routes through the emulator.
@@ -16,11 +16,12 @@ use vsrlog::{
 
 use super::restoration::Restoration;
 use crate::emulator::{Emulator, EmulatorConfig, Node};
-use crate::faults::{EffectTable, build_initial_rules, list_replica_zones};
+use crate::faults::build_initial_rules;
+use crate::injector::Injector;
 use crate::launcher::{
     ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
 };
-use crate::scenario::{DiskChange, FaultKind, REPLICA_COUNT, Scenario, ZONE_COUNT};
+use crate::scenario::{DiskChange, FaultKind, Scenario, ZONE_COUNT};
 
 /// The command lines of an application's processes.
 pub trait Commands {
@@ -36,7 +37,7 @@ pub trait Commands {
 /// Fields are dropped in order, so the processes end before their directory is deleted.
 pub(super) struct Cluster {
     pub(super) processes: Arc<ReplicaProcesses>,
-    pub(super) effects: Arc<EffectTable>,
+    pub(super) injector: Arc<Injector>,
     /// Has the replicas' own addresses.
     pub(super) direct_config: Config,
     /// The configuration of the clients of each zone.
@@ -62,15 +63,16 @@ impl Cluster {
         let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
         check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
 
-        let has_spares = has_fault(scenario, FaultKind::Replace);
-        let replica_count = REPLICA_COUNT * if has_spares { 2 } else { 1 };
+        let zones = scenario.get_topology().list_replica_zones();
+        let has_spares = scenario.has_fault(FaultKind::Replace);
+        let replica_count = scenario.replicas * if has_spares { 2 } else { 1 };
         let addresses = (0..replica_count).map(|_| vsrlog::testing::find_free_address());
         let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
-        let locations = addresses.iter().zip(list_replica_zones().into_iter().cycle());
+        let locations = addresses.iter().zip(zones.clone().into_iter().cycle());
         let mut locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
-        let first_locations: Vec<_> = locations.by_ref().take(REPLICA_COUNT).collect();
+        let first_locations: Vec<_> = locations.by_ref().take(scenario.replicas).collect();
         let mut config = create_cluster(directory.get_path(), &first_locations)?;
-        let membership = Membership::new(Epoch(0), list_replica_zones())?;
+        let membership = Membership::new(Epoch(0), zones.clone())?;
         for location in locations {
             config.add_replica(location, &membership, directory.get_path())?;
         }
@@ -80,19 +82,10 @@ impl Cluster {
         let emulator_group = ProcessGroup::create()?;
         let mut emulator_command = commands.create_emulator_command();
         emulator_group.add_command(&mut emulator_command);
-        let emulator = Emulator::start_process(
-            emulator_command,
-            EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed),
-            &build_initial_rules(&scenario.network, replica_count),
-        )?;
-        let create_config = |node: Node| {
-            let mut config = config.clone();
-            for (replica, route) in config.replicas.iter_mut().zip(emulator.get_addresses(node)) {
-                replica.listen_address =
-                    Some(std::mem::replace(&mut replica.address, route.to_string()));
-            }
-            config
-        };
+        let rules = build_initial_rules(scenario, replica_count);
+        let emulator_config = EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed);
+        let emulator = Emulator::start_process(emulator_command, emulator_config, &rules)?;
+        let create_config = |node: Node| emulator.route_config(&config, node);
         let mut replica_commands = Vec::new();
         for replica in 0..replica_count {
             let path = directory.get_path().join(format!("replica-{replica}.toml"));
@@ -103,10 +96,10 @@ impl Cluster {
             (0..ZONE_COUNT).map(|zone| create_config(Node::Clients(zone))).collect();
         let processes =
             Arc::new(ReplicaProcesses::start_all(replica_commands, directory.get_path())?);
-        let effects = EffectTable::new(scenario.network.clone(), emulator, Arc::clone(&processes));
+        let injector = Injector::new(Arc::clone(&processes), Some((emulator, rules)));
         let [backup_directory, restored_directory] =
             ["backup", "restored"].map(|name| directory.get_path().join(name));
-        let restoration = has_fault(scenario, FaultKind::Backup).then(|| Restoration {
+        let restoration = scenario.has_fault(FaultKind::Backup).then(|| Restoration {
             backup_directory: backup_directory.clone(),
             command: commands.create_replica_command(&restored_directory, 0),
             directory: restored_directory,
@@ -115,7 +108,7 @@ impl Cluster {
             backup_directory,
             restoration: Mutex::new(restoration),
             processes,
-            effects: Arc::new(effects),
+            injector: Arc::new(injector),
             direct_config: config,
             client_configs,
             peak_disk_bytes: AtomicU64::new(0),
@@ -144,12 +137,8 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         // Tasks may still hold references to the processes.
         self.processes.shut_down();
-        self.effects.stop_emulator();
+        self.injector.stop_emulator();
     }
-}
-
-fn has_fault(scenario: &Scenario, kind: FaultKind) -> bool {
-    scenario.faults.iter().any(|fault| fault.kind == kind)
 }
 
 /// Assigns each key of a scenario's `[cluster]` to the table of the configuration that has it.
@@ -191,7 +180,7 @@ fn estimate_resources(
     // The reference ledger is built after the replicas have stopped.
     let reference_memory = 85.0 * accounts + 45.0 * transfers + 8.0 * requests;
     let history_memory = transfers + 130.0 * requests;
-    let memory = history_memory + reference_memory.max(REPLICA_COUNT as f64 * replica_memory);
+    let memory = history_memory + reference_memory.max(scenario.replicas as f64 * replica_memory);
 
     // Each write is padded to a block. The log is longest just before a checkpoint is saved.
     let whole_log_size = 32.0 * accounts + 64.0 * transfers + 96.0 * requests + 3000.0 * writes;
@@ -211,7 +200,8 @@ fn estimate_resources(
         .map(|at_s| (scenario.duration_s - at_s) * scenario.load.transfers_per_s)
         .map(|later_transfers| get_directory_size(transfers - later_transfers));
     // A backup needs a repository and a restored directory.
-    let directory_count = REPLICA_COUNT + 2 * usize::from(has_fault(scenario, FaultKind::Backup));
+    let directory_count =
+        scenario.replicas + 2 * usize::from(scenario.has_fault(FaultKind::Backup));
     let disk = directory_count as f64 * get_directory_size(transfers) + replacements.sum::<f64>();
     (memory as u64, disk as u64)
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::faults::FaultRecord;
 use crate::metrics::{
     AcknowledgedOps, CommitGaps, RequestTiming, StatusSample, compute_latency, compute_throughput,
-    compute_timeline, count_checkpoints, count_transfers, count_view_changes, list_fetch_intervals,
-    to_milliseconds,
+    compute_timeline, count_checkpoints, count_transfers, count_view_changes, find_recovery_time,
+    list_fetch_intervals, to_milliseconds,
 };
 use crate::report::{FaultRow, Figures, Report};
 use crate::scenario::{FaultKind, Scenario};
@@ -56,6 +56,16 @@ pub(super) fn fill_report(
     let mut sorted_gaps = fault_gaps.clone();
     sorted_gaps.sort();
     figures.median_commit_gap_ms = sorted_gaps.get(faults.len() / 2).copied().map(to_milliseconds);
+
+    let get_recovery_start =
+        |fault: &FaultRecord| if fault.kind == FaultKind::Load { fault.end } else { fault.start };
+    let recovery_starts: Vec<_> = faults.iter().map(get_recovery_start).collect();
+    let get_onset = |fault: &FaultRecord| fault.backlog.map_or(fault.start, |it| it.stall_start);
+    figures.recovery_s = (faults.iter().map(get_onset).min())
+        .and_then(|onset| {
+            find_recovery_time(&timings, window.start..onset, &recovery_starts, window.end)
+        })
+        .map(|time| time.as_secs_f64());
 
     let acknowledged_ops = AcknowledgedOps::new(&timings);
     for (fault, gap) in faults.iter().zip(fault_gaps) {

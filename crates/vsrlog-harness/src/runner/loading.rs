@@ -13,7 +13,7 @@ use super::extension::extend_load;
 use super::{REQUEST_TIMEOUT, Run, RunOptions};
 use crate::driver::Driver;
 use crate::emulator::Counters;
-use crate::faults::{FaultRecord, Injector};
+use crate::faults::{FaultRecord, Scheduler};
 use crate::load::{OpenLoop, RecordedClient, Recorder};
 use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::processors::ProcessorSample;
@@ -46,9 +46,9 @@ impl<D: Driver> Run<D> {
         let ending_faults = self.scenario.faults.iter().filter(|fault| fault.has_end());
         let unfinished_count = ending_faults.flat_map(|fault| fault.get_start_times_s()).count();
         let unfinished_count = Arc::new(AtomicUsize::new(unfinished_count));
-        let injector = self.local.as_ref().map(|cluster| Injector {
+        let scheduler = self.local.as_ref().map(|cluster| Scheduler {
             scenario: Arc::clone(&self.scenario),
-            effects: Arc::clone(&cluster.effects),
+            injector: Arc::clone(&cluster.injector),
             processes: Arc::clone(&cluster.processes),
             monitor: Arc::clone(monitor),
             data_directories: cluster.list_data_directories(),
@@ -63,8 +63,8 @@ impl<D: Driver> Run<D> {
             announce: Box::new(move |text| progress.print_line(&text)),
         });
         let run_faults = async {
-            let Some(injector) = injector else { return Ok(Vec::new()) };
-            injector.run_faults().await
+            let Some(scheduler) = scheduler else { return Ok(Vec::new()) };
+            scheduler.run_faults().await
         };
         let send_and_drain = async {
             let request_count = load.send_requests().await;
@@ -114,7 +114,7 @@ impl<D: Driver> Run<D> {
             let (replica_times, counters) = match &self.local {
                 Some(cluster) => (
                     cluster.processes.list_processor_times(),
-                    cluster.effects.take_emulator_counters()?,
+                    cluster.injector.take_emulator_counters()?,
                 ),
                 None => (Vec::new(), Counters::default()),
             };

@@ -120,7 +120,8 @@ pub fn run_scenario<D: Driver>(
         None => {
             let directory = choose_directory(options, &progress);
             let path = directory.display();
-            progress.print_line(&format!("starting 6 replicas in 3 zones under {path}"));
+            let count = scaled.replicas;
+            progress.print_line(&format!("starting {count} replicas in 3 zones under {path}"));
             let cluster = Cluster::start(&scaled, commands, &directory)?;
             (cluster.direct_config.clone(), Some(cluster))
         }

@@ -24,6 +24,8 @@ pub enum FaultKind {
     Corrupt,
     /// Delays each synchronous write.
     SlowDisk,
+    /// Drops packets above a size.
+    Mtu,
     /// Multiplies the offered load.
     Load,
     /// Restarts each replica in turn with the next state machine version.
@@ -104,6 +106,8 @@ pub struct Fault {
     pub up_ms: Option<u64>,
     /// `slow_disk`: the added delay.
     pub delay_ms: Option<u64>,
+    /// `mtu`: the size of the largest IP packet that passes.
+    pub bytes: Option<u16>,
     /// `load`: the multiplier.
     pub factor: Option<f64>,
 }
@@ -124,6 +128,7 @@ impl FaultKind {
             Self::Flap => (&["target", "down_ms", "up_ms"], &["peers"]),
             Self::Corrupt => (&["target", "probability"], &[]),
             Self::SlowDisk => (&["target", "delay_ms"], &[]),
+            Self::Mtu => (&["target", "bytes"], &[]),
             Self::Load => (&["factor"], &[]),
             Self::Upgrade | Self::Replace => (&[], &[]),
         }
@@ -134,7 +139,7 @@ impl FaultKind {
             Self::KillWithBacklog => target == Target::Primary,
             Self::Backup => matches!(target, Target::Primary | Target::Backup),
             Self::Kill | Self::Pause | Self::SlowDisk => target != Target::Clients,
-            Self::Drop | Self::Flap | Self::Corrupt | Self::Load => true,
+            Self::Drop | Self::Flap | Self::Corrupt | Self::Mtu | Self::Load => true,
             Self::Upgrade | Self::Replace => false,
         }
     }
@@ -194,6 +199,7 @@ impl Fault {
         check_optional_range(&key("down_ms"), self.down_ms, 1..=3_600_000)?;
         check_optional_range(&key("up_ms"), self.up_ms, 1..=3_600_000)?;
         check_optional_range(&key("delay_ms"), self.delay_ms, 1..=3_600_000)?;
+        check_optional_range(&key("bytes"), self.bytes, 68..=9000)?;
         check_optional_range(&key("factor"), self.factor, 0.0..=10_000.0)
     }
 
@@ -213,6 +219,7 @@ impl Fault {
             ("down_ms", self.down_ms.is_some()),
             ("up_ms", self.up_ms.is_some()),
             ("delay_ms", self.delay_ms.is_some()),
+            ("bytes", self.bytes.is_some()),
             ("factor", self.factor.is_some()),
         ] {
             if !is_present && required.contains(&name) {

@@ -20,16 +20,18 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::fault::{DiskChange, Fault, FaultKind, Target};
 pub use self::scale::Scale;
+use crate::faults::Topology;
 use crate::report::Figures;
 
 /// The number of zones in every scenario.
 pub const ZONE_COUNT: usize = 3;
-/// The number of replicas in every scenario.
+/// The default and largest number of replicas.
 pub const REPLICA_COUNT: usize = 6;
 /// The largest number of transfers in one request.
 pub const MAX_BATCH_SIZE: u32 = 8000;
 
 const MAX_DURATION_S: f64 = 86_400.0;
+const MAX_ID_DELAY_MS: u64 = 365 * 86_400_000;
 
 /// Why a scenario cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +67,8 @@ pub struct Scenario {
     pub warmup_s: f64,
     /// The measured time.
     pub duration_s: f64,
+    /// The number of replicas: one or two in each zone.
+    pub replicas: usize,
     /// The emulated network.
     pub network: Network,
     /// Overrides of the replicas' default configuration.
@@ -83,6 +87,7 @@ impl Default for Scenario {
             seed: 1,
             warmup_s: 5.0,
             duration_s: 60.0,
+            replicas: REPLICA_COUNT,
             network: Network::default(),
             cluster: toml::Table::new(),
             load: Load::default(),
@@ -105,11 +110,19 @@ pub struct Network {
     pub mtu: u16,
     /// Caps what the target of a `backup` fault receives.
     pub backup_ingress_mib_s: Option<f64>,
+    /// Caps all that each replica sends.
+    pub replica_egress_mbit_s: Option<f64>,
 }
 
 impl Default for Network {
     fn default() -> Self {
-        Self { zone_rtt_ms: [2.0; 3], jitter_ms: 0.2, mtu: 1500, backup_ingress_mib_s: None }
+        Self {
+            zone_rtt_ms: [2.0; 3],
+            jitter_ms: 0.2,
+            mtu: 1500,
+            backup_ingress_mib_s: None,
+            replica_egress_mbit_s: None,
+        }
     }
 }
 
@@ -134,6 +147,9 @@ pub struct Load {
     pub limited_account_fraction: f64,
     /// The fraction of batches that another client submits again.
     pub duplicate_fraction: f64,
+    /// The range of the time by which each id's time precedes its first send time.
+    #[serde(deserialize_with = "deserialize_pair")]
+    pub id_delay_ms: [u64; 2],
     /// The number of transfers that are loaded before the run.
     pub id_history: u64,
 }
@@ -149,6 +165,7 @@ impl Default for Load {
             zipf_exponent: 1.0,
             limited_account_fraction: 0.2,
             duplicate_fraction: 0.001,
+            id_delay_ms: [0, 0],
             id_history: 0,
         }
     }
@@ -177,6 +194,10 @@ impl Scenario {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate()?;
         Ok(scenario)
+    }
+
+    pub(crate) fn get_topology(&self) -> Topology {
+        Topology { voter_count: self.replicas }
     }
 
     /// Returns `warmup_s`.
@@ -222,14 +243,30 @@ impl Scenario {
         weighted_s * self.load.transfers_per_s + self.load.id_history as f64
     }
 
+    fn validate_replica_count(&self) -> Result<(), ScenarioError> {
+        let count = self.replicas;
+        if ![ZONE_COUNT, REPLICA_COUNT].contains(&count) {
+            return reject_key("replicas", format!("is {count}, but must be 3 or 6"));
+        }
+        if count < REPLICA_COUNT && self.has_fault(FaultKind::KillWithBacklog) {
+            return reject_key("replicas", format!("is {count}, but kill_with_backlog needs 6"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
     fn validate(&self) -> Result<(), ScenarioError> {
         check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;
         check_range("duration_s", self.duration_s, 0.1..=MAX_DURATION_S)?;
+        self.validate_replica_count()?;
         self.network.validate()?;
         self.load.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults[{index}]"), self.duration_s)?;
-            // The targets of other faults are resolved among the first six replicas.
+            // The targets of other faults are resolved among the first replicas.
             if fault.kind == FaultKind::Replace && self.faults.len() > 1 {
                 return reject_key(&format!("faults[{index}]"), "must be the only fault");
             }
@@ -261,6 +298,8 @@ impl Network {
         check_range("network.jitter_ms", self.jitter_ms, 0.0..=2000.0)?;
         // QUIC needs 1,200 bytes of UDP payload.
         check_range("network.mtu", self.mtu, 1280..=9000)?;
+        let egress = self.replica_egress_mbit_s;
+        check_optional_range("network.replica_egress_mbit_s", egress, 1.0..=1e6)?;
         check_optional_range("network.backup_ingress_mib_s", self.backup_ingress_mib_s, 0.1..=1e6)
     }
 }
@@ -299,6 +338,9 @@ impl Load {
         check_range("load.zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
         check_range("load.limited_account_fraction", self.limited_account_fraction, 0.0..=1.0)?;
         check_range("load.duplicate_fraction", self.duplicate_fraction, 0.0..=1.0)?;
+        let [min_delay_ms, max_delay_ms] = self.id_delay_ms;
+        check_range("load.id_delay_ms[0]", min_delay_ms, 0..=MAX_ID_DELAY_MS)?;
+        check_range("load.id_delay_ms[1]", max_delay_ms, min_delay_ms..=MAX_ID_DELAY_MS)?;
         check_range("load.id_history", self.id_history, 0..=100_000_000_000)
     }
 }
@@ -319,23 +361,30 @@ impl Display for Bounds {
 }
 
 /// `toml` ignores the surplus items of an array that it reads into a type of fixed length.
-fn convert_triple<T: DeserializeOwned, E: Error>(items: Vec<toml::Value>) -> Result<T, E> {
-    if items.len() != 3 {
-        return Err(E::invalid_length(items.len(), &"3 items"));
+fn convert_tuple<T: DeserializeOwned, E: Error>(
+    items: Vec<toml::Value>,
+    length: usize,
+) -> Result<T, E> {
+    if items.len() != length {
+        return Err(E::invalid_length(items.len(), &format!("{length} items").as_str()));
     }
     toml::Value::Array(items).try_into().map_err(|error| E::custom(error.message()))
+}
+
+fn deserialize_pair<'a, D: Deserializer<'a>>(input: D) -> Result<[u64; 2], D::Error> {
+    convert_tuple(Vec::deserialize(input)?, 2)
 }
 
 fn deserialize_triple<'a, D: Deserializer<'a>, T: DeserializeOwned>(
     input: D,
 ) -> Result<T, D::Error> {
-    convert_triple(Vec::deserialize(input)?)
+    convert_tuple(Vec::deserialize(input)?, 3)
 }
 
 fn deserialize_triples<'a, D: Deserializer<'a>, T: DeserializeOwned>(
     input: D,
 ) -> Result<Vec<T>, D::Error> {
-    Vec::deserialize(input)?.into_iter().map(convert_triple).collect()
+    Vec::deserialize(input)?.into_iter().map(|items| convert_tuple(items, 3)).collect()
 }
 
 fn reject_key(key: &str, problem: impl Into<String>) -> Result<(), ScenarioError> {

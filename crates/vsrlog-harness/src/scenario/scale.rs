@@ -21,6 +21,9 @@ pub struct Scale {
     /// Use at most this many clients
     #[arg(long, value_name = "COUNT")]
     pub max_clients: Option<usize>,
+    /// Use at most this many replicas: 3 or 6
+    #[arg(long, value_name = "COUNT")]
+    pub max_replicas: Option<usize>,
     /// Limit `uncommitted_ops` and `until_lag_ops` to this many op numbers
     #[arg(long, value_name = "COUNT")]
     pub max_backlog_ops: Option<u64>,
@@ -42,6 +45,8 @@ impl Scale {
         for assignment in &self.cluster {
             scaled.cluster.extend(assignment.parse::<toml::Table>()?);
         }
+        scaled.replicas = scenario.replicas.min(self.max_replicas.unwrap_or(usize::MAX));
+        scaled.validate_replica_count()?;
         let load = &mut scaled.load;
         load.accounts = load.accounts.min(self.max_accounts.unwrap_or(u64::MAX));
         load.id_history = (u128::from(load.id_history) * u128::from(load.accounts)

@@ -14,7 +14,7 @@ fn every_scenario_file_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let paths: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
-    assert!(paths.len() >= 19);
+    assert!(paths.len() >= 31);
     for path in paths {
         let scenario = Scenario::load(&path).unwrap_or_else(|error| panic!("{path:?}: {error}"));
         assert!(!scenario.expect.is_empty(), "{path:?}");
@@ -27,6 +27,7 @@ fn empty_file_has_the_documented_defaults() {
         seed = 1
         warmup_s = 5
         duration_s = 60
+        replicas = 6
         [network]
         zone_rtt_ms = [2.0, 2.0, 2.0]
         jitter_ms = 0.2
@@ -41,6 +42,7 @@ fn empty_file_has_the_documented_defaults() {
         zipf_exponent = 1.0
         limited_account_fraction = 0.2
         duplicate_fraction = 0.001
+        id_delay_ms = [0, 0]
         id_history = 0";
     assert_eq!(Scenario::parse("").unwrap(), Scenario::parse(documented).unwrap());
 }
@@ -65,6 +67,10 @@ fn errors_name_the_key() {
         ("[network]\nzone_rtt_ms = [1.0, 2.0]", "zone_rtt_ms"),
         ("[network]\nzone_rtt_ms = [1, 2, 3, 4]", "zone_rtt_ms"),
         ("[network]\nmtu = 500", "`network.mtu` is 500"),
+        ("network.replica_egress_mbit_s = 0", "`network.replica_egress_mbit_s` is 0"),
+        ("replicas = 4", "`replicas` is 4"),
+        ("load.id_delay_ms = [5, 4]", "`load.id_delay_ms[1]` is 4"),
+        ("load.id_delay_ms = [1, 2, 3]", "id_delay_ms"),
         ("[load]\nbatch_sizes = []", "`load.batch_sizes` is empty"),
         ("[load]\nbatch_sizes = [[1, 2, 3, 4]]", "batch_sizes"),
         ("[load]\nbatch_sizes = [[5, 4, 1]]", "`load.batch_sizes[0].max` is 4"),
@@ -95,6 +101,7 @@ fn fault_errors_name_the_key() {
         ("kind = 'pause', target = 'primary', every_s = 30, count = 3", "`faults[0].count`"),
         ("kind = 'flap', target = 'all', down_ms = 1", "`faults[0].up_ms` is required"),
         ("kind = 'drop', target = 'all', probability = 30", "`faults[0].probability` is 30"),
+        ("kind = 'mtu', target = 'all'", "`faults[0].bytes` is required"),
         ("kind = 'load', target = 'all', factor = 2", "`faults[0].target` does not apply"),
     ] {
         let error = get_error(&format!("faults = [{{ at_s = 5, {keys} }}]"));

@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt, SeedableRng};
 use rustix::fs::FallocateFlags;
 use vsrlog_storage::{
     BLOCK_SIZE, Block, BlockContent, CHUNK_INDEX_FILE_NAMES, Disk, FileDisk, SUPERBLOCK_FILE_NAMES,
@@ -26,14 +28,20 @@ const COPY_TIME_PER_BLOCK: Duration = Duration::from_micros(16);
 /// Bounds the passes of a copy, and the attempts to read unchanging metadata in each.
 const MAX_ATTEMPT_COUNT: usize = 200;
 
-/// Moves the contents of `directory` to a new sibling directory, and puts `replacement`, or else
-/// an empty directory, at its path.
-pub(super) fn replace_directory(directory: &Path, replacement: Option<&Path>) -> io::Result<()> {
-    fs::rename(directory, create_sibling(directory)?)?;
-    match replacement {
-        Some(replacement) => fs::rename(replacement, directory),
-        None => fs::create_dir(directory),
+/// Moves the contents of `directory`, if it exists, to a new sibling directory, whose path it returns.
+/// Then it puts `replacement`, or else an empty directory, at the path of `directory`. Each step is a
+/// rename, so a power loss leaves no partial content.
+pub fn replace_directory(directory: &Path, replacement: Option<&Path>) -> io::Result<PathBuf> {
+    let sibling = create_sibling(directory)?;
+    if directory.exists() {
+        fs::rename(directory, &sibling)?;
     }
+    match replacement {
+        Some(replacement) => fs::rename(replacement, directory)?,
+        None => fs::create_dir(directory)?,
+    }
+    File::open(sibling.join(".."))?.sync_all()?;
+    Ok(sibling)
 }
 
 fn create_sibling(directory: &Path) -> io::Result<PathBuf> {
@@ -86,7 +94,7 @@ fn get_key(range: &UsedBlocks) -> (String, BlockContent, u64) {
 /// Segments and chunks do not change while they are in use, so one that is listed both before and
 /// after it was copied is intact. If a checkpoint has freed any meanwhile, another pass copies what
 /// the newer listing adds.
-pub(super) fn copy_directory(directory: &Path) -> anyhow::Result<PathBuf> {
+pub(crate) fn copy_directory(directory: &Path) -> anyhow::Result<PathBuf> {
     let copy = create_sibling(directory)?;
     let mut copied_ends = HashMap::new();
     let mut listing = Listing::read_from(directory)?;
@@ -152,7 +160,7 @@ fn copy_range(
 
 /// Overwrites `count` distinct random used blocks in the `directory` of a stopped replica, or all of
 /// them if there are fewer, with random bytes.
-pub(super) fn corrupt_blocks(
+pub(crate) fn corrupt_blocks(
     directory: &Path,
     count: usize,
     rng: &mut impl Rng,
@@ -171,6 +179,45 @@ pub(super) fn corrupt_blocks(
         let (range, offset) = (&ranges[range_index], index - first_indexes[range_index]);
         rng.fill_bytes(blocks.as_mut_bytes());
         disk.write_blocks(&range.file_name, range.blocks.start + offset as u64, &blocks)?;
+    }
+    Ok(())
+}
+
+/// Returns the files of `directory` with their numbers of blocks. A new standby may have no directory yet.
+fn list_files(directory: &Path) -> io::Result<Vec<(fs::DirEntry, u64)>> {
+    let entries = directory.exists().then(|| fs::read_dir(directory)).transpose()?;
+    let add_block_count = |entry: fs::DirEntry| {
+        let block_count = entry.metadata()?.len() / BLOCK_SIZE as u64;
+        Ok((entry, block_count))
+    };
+    entries.into_iter().flatten().map(|entry| add_block_count(entry?)).collect()
+}
+
+/// Copies every file in the `directory` of a stopped replica, also a damaged or unused one, to a new
+/// sibling directory, and returns its path.
+pub fn copy_files(directory: &Path) -> io::Result<PathBuf> {
+    let copy = create_sibling(directory)?;
+    for (file, _) in list_files(directory)? {
+        let path = copy.join(file.file_name());
+        fs::copy(file.path(), &path)?;
+        File::open(path)?.sync_all()?;
+    }
+    Ok(copy)
+}
+
+/// Overwrites `count` random blocks in the `directory` of a stopped replica, without knowing its format.
+/// A file's weight is the square root of its size, so that the small files with the metadata are hit too.
+pub fn corrupt_files(directory: &Path, count: usize, seed: u64) -> io::Result<()> {
+    let (files, rng) = (list_files(directory)?, &mut SmallRng::seed_from_u64(seed));
+    for _ in 0..count {
+        let Ok((entry, block_count)) = files.choose_weighted(rng, |file| file.1.isqrt()) else {
+            break;
+        };
+        let mut block = [0; BLOCK_SIZE];
+        rng.fill_bytes(&mut block);
+        let file = File::options().write(true).open(entry.path())?;
+        file.write_all_at(&block, rng.random_range(0..*block_count) * BLOCK_SIZE as u64)?;
+        file.sync_data()?;
     }
     Ok(())
 }
