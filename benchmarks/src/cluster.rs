@@ -1,13 +1,14 @@
 //! The processes and the data directory of one cluster. Neither outlives this process.
 
-use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use vsrlog_harness::launcher::{ProcessGroup, TemporaryDirectory, check_free_resources};
+use anyhow::{Context, ensure};
+use vsrlog_harness::launcher::{
+    ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources,
+};
 
 use crate::Arguments;
 
@@ -16,10 +17,11 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Cluster {
     /// Declared before `directory`, so that the processes end before their files are deleted.
+    processes: ReplicaProcesses,
     group: ProcessGroup,
     directory: TemporaryDirectory,
-    /// The running processes, each with the index of its replica.
-    processes: Vec<(usize, Child)>,
+    /// The replica of each of `processes`. A replica of ultima_cluster has several.
+    process_replicas: Vec<usize>,
     program: PathBuf,
     replica_count: usize,
     reserved_bytes: u64,
@@ -32,9 +34,10 @@ impl Cluster {
         let min_free_bytes = u64::from(arguments.min_free_gib) << 30;
         check_free_resources(directory.get_path(), 0, min_free_bytes)?;
         Ok(Self {
+            processes: ReplicaProcesses::new(directory.get_path())?,
             group: ProcessGroup::create()?,
             directory,
-            processes: Vec::new(),
+            process_replicas: Vec::new(),
             program: arguments.program.clone(),
             replica_count: arguments.replicas.into(),
             reserved_bytes: min_free_bytes / 10,
@@ -53,9 +56,15 @@ impl Cluster {
         self.get_directory().join(format!("data-{replica}"))
     }
 
-    /// Returns the file that has the output of all processes of `replica`.
-    pub(crate) fn get_log_path(&self, replica: usize) -> PathBuf {
-        self.get_directory().join(format!("output-{replica}.log"))
+    fn iter_processes(&self, replica: usize) -> impl Iterator<Item = usize> {
+        (0..self.process_replicas.len())
+            .filter(move |&index| self.process_replicas[index] == replica)
+    }
+
+    /// Returns the output of all processes of `replica`.
+    pub(crate) fn read_log(&self, replica: usize) -> std::io::Result<String> {
+        let paths = self.iter_processes(replica).map(|index| self.processes.get_log_path(index));
+        paths.map(std::fs::read_to_string).collect()
     }
 
     /// Returns one loopback address per replica.
@@ -78,30 +87,21 @@ impl Cluster {
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
-    pub(crate) fn spawn_process(
-        &mut self,
-        replica: usize,
-        command: &mut Command,
-    ) -> anyhow::Result<()> {
-        let log = File::options().create(true).append(true).open(self.get_log_path(replica))?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
-        self.processes.push((replica, child));
-        Ok(())
+    pub(crate) fn spawn_process(&mut self, replica: usize, command: Command) -> anyhow::Result<()> {
+        self.process_replicas.push(replica);
+        self.processes.start_replica(self.processes.add_replica(command))
     }
 
     /// Sends SIGKILL to every process of `replica`, and returns at once.
-    pub(crate) fn kill_replica(&mut self, replica: usize) -> std::io::Result<()> {
-        let mut processes = self.processes.extract_if(.., |(index, _)| *index == replica);
-        processes.try_for_each(|(_, mut child)| child.kill())
+    pub(crate) fn kill_replica(&self, replica: usize) {
+        self.iter_processes(replica).for_each(|index| self.processes.kill_replica(index));
     }
 
     /// Fails if a process has exited by itself, or if the disk is nearly full.
-    pub(crate) fn check_health(&mut self) -> anyhow::Result<()> {
-        for (replica, child) in &mut self.processes {
-            if let Some(status) = child.try_wait()? {
-                bail!("a process of replica {replica} ended with {status}");
-            }
+    pub(crate) fn check_health(&self) -> anyhow::Result<()> {
+        if let Err(exit) = self.processes.check_for_exit() {
+            let replica = self.process_replicas[exit.replica];
+            anyhow::bail!("a process of replica {replica} ended with {}", exit.status);
         }
         check_free_resources(self.get_directory(), 0, self.reserved_bytes)
     }
@@ -125,7 +125,7 @@ impl Cluster {
 
     pub(crate) fn wait_for_output(&mut self, replica: usize, text: &str) -> anyhow::Result<()> {
         self.retry_until_success(|cluster| {
-            let log = std::fs::read_to_string(cluster.get_log_path(replica))?;
+            let log = cluster.read_log(replica)?;
             ensure!(log.contains(text), "replica {replica} has not printed {text:?}");
             Ok(())
         })
@@ -134,20 +134,11 @@ impl Cluster {
     /// Prints the last lines of each replica's output, which is about to be deleted.
     pub(crate) fn print_logs(&self) {
         for replica in 0..self.replica_count {
-            let log = std::fs::read_to_string(self.get_log_path(replica)).unwrap_or_default();
+            let log = self.read_log(replica).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             for line in &lines[lines.len().saturating_sub(5)..] {
                 eprintln!("replica {replica}: {line}");
             }
-        }
-    }
-}
-
-/// A file's space is freed only once its process has ended, which must not overlap the next run.
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        for (_, child) in &mut self.processes {
-            let _ = child.kill().and_then(|()| child.wait());
         }
     }
 }

@@ -1,7 +1,7 @@
-//! The load generator: one thread that spins between submitting requests and collecting replies.
+//! Applies a load: one thread that spins between submitting requests and collecting replies.
 //!
-//! Latency counts from the time at which a request was due. In an open loop that time is drawn from a
-//! Poisson process, whatever the replies do, so a stall also counts against the requests that it delays.
+//! Latency counts from the time at which a request was due. In an open loop that time comes from the
+//! harness's [`Schedule`], whatever the replies do, so a stall also counts against the requests that it delays.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use hdrhistogram::Histogram;
-use rand_distr::{Distribution, Exp1};
+use vsrlog_harness::Schedule;
+use vsrlog_harness::scenario::{self, Scenario};
 
 use crate::cluster::{Cluster, TIMEOUT};
 use crate::systems::System;
-use crate::workload::create_generator;
 
 /// Bounds the memory and the drain time of an overloaded open loop. Later requests stay due.
 const MAX_ITEMS_IN_FLIGHT: usize = 1 << 20;
@@ -80,6 +80,19 @@ impl fmt::Display for Load {
 }
 
 impl Load {
+    /// Returns the endless schedule of an open loop.
+    fn create_schedule(&self) -> Option<Schedule> {
+        let Arrivals::Open { items_per_s } = self.arrivals else { return None };
+        let load = scenario::Load {
+            transfers_per_s: items_per_s as f64,
+            batch_sizes: vec![(self.batch_size as u32, self.batch_size as u32, 1.0)],
+            duplicate_fraction: 0.0,
+            ..scenario::Load::default()
+        };
+        let scenario = Scenario { duration_s: f64::INFINITY, load, ..Scenario::default() };
+        Some(Schedule::new(&scenario, 0, 1))
+    }
+
     /// Applies the load, waits for every reply, and adds the acknowledged items to `item_count`.
     pub(crate) fn measure(
         &self,
@@ -95,15 +108,16 @@ impl Load {
         if let Arrivals::Closed { requests_in_flight } = self.arrivals {
             max_request_count = max_request_count.min(requests_in_flight);
         }
-        let (mut generator, mut due_times) = (create_generator(), Vec::new());
-        let (mut due_time, mut health_check_time) = (Instant::now(), Instant::now());
+        let (mut schedule, mut due_times) = (self.create_schedule(), Vec::new());
+        let origin = Instant::now();
+        let (mut due_time, mut health_check_time) = (origin, origin);
         let mut recorder = Recorder::new(due_time + warmup, duration);
         loop {
             let now = Instant::now();
             if now >= recorder.start_time
                 && let Some(replica) = leader_to_kill.take()
             {
-                cluster.kill_replica(replica)?;
+                cluster.kill_replica(replica);
             }
             if now >= health_check_time {
                 health_check_time = now + HEALTH_CHECK_INTERVAL;
@@ -119,10 +133,8 @@ impl Load {
                     }
                     recorder.record_request(due_time);
                     *item_count += self.batch_size as u64;
-                    if let Arrivals::Open { items_per_s } = self.arrivals {
-                        let mean_s = self.batch_size as f64 / items_per_s as f64;
-                        let factor: f64 = Exp1.sample(&mut generator);
-                        due_time += Duration::from_secs_f64(mean_s * factor);
+                    if let Some(arrival) = schedule.as_mut().and_then(Iterator::next) {
+                        due_time = origin + arrival.intended;
                     }
                 }
             } else if recorder.pending_count == 0 {

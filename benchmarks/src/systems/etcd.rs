@@ -101,7 +101,7 @@ impl Etcd {
                 format!("--quota-backend-bytes={}", 8_u64 << 30),
             ]);
             command.args(["--logger=zap", "--log-level=error"]).args(&arguments.server_arguments);
-            cluster.spawn_process(replica, &mut command)?;
+            cluster.spawn_process(replica, command)?;
             let endpoint = Endpoint::from_shared(format!("http://{endpoint}"))?;
             let _guard = runtime.enter();
             channels.push((0..arguments.clients).map(|_| endpoint.connect_lazy()).collect());

@@ -45,7 +45,8 @@ pub(super) fn start_replicas(
     for replica in 0..addresses.len() {
         let mut command = cluster.create_command();
         command.args(["start", &format!("--replica={replica}"), "--config"]).arg(&directory);
-        cluster.spawn_process(replica, command.args(&arguments.server_arguments))?;
+        command.args(&arguments.server_arguments);
+        cluster.spawn_process(replica, command)?;
     }
     let config = Config::load(directory.join(CONFIG_FILE_NAME))?;
     let client = cluster.retry_until_success(|_| {

@@ -40,7 +40,7 @@ impl TigerBeetle {
             let mut command = cluster.create_command();
             command.args(["start", &format!("--addresses={addresses}")]);
             command.args(&arguments.server_arguments).arg(cluster.get_data_path(replica));
-            cluster.spawn_process(replica, &mut command)?;
+            cluster.spawn_process(replica, command)?;
         }
         // The client has no timeout, so it would wait forever for replicas that failed to start.
         (0..replica_count).try_for_each(|it| cluster.wait_for_output(it, VIEW_START_MARKER))?;
@@ -99,7 +99,7 @@ impl System for TigerBeetle {
     /// The client does not expose the view, so the replicas' logs tell.
     fn find_leader(&mut self, cluster: &Cluster) -> anyhow::Result<usize> {
         let is_primary = |replica| {
-            let log = std::fs::read_to_string(cluster.get_log_path(replica)).unwrap_or_default();
+            let log = cluster.read_log(replica).unwrap_or_default();
             let line = log.lines().rfind(|line| line.contains(VIEW_START_MARKER));
             line.is_some_and(|line| line.ends_with("primary"))
         };

@@ -54,7 +54,7 @@ impl Ultima {
                     ]);
                     command.args(["--members", &gateway_list]);
                 }
-                cluster.spawn_process(replica, &mut command)?;
+                cluster.spawn_process(replica, command)?;
             }
             (0..nodes.len())
                 .try_for_each(|it| cluster.wait_for_output(it, &format!("m12_gate {role} ")))?;

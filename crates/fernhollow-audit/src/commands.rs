@@ -10,7 +10,7 @@ use vsrlog::testing::find_free_address;
 use vsrlog::{Config, Epoch, Membership, ReplicaId, ReplicaLocation};
 
 use crate::digest::MIN_ID_WINDOW_S;
-use crate::faults::{FaultOptions, Injector, Network, ReplicaProcess};
+use crate::faults::{CLIENTS, FaultOptions, Scheduler, Scope, start_emulator};
 use crate::recorder::{LoadOptions, create_accounts, record_history};
 use crate::run::{Run, RunOptions};
 use crate::{VOTER_COUNT, get_unix_time, print_event};
@@ -138,24 +138,16 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
     let mut config = create_local_cluster(directory)?;
     cluster.apply_settings(&mut config);
     config.save(directory.join(vsrlog::CONFIG_FILE_NAME))?;
-    let network = Network::start_emulator(&config, run.get_seed())?;
-    let client_config = network.route_config(&config, None);
-    let create_process = |id: ReplicaId| {
-        ReplicaProcess::new(
-            &network.route_config(&config, Some(id.to_index())),
-            id,
-            directory,
-            id_budget,
-        )
-    };
-    let replicas = config.iter_replica_ids().map(create_process).collect::<Result<_>>()?;
-    let injector = &Injector::start_replicas(
+    let (emulator, rules) = start_emulator(&config, run.get_seed())?;
+    let client_config = emulator.route_config(&config, CLIENTS);
+    let scope = Scope::Cluster(Box::new(emulator), rules);
+    let scheduler = &Scheduler::start_replicas(
         run.clone(),
         faults.clone(),
         &config,
-        replicas,
-        VOTER_COUNT,
-        Some(network),
+        scope,
+        directory,
+        id_budget,
     )?;
     let runtime = Runtime::new()?;
     runtime.block_on(create_accounts(&client_config, &run, load.accounts))?;
@@ -164,22 +156,22 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
     let load_duration = std::thread::scope(|scope| {
         let (end_sender, end_receiver) = tokio::sync::oneshot::channel::<()>();
         let watcher =
-            scope.spawn(|| injector.watch_replicas(|| is_recorded.load(Ordering::SeqCst)));
+            scope.spawn(|| scheduler.watch_replicas(|| is_recorded.load(Ordering::SeqCst)));
         let faults = scope.spawn(move || {
             let _end_sender = end_sender;
-            injector.inject_faults(Duration::from_secs(load.duration_s))
+            scheduler.inject_faults(Duration::from_secs(load.duration_s))
         });
         let history =
             record_history(&client_config, &run, load, async { drop(end_receiver.await) });
         let load_duration = runtime.block_on(run.run_until_aborted(history));
         is_recorded.store(true, Ordering::SeqCst);
         for thread in [faults, watcher] {
-            thread.join().expect("the injector panicked")?;
+            thread.join().expect("the scheduler panicked")?;
         }
         load_duration
     });
     drop(runtime);
-    injector.log_emulator_load();
+    scheduler.log_emulator_load();
     run.print_verdict(load_duration)
 }
 
@@ -212,14 +204,22 @@ pub(crate) fn supervise_replica(arguments: &SuperviseArguments, id_budget: u64) 
     );
     arguments.cluster.apply_settings(&mut config);
     let id = ReplicaId(arguments.replica);
-    let replica = ReplicaProcess::new(&config, id, &arguments.output_directory, id_budget)?;
+    ensure!(id.to_index() < replica_count, "the configuration has no replica {id}");
     let run = Run::start_checker(&arguments.run, 0, id_budget);
-    let injector =
-        Injector::start_replicas(run, arguments.faults.clone(), &config, vec![replica], 1, None)?;
+    let SuperviseArguments { faults, output_directory, .. } = arguments;
+    let scope = Scope::Replica(id);
+    let scheduler = Scheduler::start_replicas(
+        run,
+        faults.clone(),
+        &config,
+        scope,
+        output_directory,
+        id_budget,
+    )?;
     let duration = Duration::from_secs(arguments.fault_end_unix_s).saturating_sub(get_unix_time());
     std::thread::scope(|scope| {
-        // The replica keeps running after an error, which the injector has logged.
-        scope.spawn(|| injector.inject_faults(duration));
-        injector.watch_replicas(|| false)
+        // The replica keeps running after an error, which the scheduler has logged.
+        scope.spawn(|| scheduler.inject_faults(duration));
+        scheduler.watch_replicas(|| false)
     })
 }

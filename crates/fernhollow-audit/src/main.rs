@@ -2,7 +2,7 @@
 //!
 //! The `recorder` drives a cluster through the public clients while `faults` disturb it, and the
 //! `checker` compares the `history` with the promises. All of it follows the documentation, and shares
-//! no logic with the implementation or with the benchmark's verifier. Keep it that way: a mistake that
+//! no checking logic with the implementation or with the benchmark's verifier. Keep it that way: a mistake that
 //! both sides make is invisible.
 
 mod checker;
@@ -34,9 +34,6 @@ struct Arguments {
     /// memory. All processes of a run need the same value
     #[arg(long, global = true, default_value_t = 20_000_000)]
     id_budget: u64,
-    /// Exit when standard input closes, so that a replica does not outlive its supervisor
-    #[arg(long, global = true, hide = true)]
-    exit_with_stdin: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -64,13 +61,7 @@ fn print_event(message: std::fmt::Arguments<'_>) {
     eprintln!("{} {message}", humantime::format_rfc3339_millis(SystemTime::now()));
 }
 
-fn run_command(Arguments { id_budget, exit_with_stdin, command }: Arguments) -> Result<()> {
-    if exit_with_stdin {
-        std::thread::spawn(|| {
-            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(1)
-        });
-    }
+fn run_command(Arguments { id_budget, command }: Arguments) -> Result<()> {
     match command {
         Command::Local(arguments) => commands::run_local(&arguments, id_budget),
         Command::Load(arguments) => commands::run_load(&arguments, id_budget),

@@ -139,8 +139,9 @@ fn run_with_arguments(
         assert!(plot.contains(&format!("\n{}", fault["kind"].as_str().unwrap())), "{fault}");
     }
     assert!(get_count(&report, "/processors/core_count") > 0);
+    let replica_count = report["scaled"]["max_replicas"].as_u64().unwrap_or(6) as usize;
     let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
-    assert!(replica_cores.len() >= 6 && replica_cores.iter().any(|cores| cores != 0.0));
+    assert!(replica_cores.len() >= replica_count && replica_cores.iter().any(|cores| cores != 0.0));
     assert!(get_count(&report, "/coverage/accepted_transfers") > 0);
     assert!(
         get_count(&report, "/coverage/accepted_transfers")
@@ -227,6 +228,38 @@ fn backup_under_load_restores_the_balances_and_recognizes_repeated_ids() {
 #[test]
 fn answers_survive_a_burst_of_load() {
     assert!(get_count(&run_scaled_scenario("overload", 5, 1), "/coverage/transfers") > 60_000);
+}
+
+#[test]
+fn answers_survive_a_restart_with_late_ids() {
+    run_with_checkpoints("late_ids_restart", 6, 1);
+}
+
+#[test]
+fn answers_survive_a_failover_under_single_transfers() {
+    assert!(get_count(&run_scaled_scenario("many_clients_failover", 4, 1), "/view_changes") > 0);
+}
+
+#[test]
+fn answers_survive_a_restart_of_the_primary_during_the_loss_of_a_zone() {
+    run_scaled_scenario("restart_during_zone_loss", 6, 2);
+}
+
+#[test]
+fn answers_survive_the_loss_of_one_zone_after_another() {
+    run_with_arguments("zone_after_zone", 10, 2, &["--cluster=demotion_timeout_ms=1000"]);
+}
+
+#[test]
+fn answers_survive_a_burst_of_load_on_capped_links() {
+    run_scaled_scenario("link_overload", 4, 1);
+}
+
+#[test]
+fn three_replicas_survive_the_loss_of_a_zone() {
+    let report = run_with_arguments("zone_loss", 4, 1, &["--max-replicas=3"]);
+    assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 1);
+    assert_eq!(report["final_voters"], 3);
 }
 
 #[test]

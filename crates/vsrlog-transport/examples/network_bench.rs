@@ -40,7 +40,7 @@ fn main() {
 fn connect_pair(algorithm: CongestionControl, conditions: Conditions) -> (Pair, Relay) {
     let relay = Relay::start(ANY_PORT, conditions);
     let pair = Pair::connect(algorithm, |destination| {
-        relay.lock_state().destination = destination;
+        relay.set_destination(destination);
         relay.address
     });
     (pair, relay)
@@ -55,9 +55,9 @@ fn with_queue(queue_ms: u64) -> Conditions {
     Conditions { bottleneck, ..HEALTHY }
 }
 
-fn get_overflow_percent(relay: &Relay) -> usize {
-    let state = relay.lock_state();
-    state.overflowed_bytes * 100 / state.received_bytes
+fn take_overflow_percent(relay: &Relay) -> u64 {
+    let (received_bytes, overflowed_bytes) = relay.take_byte_counts();
+    overflowed_bytes * 100 / received_bytes
 }
 
 /// One-way latency in an open loop. Messages that are a second late at the end are not awaited.
@@ -84,7 +84,7 @@ fn run_open_loop(algorithm: CongestionControl, loss_percent: u8, size: usize, in
             }
         }
     });
-    let sent_bytes = relay.lock_state().received_bytes / count as usize;
+    let sent_bytes = relay.take_byte_counts().0 / u64::from(count);
     let label =
         format!("{algorithm:?}, {loss_percent}% loss, {count} x {size} B ({sent_bytes} sent)");
     print_latencies(&label, latencies);
@@ -130,7 +130,7 @@ fn measure_narrow_link() {
             let (rate, latencies) = saturate_pair(&pair, Lane::Replication, RUN_TIME);
             let label = format!(
                 "{algorithm:?}, {queue_ms} ms queue, loss {loss_probability}: {rate:.1} MB/s, {}% overflow",
-                get_overflow_percent(&relay)
+                take_overflow_percent(&relay)
             );
             print_latencies(&label, latencies);
         }
@@ -150,7 +150,7 @@ fn measure_shared_link() {
             });
             let label = format!(
                 "{queue_ms} ms queue: {rate:.1} MB/s, {algorithm:?} {lane:?} {other_rate:.1}, {}% overflow",
-                get_overflow_percent(&relay)
+                take_overflow_percent(&relay)
             );
             print_latencies(&label, latencies);
         }
@@ -166,14 +166,14 @@ fn measure_recovery() {
         let send = |message| pair.sender.transport.send_to_replica(ReplicaId(1), message);
         let mut samples = Vec::new();
         for round in 1..=count {
-            relay.lock_state().conditions = with_loss(100);
+            relay.set_conditions(with_loss(100));
             (0..16).for_each(|_| send(create_prepare(Lane::Replication, 0, LARGE_SIZE)));
             if is_restart {
                 pair.receiver = pair.receiver.restart();
-                relay.lock_state().destination = pair.receiver.get_address();
+                relay.set_destination(pair.receiver.get_address());
             }
             thread::sleep(Duration::from_millis(outage_ms + 3 * u64::from(round)));
-            relay.lock_state().conditions = HEALTHY;
+            relay.set_conditions(HEALTHY);
             let start = Instant::now();
             let is_probe = |event| match event {
                 ReplicaEvent::ReplicaMessages(_, mut batch) => batch.any(|it| it.view.0 == round),

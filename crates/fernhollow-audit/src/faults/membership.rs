@@ -7,86 +7,91 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use vsrlog::{ClientError, MemberRole, Membership, ReplicaId, Wait};
 
-use super::{Fault, Injector, disk};
+use super::{Fault, Scheduler, disk};
 use crate::print_event;
 
 pub(super) const FAULTS: &[Fault] = &[("handover", hand_over_primary), ("demotion", demote_voter)];
 pub(super) const REPLACEMENT: &[Fault] = &[("replacement", replace_voter)];
 
-fn hand_over_primary(injector: &Injector, rng: &mut Rng) -> Result<()> {
-    let successor = rng.choice(injector.list_members()).map(|member| member.id);
+fn hand_over_primary(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
+    let successor = rng.choice(scheduler.list_members()).map(|member| member.id);
     // Another fault may prevent it, which violates no promise.
-    let result = injector.operator.hand_over_primary(successor).wait();
+    let result = scheduler.operator.hand_over_primary(successor).wait();
     print_event(format_args!("fault: handover to {successor:?}, with the result {result:?}"));
     Ok(())
 }
 
-fn demote_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
-    let _lock = injector.membership_lock.lock().unwrap();
+fn demote_voter(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
+    let _lock = scheduler.membership_lock.lock().unwrap();
     // The previous demotion may have taken effect after its timeout.
-    promote_members(injector)?;
-    let voter = injector.draw_target(rng).id;
-    let may_demote = if injector.is_shared() {
-        injector.wait_for_turn()?
+    promote_members(scheduler)?;
+    let voter = scheduler.draw_target(rng).id;
+    let may_demote = if scheduler.is_shared() {
+        scheduler.wait_for_turn()?
     } else {
-        let members: Vec<_> = injector.list_members().iter().map(|member| member.id).collect();
-        let has_enough_voters = || injector.count_verified_voters(&members) + 1 >= members.len();
-        injector.wait_until("five members are verified voters", has_enough_voters)?;
+        let members: Vec<_> = scheduler.list_members().iter().map(|member| member.id).collect();
+        let has_enough_voters = || scheduler.count_verified_voters(&members) + 1 >= members.len();
+        scheduler.wait_until("five members are verified voters", has_enough_voters)?;
         true
     };
     if may_demote {
-        let result = injector.operator.change_voters(&[], &[voter], false).wait().map(drop);
-        injector.hold_fault(
+        let result = scheduler.operator.change_voters(&[], &[voter], false).wait().map(drop);
+        scheduler.hold_fault(
             rng,
             format_args!("replica {} is demoted, with the result {result:?}", voter.0),
         )?;
     }
-    promote_members(injector)
+    promote_members(scheduler)
 }
 
-/// Promotes the injector's members that are standbys. The primary promotes those that it has demoted.
-pub(super) fn restore_voters(injector: &Injector) -> Result<()> {
-    let _lock = injector.membership_lock.lock().unwrap();
-    promote_members(injector)
+/// Promotes the scheduler's members that are standbys. The primary promotes those that it has demoted.
+pub(super) fn restore_voters(scheduler: &Scheduler) -> Result<()> {
+    let _lock = scheduler.membership_lock.lock().unwrap();
+    promote_members(scheduler)
 }
 
-fn promote_members(injector: &Injector) -> Result<()> {
-    injector.list_members().iter().try_for_each(|member| change_voters(injector, &[member.id], &[]))
+fn promote_members(scheduler: &Scheduler) -> Result<()> {
+    scheduler
+        .list_members()
+        .iter()
+        .try_for_each(|member| change_voters(scheduler, &[member.id], &[]))
 }
 
 /// Replaces a voter by the spare of its zone. The voter becomes that spare, so ids are reused.
-fn replace_voter(injector: &Injector, rng: &mut Rng) -> Result<()> {
-    let _lock = injector.membership_lock.lock().unwrap();
-    let old = injector.draw_target(rng);
-    let members = injector.members.lock().unwrap().clone();
-    let new = (injector.replicas.iter())
+fn replace_voter(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
+    let _lock = scheduler.membership_lock.lock().unwrap();
+    let old = scheduler.draw_target(rng);
+    let members = scheduler.members.lock().unwrap().clone();
+    let new = (scheduler.replicas.iter())
         .find(|replica| replica.zone == old.zone && !members.contains(&replica.id))
         .with_context(|| format!("zone {} has no spare replica", old.zone))?;
     print_event(format_args!("fault: replica {} replaces replica {}", new.id.0, old.id.0));
     change_membership(
-        injector,
+        scheduler,
         &format!("replica {} is added", new.id.0),
         |membership| membership.contains(new.id),
-        || injector.operator.add_standby(new.id, None, new.zone).wait(),
+        || scheduler.operator.add_standby(new.id, None, new.zone).wait(),
     )?;
-    new.resume_process()?;
-    injector.members.lock().unwrap().insert(new.id);
-    change_voters(injector, &[new.id], &[old.id])?;
+    scheduler.change_members(|members| _ = members.insert(new.id))?;
+    change_voters(scheduler, &[new.id], &[old.id])?;
 
     // A rolled-back disk counts until its replica is verified, also if that is removed meanwhile.
-    let _disk_lock = injector.disk_lock.lock().unwrap();
-    injector.members.lock().unwrap().remove(&old.id);
-    old.stop_process()?;
+    let _disk_lock = scheduler.disk_lock.lock().unwrap();
+    scheduler.change_members(|members| _ = members.remove(&old.id))?;
     change_membership(
-        injector,
+        scheduler,
         &format!("replica {} is removed", old.id.0),
         |membership| !membership.contains(old.id),
-        || injector.operator.remove_standby(old.id).wait(),
+        || scheduler.operator.remove_standby(old.id).wait(),
     )?;
-    disk::erase_directory(&old.data_directory)
+    scheduler.run_while_stopped(old, || disk::discard_directory(&old.data_directory, None))
 }
 
-fn change_voters(injector: &Injector, promoted: &[ReplicaId], demoted: &[ReplicaId]) -> Result<()> {
+fn change_voters(
+    scheduler: &Scheduler,
+    promoted: &[ReplicaId],
+    demoted: &[ReplicaId],
+) -> Result<()> {
     let is_done = |membership: &Membership| {
         let is_standby = |id: &ReplicaId| {
             membership.find_member(*id).map(|member| member.role == MemberRole::Standby)
@@ -95,19 +100,19 @@ fn change_voters(injector: &Injector, promoted: &[ReplicaId], demoted: &[Replica
             && demoted.iter().all(|id| is_standby(id) == Some(true))
     };
     let condition = format!("{promoted:?} are voters and {demoted:?} are standbys");
-    let change = || injector.operator.change_voters(promoted, demoted, false).wait();
-    change_membership(injector, &condition, is_done, change)
+    let change = || scheduler.operator.change_voters(promoted, demoted, false).wait();
+    change_membership(scheduler, &condition, is_done, change)
 }
 
 fn change_membership(
-    injector: &Injector,
+    scheduler: &Scheduler,
     condition: &str,
     is_done: impl Fn(&Membership) -> bool,
     change: impl Fn() -> Result<Membership, ClientError>,
 ) -> Result<()> {
-    injector.wait_until(condition, || {
+    scheduler.wait_until(condition, || {
         let is_done =
             |result: Result<Membership, _>| result.is_ok_and(|membership| is_done(&membership));
-        is_done(injector.operator.get_membership().wait()) || is_done(change())
+        is_done(scheduler.operator.get_membership().wait()) || is_done(change())
     })
 }

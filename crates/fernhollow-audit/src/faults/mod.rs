@@ -1,29 +1,33 @@
 //! Injects faults at random. Each schedule is a thread that injects one fault after another, so the
-//! faults of different schedules overlap.
+//! faults of different schedules overlap. Their effects are those of the harness's [`Injector`].
 //!
 //! Any number of replicas may be down or cut off, but only one disk at a time is erased, old or
-//! damaged: the promises end there. An injector has either all replicas and their network, or one
-//! replica of a cluster whose other replicas have injectors of their own.
+//! damaged: the promises end there. A scheduler has either all replicas and their network, or one
+//! replica of a cluster whose other replicas have schedulers of their own.
 
 mod disk;
 mod membership;
 mod network;
 mod process;
-mod replica;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-pub(crate) use network::Network;
-pub(crate) use replica::ReplicaProcess;
 use vsrlog::{
     Client, ClientOptions, Config, Connector, ReplicaId, ReplicaStatus, Role, Standing, Wait,
 };
+use vsrlog_harness::emulator::{Emulator, Node, Rules};
+use vsrlog_harness::injector::{Effect, Injector};
+use vsrlog_harness::launcher::{ReplicaProcesses, get_disk_usage_bytes};
 
+pub(crate) use self::network::{CLIENTS, start_emulator};
 use crate::history::Event;
 use crate::run::Run;
 use crate::{get_unix_time, print_event};
@@ -31,8 +35,10 @@ use crate::{get_unix_time, print_event};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-/// Injectors that share a cluster take turns of this length, by their wall clocks.
+/// Schedulers that share a cluster take turns of this length, by their wall clocks.
 const TURN_DURATION_S: u64 = 10;
+/// The id of the fault that keeps every replica down that is not a member of this scheduler.
+const NON_MEMBER_FAULT_ID: usize = 0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct FaultOptions {
@@ -45,7 +51,7 @@ pub(crate) struct FaultOptions {
 }
 
 /// A fault's name, and the function that injects it and undoes it.
-type Fault = (&'static str, fn(&Injector, &mut Rng) -> Result<()>);
+type Fault = (&'static str, fn(&Scheduler, &mut Rng) -> Result<()>);
 
 /// Faults, and the mean interval between them as a multiple of the typical duration.
 type Schedule = (&'static [Fault], u64);
@@ -62,49 +68,93 @@ const CLUSTER_SCHEDULES: &[Schedule] = &[
 const SINGLE_REPLICA_SCHEDULES: &[Schedule] =
     &[(process::FAULTS, 12), (disk::FAULTS, 5), (membership::FAULTS, 30)];
 
-pub(crate) struct Injector {
+struct Replica {
+    id: ReplicaId,
+    zone: u8,
+    data_directory: PathBuf,
+}
+
+/// The replicas that a scheduler runs.
+pub(crate) enum Scope {
+    /// All of them, behind this emulator, which has these rules.
+    Cluster(Box<Emulator>, Rules),
+    /// One of a cluster whose other replicas have schedulers of their own.
+    Replica(ReplicaId),
+}
+
+pub(crate) struct Scheduler {
     run: Arc<Run>,
     options: FaultOptions,
     /// It bypasses the emulated network.
     operator: Client,
-    replicas: Vec<ReplicaProcess>,
-    /// The ids in `replicas` that are members. The others are spares for replacements.
+    injector: Injector,
+    last_fault_id: AtomicUsize,
+    /// Every replica of the configuration.
+    replicas: Vec<Replica>,
+    /// The replicas that this scheduler runs. With the whole cluster, the others are spares.
     members: Mutex<BTreeSet<ReplicaId>>,
-    /// `None` if other injectors share the cluster.
-    network: Option<Mutex<Network>>,
+    /// The only member, if other schedulers share the cluster.
+    single_replica: Option<ReplicaId>,
     /// Held from a disk fault until its replica is verified.
     disk_lock: Mutex<()>,
     /// Held during a change of the voters.
     membership_lock: Mutex<()>,
 }
 
-impl Injector {
-    /// Starts the first `member_count` of `replicas`.
+impl Scheduler {
+    /// Starts the voters of `scope`. Their configurations and logs go to `output_directory`.
     pub(crate) fn start_replicas(
         run: Arc<Run>,
         options: FaultOptions,
         config: &Config,
-        replicas: Vec<ReplicaProcess>,
-        member_count: usize,
-        network: Option<Network>,
+        scope: Scope,
+        output_directory: &Path,
+        id_budget: u64,
     ) -> Result<Self> {
         let timeout = Duration::from_millis(options.operator_timeout_ms);
         let client_options = ClientOptions { timeout, socket_count: 1, ..ClientOptions::default() };
         let operator = Connector::new(&config.to_operator_config(), client_options)?
             .connect_in_background()?;
-        replicas[..member_count].iter().try_for_each(ReplicaProcess::resume_process)?;
-        Ok(Self {
+        let processes = ReplicaProcesses::new(output_directory)?;
+        let mut replicas = Vec::new();
+        for (id, replica) in config.iter_replica_ids().zip(&config.replicas) {
+            let config_path = output_directory.join(format!("replica-{id}.toml"));
+            match &scope {
+                Scope::Cluster(emulator, _) => {
+                    let node = Node::Replica(id.to_index());
+                    emulator.route_config(config, node).save(&config_path)?;
+                }
+                Scope::Replica(own_id) if *own_id == id => config.save(&config_path)?,
+                Scope::Replica(_) => {}
+            }
+            let mut command = Command::new("/proc/self/exe");
+            command.args(["start", "--no-http", "--config"]).arg(config_path);
+            command.args([format!("--id-budget={id_budget}"), format!("--replica={id}")]);
+            processes.add_replica(command);
+            let data_directory = replica.data_directory.clone();
+            replicas.push(Replica { id, zone: replica.zone, data_directory });
+        }
+        let (network, single_replica) = match scope {
+            Scope::Cluster(emulator, rules) => (Some((*emulator, rules)), None),
+            Scope::Replica(id) => (None, Some(id)),
+        };
+        let voters = (0..crate::VOTER_COUNT as u8).map(ReplicaId);
+        let scheduler = Self {
             run,
             options,
             operator,
-            members: Mutex::new(
-                replicas[..member_count].iter().map(|replica| replica.id).collect(),
-            ),
+            injector: Injector::new(Arc::new(processes), network),
+            last_fault_id: AtomicUsize::new(NON_MEMBER_FAULT_ID),
             replicas,
-            network: network.map(Mutex::new),
+            members: Mutex::default(),
+            single_replica,
             disk_lock: Mutex::default(),
             membership_lock: Mutex::default(),
-        })
+        };
+        scheduler.change_members(|members| {
+            members.extend(voters.filter(|id| single_replica.is_none_or(|own_id| own_id == *id)));
+        })?;
+        Ok(scheduler)
     }
 
     /// Injects faults for `duration`, and returns when all are undone. With the whole cluster, it
@@ -119,7 +169,7 @@ impl Injector {
                 scope.spawn(move || self.abort_on_error(self.run_schedule(schedule, deadline, rng)))
             };
             let threads: Vec<_> = schedules.iter().map(start_thread).collect();
-            // An injector that lost power during a demotion has not undone it.
+            // A scheduler that lost power during a demotion has not undone it.
             self.abort_on_error(membership::restore_voters(self))?;
             threads.into_iter().try_for_each(|thread| thread.join().expect("a schedule panicked"))
         })?;
@@ -129,21 +179,66 @@ impl Injector {
     /// Reports the crashes and the resource usage of the replicas until `is_done`.
     pub(crate) fn watch_replicas(&self, is_done: impl Fn() -> bool) -> Result<()> {
         while !is_done() {
-            for process in &self.replicas {
-                let replica = process.id.0;
-                if let Some(status) = self.abort_on_error(process.restart_after_crash())? {
-                    self.run.send_event(Event::Exit { replica, status: status.to_string() }).wait();
-                }
-                let (memory_mib, disk_mib) = process.measure_usage();
-                self.run.send_event(Event::Usage { replica, memory_mib, disk_mib }).wait();
+            for exit in self.abort_on_error(self.injector.restart_crashed_replicas())? {
+                let (replica, status) = (exit.replica as u8, exit.status.to_string());
+                self.run.send_event(Event::Exit { replica, status }).wait();
+            }
+            for Replica { id, data_directory, .. } in self.list_members() {
+                let memory_mib = self.injector.get_processes().get_rss_bytes(id.to_index()) >> 20;
+                let disk_mib = get_disk_usage_bytes(data_directory) >> 20;
+                self.run.send_event(Event::Usage { replica: id.0, memory_mib, disk_mib }).wait();
             }
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())
     }
 
+    /// Logs how late the emulator was. A saturated one is a fault that nothing undoes.
     pub(crate) fn log_emulator_load(&self) {
-        self.network.iter().for_each(|network| network.lock().unwrap().log_lateness());
+        match self.injector.take_emulator_counters() {
+            Ok(counters) => print_event(format_args!(
+                "the emulator was {} µs late at the median and {} µs at p99, and had {} unintended drops",
+                counters.lateness_p50_us,
+                counters.lateness_p99_us,
+                counters.packets.count_unintended_drops(),
+            )),
+            Err(error) => print_event(format_args!("the emulator has failed: {error}")),
+        }
+    }
+
+    /// Applies `change` to the members, starts the new ones and kills the former ones.
+    fn change_members(&self, change: impl FnOnce(&mut BTreeSet<ReplicaId>)) -> Result<()> {
+        let mut members = self.members.lock().unwrap();
+        change(&mut members);
+        let others = self.replicas.iter().filter(|replica| !members.contains(&replica.id));
+        let effects = others.map(|replica| Effect::Kill(replica.id.to_index())).collect();
+        self.injector.set_effects(NON_MEMBER_FAULT_ID, effects)
+    }
+
+    /// Runs `action` while `effects` apply.
+    fn run_with_effects<T>(
+        &self,
+        effects: Vec<Effect>,
+        action: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let fault_id = self.last_fault_id.fetch_add(1, Ordering::Relaxed) + 1;
+        self.injector.set_effects(fault_id, effects)?;
+        let output = action()?;
+        self.injector.set_effects(fault_id, Vec::new())?;
+        Ok(output)
+    }
+
+    /// Kills `replica`, runs `action` once it has exited, and restarts it.
+    fn run_while_stopped<T>(
+        &self,
+        replica: &Replica,
+        action: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let index = replica.id.to_index();
+        self.run_with_effects(vec![Effect::Kill(index)], || {
+            self.injector.get_processes().reap_replica(index);
+            action()
+        })
     }
 
     fn run_schedule(
@@ -171,7 +266,7 @@ impl Injector {
     }
 
     fn is_shared(&self) -> bool {
-        self.network.is_none()
+        self.single_replica.is_some()
     }
 
     fn abort_on_error<T>(&self, result: Result<T>) -> Result<T> {
@@ -213,13 +308,13 @@ impl Injector {
         Ok(())
     }
 
-    fn list_members(&self) -> Vec<&ReplicaProcess> {
+    fn list_members(&self) -> Vec<&Replica> {
         let members = self.members.lock().unwrap();
         self.replicas.iter().filter(|replica| members.contains(&replica.id)).collect()
     }
 
     /// Returns the primary half of the time, if there is one, and otherwise any member.
-    fn draw_target(&self, rng: &mut Rng) -> &ReplicaProcess {
+    fn draw_target(&self, rng: &mut Rng) -> &Replica {
         let members = self.list_members();
         let random_member = members[rng.usize(..members.len())];
         if rng.bool() {
@@ -250,18 +345,19 @@ impl Injector {
             .count()
     }
 
-    /// Returns whether no other injector may start a disk fault or a demotion now. The second half of
+    /// Returns whether no other scheduler may start a disk fault or a demotion now. The second half of
     /// each turn is unused, which allows for the offsets between the clocks.
     fn has_turn(&self) -> bool {
         let cycle_time_s =
             get_unix_time().as_secs() % (TURN_DURATION_S * crate::VOTER_COUNT as u64);
-        let turn_start_s = TURN_DURATION_S * u64::from(self.replicas[0].id.0);
-        !self.is_shared()
-            || (turn_start_s..turn_start_s + TURN_DURATION_S / 2).contains(&cycle_time_s)
+        self.single_replica.is_none_or(|id| {
+            let turn_start_s = TURN_DURATION_S * u64::from(id.0);
+            (turn_start_s..turn_start_s + TURN_DURATION_S / 2).contains(&cycle_time_s)
+        })
     }
 
     /// Waits for one whole turn at most, and returns whether it came with every replica a verified
-    /// voter. Without other injectors, the locks serve this purpose.
+    /// voter. Without other schedulers, the locks serve this purpose.
     fn wait_for_turn(&self) -> Result<bool> {
         if !self.is_shared() {
             return Ok(true);

@@ -14,16 +14,18 @@ use fastrand::Rng;
 use fernhollow::{LedgerClient, WriteBatch};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
+use vsrlog_harness::Schedule;
+use vsrlog_harness::scenario::{Load, Scenario};
 
 use super::{LoadOptions, Recorder, sleep_ms};
 use crate::get_unix_time;
 use crate::history::{Event, Outcome, Position, Write};
 use crate::workload::{Batch, BatchSeed, MAX_BATCH_SIZE, Repetition};
 
-pub(super) const WRITER_COUNT: u64 = 20;
+pub(super) const WRITER_COUNT: usize = 20;
 /// The smallest size, the largest size and the percentage of each class of batches.
-const BATCH_SIZES: [(u16, u16, u8); 3] = [(1, 4, 80), (5, 200, 19), (1_000, 8_000, 1)];
-const MAX_BURST_LENGTH: u8 = 5;
+const BATCH_SIZES: [(u32, u32, f64); 3] = [(1, 4, 80.0), (5, 200, 19.0), (1_000, 8_000, 1.0)];
+const MAX_BURST_LENGTH: usize = 5;
 const SHORT_TIMEOUTS_MS: [u64; 4] = [3, 20, 100, 1_000];
 /// How many seconds of load may be unanswered. Writers then wait, and make up for it later.
 const MAX_BACKLOG_S: u64 = 5;
@@ -79,43 +81,38 @@ impl WriteState {
     }
 }
 
-fn draw_batch_size(rng: &mut Rng) -> u16 {
-    let mut percentile = rng.u8(..100);
-    for (min_size, max_size, percentage) in BATCH_SIZES {
-        match percentile.checked_sub(percentage) {
-            Some(remainder) => percentile = remainder,
-            None => return rng.u16(min_size..=max_size),
-        }
-    }
-    unreachable!("the percentages of BATCH_SIZES add up to 100")
-}
-
-fn get_mean_burst_interval_us(transfers_per_s: u64) -> u64 {
-    let weighted_sizes = BATCH_SIZES
-        .map(|(min, max, percentage)| f64::from(min + max) / 2.0 * f64::from(percentage));
-    let batch_size = weighted_sizes.iter().sum::<f64>() / 100.0;
-    let burst_size = batch_size * f64::from(1 + MAX_BURST_LENGTH) / 2.0;
-    (1e6 * burst_size * WRITER_COUNT as f64 / transfers_per_s as f64) as u64
+/// Returns the endless schedule of the writer with `index`. Writers add the repeated ids themselves.
+fn create_schedule(recorder: &Recorder, index: usize) -> Schedule {
+    let load = Load {
+        transfers_per_s: recorder.options.transfers_per_s as f64,
+        batch_sizes: BATCH_SIZES.to_vec(),
+        duplicate_fraction: 0.0,
+        ..Load::default()
+    };
+    let seed = recorder.run.get_seed();
+    let scenario = Scenario { seed, duration_s: f64::INFINITY, load, ..Scenario::default() };
+    Schedule::new(&scenario, index, WRITER_COUNT)
 }
 
 /// Runs the writer with `index` until the load ends.
-pub(super) async fn run_writer(recorder: Arc<Recorder>, index: u64, mut rng: Rng) -> Result<()> {
+pub(super) async fn run_writer(recorder: Arc<Recorder>, index: usize, mut rng: Rng) -> Result<()> {
     let (has_short_timeouts, has_short_sessions) = (index % 5 == 1, index % 10 == 2);
-    let interval_us = get_mean_burst_interval_us(recorder.options.transfers_per_s);
-    let mut due_time = tokio::time::Instant::now();
+    let mut schedule = create_schedule(&recorder, index);
     while recorder.is_loading() {
         let client = recorder.create_client()?;
         let session = recorder.writes.next_session.fetch_add(1, Ordering::SeqCst);
         let session_end = recorder.get_time() + Duration::from_millis(rng.u64(..6_000));
         while recorder.is_loading() && !(has_short_sessions && recorder.get_time() > session_end) {
-            due_time += Duration::from_micros(rng.u64(..=2 * interval_us));
-            tokio::time::sleep_until(due_time).await;
-            for _ in 0..rng.u8(1..=MAX_BURST_LENGTH) {
+            // The batches of a burst are sent together, when the last one is due.
+            let burst: Vec<_> = schedule.by_ref().take(rng.usize(1..=MAX_BURST_LENGTH)).collect();
+            let due_time = recorder.origin + burst[burst.len() - 1].intended;
+            tokio::time::sleep_until(due_time.into()).await;
+            for arrival in burst {
                 let timeout = match rng.choice(SHORT_TIMEOUTS_MS).filter(|_| has_short_timeouts) {
                     Some(timeout_ms) => Duration::from_millis(timeout_ms),
                     None => Duration::from_secs(recorder.options.write_timeout_s),
                 };
-                let size = draw_batch_size(&mut rng);
+                let size = arrival.transfer_count as u16;
                 let repetition = (recorder.writes.draw_earlier_seed(&mut rng))
                     .filter(|seed| {
                         rng.u8(..20) == 0 && usize::from(seed.size + size) <= MAX_BATCH_SIZE

@@ -89,6 +89,11 @@ impl Injector {
         &self.processes
     }
 
+    /// Returns the rules of the network without faults.
+    pub fn get_initial_rules(&self) -> &Rules {
+        &self.initial_rules
+    }
+
     /// Returns the emulator's activity since the previous call.
     pub fn take_emulator_counters(&self) -> anyhow::Result<Counters> {
         Ok(self.lock_state().get_emulator()?.take_counters()?)

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::guard::ProcessGroup;
-use super::resources::get_peak_rss_bytes;
+use super::resources::{get_peak_rss_bytes, get_rss_bytes};
 use crate::processors::read_processor_time;
 
 const LOG_TAIL_BYTES: u64 = 16 << 10;
@@ -209,6 +209,11 @@ impl ReplicaProcesses {
                 Err(exit) => return exit,
             }
         }
+    }
+
+    /// Returns the resident set size of `replica`, or 0 if it is not running.
+    pub fn get_rss_bytes(&self, replica: usize) -> u64 {
+        self.get_process_id(replica).and_then(get_rss_bytes).unwrap_or(0)
     }
 
     /// Returns the largest resident set size that any replica process has had.

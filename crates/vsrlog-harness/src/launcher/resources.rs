@@ -54,6 +54,11 @@ pub(super) fn get_peak_rss_bytes(pid: u32) -> Option<u64> {
     read_size_field(&format!("/proc/{pid}/status"), "VmHWM:")
 }
 
+/// Returns the resident set size of the running process `pid`.
+pub(super) fn get_rss_bytes(pid: u32) -> Option<u64> {
+    read_size_field(&format!("/proc/{pid}/status"), "VmRSS:")
+}
+
 fn read_size_field(path: &str, name: &str) -> Option<u64> {
     let text = std::fs::read_to_string(path).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix(name))?;

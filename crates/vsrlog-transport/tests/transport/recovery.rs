@@ -41,14 +41,13 @@ fn assert_delivery_on_both_connections(dialer: &Replica, acceptor: &Replica, cou
 
 /// Drops the packets that a replica sends when it stops, as if it had been killed.
 fn restart_silently(replica: Replica, relay: &Relay, is_destination: bool) -> Replica {
-    relay.lock_state().conditions = CUT;
+    relay.set_conditions(CUT);
     let replica = replica.restart();
     std::thread::sleep(Duration::from_millis(200));
-    let mut state = relay.lock_state();
-    state.conditions = HEALTHY;
     if is_destination {
-        state.destination = replica.get_address();
+        relay.set_destination(replica.get_address());
     }
+    relay.set_conditions(HEALTHY);
     replica
 }
 
@@ -78,11 +77,11 @@ fn clients_connect_and_exchange_messages_at_30_percent_loss() {
 #[test]
 fn short_outage_with_a_full_window_loses_nothing() {
     let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
-    relay.lock_state().conditions = CUT;
+    relay.set_conditions(CUT);
     std::thread::scope(|scope| {
         scope.spawn(|| assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 40));
         std::thread::sleep(Duration::from_millis(500));
-        relay.lock_state().conditions = HEALTHY;
+        relay.set_conditions(HEALTHY);
     });
     assert_eq!(dialer.transport.get_statistics().established_connection_count, 2);
 }
@@ -90,7 +89,7 @@ fn short_outage_with_a_full_window_loses_nothing() {
 #[test]
 fn long_outage_is_reported_and_ends_with_a_new_connection() {
     let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
-    relay.lock_state().conditions = CUT;
+    relay.set_conditions(CUT);
     let [error, _] = [&dialer, &acceptor].map(|replica| {
         replica.wait_for_event(|event| match event {
             ReplicaEvent::ReplicaDisconnected(_, error) => Some(error),
@@ -98,7 +97,7 @@ fn long_outage_is_reported_and_ends_with_a_new_connection() {
         })
     });
     assert_eq!(error, ConnectionError::NoResponse(relay.address));
-    relay.lock_state().conditions = HEALTHY;
+    relay.set_conditions(HEALTHY);
     dialer.wait_for_event(|event| matches!(event, ReplicaEvent::ReplicaConnected(_)).then_some(()));
     assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 4);
 }
@@ -173,8 +172,7 @@ fn narrow_link_is_not_flooded() {
     let (dialer, relay, acceptor) =
         connect_pair(&Cluster::new(), Conditions { bottleneck, ..HEALTHY });
     assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 200);
-    let state = relay.lock_state();
-    let (overflowed, received) = (state.overflowed_bytes, state.received_bytes);
+    let (received, overflowed) = relay.take_byte_counts();
     assert!(overflowed < received / 2, "{overflowed} of {received} bytes overflowed the queue");
 }
 
