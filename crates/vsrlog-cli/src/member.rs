@@ -41,7 +41,7 @@ pub enum Command {
     },
     /// Remove voters or standbys. Running ones stop.
     Remove(IdArguments),
-    /// Make voters of standbys that have caught up.
+    /// Make voters of standbys that have synced the log.
     Promote(IdArguments),
     /// Make standbys of voters.
     Demote(IdArguments),
@@ -72,9 +72,12 @@ pub struct IdArguments {
 #[derive(clap::Args)]
 pub struct CommonArguments {
     /// Continue although fewer than three voters remain or one zone gets a majority of them, so that
-    /// one failure would stop the cluster.
+    /// one failure would stop the cluster. It implies --allow-fewer-copies.
     #[arg(long, alias = "allow-zone-majority")]
     allow_single_point_of_failure: bool,
+    /// Continue although a reply then proves fewer copies of a request, or copies in fewer zones.
+    #[arg(long)]
+    allow_fewer_copies: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -205,15 +208,24 @@ impl Operator<'_> {
         demoted: &[ReplicaId],
     ) -> anyhow::Result<()> {
         let is_allowed = self.arguments.allow_single_point_of_failure;
-        match self.client.change_voters(promoted, demoted, is_allowed).await {
-            Err(
-                error @ ClientError::Operator(OperatorError::ChangeRefused(
-                    ChangeRefusal::ZoneMajority | ChangeRefusal::TooFewVoters { .. },
-                )),
-            ) => {
+        let Err(error) = self.client.change_voters(promoted, demoted, is_allowed).await else {
+            return Ok(());
+        };
+        let ClientError::Operator(OperatorError::ChangeRefused(refusal)) = &error else {
+            return Err(error.into());
+        };
+        match refusal {
+            // The primary checks this last, so nothing else is waived.
+            ChangeRefusal::LowerDurability { .. } if self.arguments.allow_fewer_copies => {
+                Ok(self.client.change_voters(promoted, demoted, true).await.map(drop)?)
+            }
+            ChangeRefusal::LowerDurability { .. } => {
+                anyhow::bail!("{error}; pass --allow-fewer-copies to accept that")
+            }
+            ChangeRefusal::ZoneMajority | ChangeRefusal::TooFewVoters { .. } => {
                 anyhow::bail!("{error}; pass --allow-single-point-of-failure to accept that")
             }
-            result => Ok(result.map(drop)?),
+            _ => Err(error.into()),
         }
     }
 

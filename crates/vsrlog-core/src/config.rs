@@ -1,5 +1,7 @@
 //! The limits and timeouts of the protocol. No safety guarantee depends on a timeout.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::entry::MAX_PAYLOAD_SIZE;
@@ -18,16 +20,16 @@ pub struct ProtocolConfig {
     /// times and after long silences. Idle replicas send a heartbeat every third of it.
     pub suspicion_timeout_ms: u64,
     /// How long a replica's disk or state machine may stay behind its peers' before the replica
-    /// avoids being the primary.
+    /// avoids being the primary. After five times that, it is not ready.
     pub lag_timeout_ms: u64,
     /// The shortest time for which a working primary stays before it yields to a better one.
     pub handover_interval_ms: u64,
     /// The silence after which the primary demotes a voter to a standby, or 0 for never.
     ///
-    /// Six voters then survive the loss of a zone and later of one more replica. A demotion and its
-    /// reversal each cost a view change (see `journal/automatic-demotion.md`).
+    /// Six voters then survive the loss of a zone and later of one more replica. A demotion never
+    /// lowers the number of copies of a reply (see `journal/automatic-demotion.md`).
     pub demotion_timeout_ms: u64,
-    /// How long a demoted voter must stay reachable and current before the primary promotes it.
+    /// How long a demoted voter must stay linked, verified and synced before the primary promotes it.
     pub promotion_delay_ms: u64,
     /// The idle time after which a session expires.
     pub session_timeout_ms: u64,
@@ -103,7 +105,7 @@ impl Default for ProtocolConfig {
             lag_timeout_ms: 400,
             handover_interval_ms: 1_000,
             demotion_timeout_ms: 10_000,
-            promotion_delay_ms: 200,
+            promotion_delay_ms: 20,
             session_timeout_ms: 300_000,
             max_clock_offset_ms: 500,
             rollback_tolerance: 1,
@@ -144,6 +146,12 @@ pub struct InvalidConfig {
 }
 
 impl ProtocolConfig {
+    /// Returns the stall or lag after which a replica is not ready: five times the larger of
+    /// `lag_timeout_ms` and `suspicion_timeout_ms`.
+    pub fn get_health_timeout(&self) -> Duration {
+        Duration::from_millis(self.lag_timeout_ms.max(self.suspicion_timeout_ms)) * 5
+    }
+
     /// Checks that every value is in its range.
     pub fn validate(&self) -> Result<(), InvalidConfig> {
         macro_rules! check_ranges {

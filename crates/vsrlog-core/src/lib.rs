@@ -35,5 +35,5 @@ pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
     Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
-    TraceEvent, TransferProgress, WaitReason,
+    TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
 };

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::{InvalidMembership, Member};
+use crate::quorum::{Durability, InvalidMembership, Member};
 use crate::types::{Epoch, ReplicaId, View};
 
 /// A command for one replica.
@@ -28,7 +28,8 @@ pub struct MembershipChange {
     pub epoch: Epoch,
     /// All voters and standbys. A new member is a standby, and only a standby can be left out.
     pub members: Vec<Member>,
-    /// Whether the voters may become fewer than three, or those of one zone a majority.
+    /// Whether the voters may become fewer than three, or those of one zone a majority, and whether a
+    /// reply may prove fewer copies or zones.
     pub allows_single_point_of_failure: bool,
 }
 
@@ -45,11 +46,13 @@ pub enum ChangeRefusal {
     Busy,
     #[error("replica {replica} is a member with another zone or address; replace it instead")]
     MovedMember { replica: ReplicaId },
-    #[error("replica {replica} cannot vote until it is a reachable standby that has caught up")]
+    #[error(
+        "replica {replica} cannot vote until it is a reachable standby that has synced the log"
+    )]
     NotReady { replica: ReplicaId },
     #[error(
         "the change needs {required_count} of the voters {:?}, and {live_count} are reachable and \
-         verified", voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
+         verified, with a working disk", voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]
     NoLiveQuorum { voters: Vec<ReplicaId>, live_count: usize, required_count: usize },
     #[error("one zone would hold a majority of the voters, so its loss would stop the cluster")]
@@ -59,6 +62,8 @@ pub enum ChangeRefusal {
         voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]
     TooFewVoters { voters: Vec<ReplicaId> },
+    #[error("a reply would prove only {actual}, instead of {expected}")]
+    LowerDurability { expected: Durability, actual: Durability },
 }
 
 /// The result of an accepted [`OperatorCommand`].

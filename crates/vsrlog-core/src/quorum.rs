@@ -119,6 +119,30 @@ struct Content {
 #[serde(try_from = "MembershipRecord", into = "MembershipRecord")]
 pub struct Membership(Arc<Content>);
 
+/// The synced copies of a request that its reply proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Durability {
+    /// The lowest number of copies, which is R.
+    pub copy_count: usize,
+    /// The lowest number of zones that hold them: 2, or 1 if all voters are in one zone.
+    pub zone_count: usize,
+}
+
+impl Durability {
+    /// Returns whether `other` has more copies or more zones.
+    pub fn is_below(self, other: Self) -> bool {
+        self.copy_count < other.copy_count || self.zone_count < other.zone_count
+    }
+}
+
+impl std::fmt::Display for Durability {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let copies = if self.copy_count == 1 { "copy" } else { "copies" };
+        let zones = if self.zone_count == 1 { "one zone" } else { "two zones" };
+        write!(formatter, "{} {copies} in {zones}", self.copy_count)
+    }
+}
+
 /// What a vote contributes to a quorum.
 #[derive(Clone, Copy, Debug)]
 pub struct VoteSummary {
@@ -367,13 +391,38 @@ impl Membership {
         }
     }
 
-    /// Returns how many of `replicas` are previous voters, and how many of those must confirm that a
-    /// view continues into this epoch. All of them are verified, so that is their V.
+    /// Returns the number of voters that confirm the end of this epoch in a view that continues. Like
+    /// the holders of a commit, they intersect every view-change quorum. It is at most R, so the voters
+    /// that commit a `Reconfigure` entry can always finish the change.
+    pub fn get_confirmation_quorum(&self) -> usize {
+        compute_confirmation_quorum(self.get_voter_count(), self.get_replication_quorum())
+    }
+
+    /// Returns how many of `replicas` are previous voters, and the confirmation quorum of those.
     pub fn count_confirmations(&self, replicas: ReplicaSet) -> (usize, usize) {
         let voters = self.get_previous_voters();
-        let quorum =
-            compute_vote_quorum(voters.count_replicas(), self.0.previous_replication_quorum, 0);
+        let quorum = compute_confirmation_quorum(
+            voters.count_replicas(),
+            self.0.previous_replication_quorum,
+        );
         (replicas.iter().filter(|&replica| voters.contains(replica)).count(), quorum)
+    }
+
+    /// Returns what a reply proves in this epoch.
+    pub fn get_durability(&self) -> Durability {
+        self.compute_durability(|role| role == MemberRole::Voter)
+    }
+
+    /// Returns what a reply would prove if no voter were demoted.
+    pub fn get_configured_durability(&self) -> Durability {
+        self.compute_durability(|role| role != MemberRole::Standby)
+    }
+
+    fn compute_durability(&self, is_counted: impl Fn(MemberRole) -> bool) -> Durability {
+        let voters: Vec<&Member> =
+            self.get_members().iter().filter(|member| is_counted(member.role)).collect();
+        let zone_count = if count_largest_zone(&voters) < voters.len() { 2 } else { 1 };
+        Durability { copy_count: compute_replication_quorum(&voters), zone_count }
     }
 
     /// Returns the number of other verified voters that a restarted replica must hear from.
@@ -407,6 +456,10 @@ fn compute_replication_quorum(voters: &[&Member]) -> usize {
     let spans_two_zones = if largest_zone < voters.len() { largest_zone + 1 } else { 0 };
     let has_two_copies = voters.len().min(2);
     voters.len().div_ceil(2).max(spans_two_zones).max(has_two_copies)
+}
+
+fn compute_confirmation_quorum(voter_count: usize, replication_quorum: usize) -> usize {
+    replication_quorum.min(voter_count / 2 + 1)
 }
 
 fn compute_vote_quorum(

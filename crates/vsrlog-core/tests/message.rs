@@ -83,9 +83,15 @@ fn create_samples() -> Vec<Message> {
         load: Load::Busy,
         is_unstable: false,
         is_urgent: true,
-        is_handover_requested: false,
+        complaint_reason: ViewChangeReason::OperatorRequest,
+        view_reason: ViewChangeReason::Boot,
+        is_disk_slow: true,
+        is_disk_stalled: false,
+        is_log_synced: true,
+        is_serving: false,
         is_checkpoint_captured: true,
         is_state_independent: true,
+        reserved: [0; 3],
     };
     let vote = DoViewChange {
         boot_id,

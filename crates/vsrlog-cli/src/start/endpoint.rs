@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -21,13 +21,11 @@ use tokio::time::{sleep, timeout};
 use vsrlog::{Config, Replica, ReplicaId};
 
 use super::metrics::{METRICS_CONTENT_TYPE, format_metrics};
-use crate::status::ReadinessTracker;
 
 const MAX_CONNECTION_COUNT: usize = 64;
 /// The lifetime of a connection, which serves one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args, Default)]
 pub(super) struct EndpointArguments {
@@ -49,7 +47,6 @@ pub(super) struct Endpoint {
 struct State {
     /// Empty while the log is being opened.
     replica: OnceLock<Arc<Replica>>,
-    readiness: Mutex<ReadinessTracker>,
 }
 
 impl Endpoint {
@@ -85,13 +82,6 @@ impl Endpoint {
         match self.address {
             Some(Ok(address)) => {
                 tracing::info!("serving /metrics, /health and /ready at http://{address}");
-                // Readiness depends on earlier statuses, and must not depend on earlier requests.
-                tokio::spawn(async move {
-                    loop {
-                        let _ = self.state.check_readiness();
-                        sleep(READINESS_INTERVAL).await;
-                    }
-                });
             }
             Some(Err(error)) => tracing::warn!("{error:#}; pass --http-address or --no-http"),
             None => {}
@@ -131,7 +121,7 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
 impl State {
     fn check_readiness(&self) -> Result<(), String> {
         let status = self.replica.get().ok_or("the replica is opening its log")?.get_status();
-        self.readiness.lock().unwrap_or_else(PoisonError::into_inner).check_status(&status)
+        status.wait_reason.map_or(Ok(()), |reason| Err(reason.to_string()))
     }
 
     fn answer_request<B>(&self, request: &Request<B>) -> Response<String> {
@@ -148,8 +138,7 @@ impl State {
             },
             "/metrics" => {
                 content_type = METRICS_CONTENT_TYPE;
-                let is_ready = self.check_readiness().is_ok();
-                (StatusCode::OK, format_metrics(self.replica.get().map(|it| &**it), is_ready))
+                (StatusCode::OK, format_metrics(self.replica.get().map(|it| &**it)))
             }
             _ => (StatusCode::NOT_FOUND, "expected /metrics, /health or /ready\n".to_owned()),
         };

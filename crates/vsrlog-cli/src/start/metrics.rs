@@ -14,11 +14,13 @@ pub(super) const METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// `replica` is `None` while it opens its log.
-pub(super) fn format_metrics(replica: Option<&Replica>, is_ready: bool) -> String {
+pub(super) fn format_metrics(replica: Option<&Replica>) -> String {
+    let status = replica.map(Replica::get_status);
+    let is_ready = status.as_ref().is_some_and(ReplicaStatus::is_ready);
     let mut registry = Registry::with_prefix("vsrlog");
     registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
-    if let Some(replica) = replica {
-        register_status(&mut registry, &replica.get_status());
+    if let Some((replica, status)) = replica.zip(status) {
+        register_status(&mut registry, &status);
         register_transport(&mut registry, &replica.get_transport_statistics());
     }
     let mut text = String::new();
@@ -37,6 +39,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("primary", "Whether it is the primary", (status.role == Role::Primary).into()),
+        ("serving", "Whether it is a primary that can commit requests", status.is_serving.into()),
         ("verified", "Whether it may acknowledge", (status.standing == Standing::Verified).into()),
         ("view", "Its view", status.view.0.into()),
         ("head_op", "The last op of its log", status.head.op.0),

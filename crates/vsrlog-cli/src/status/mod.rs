@@ -1,9 +1,8 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
-mod readiness;
+mod redundancy;
 mod report;
 
-use std::collections::BTreeMap;
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
@@ -11,7 +10,6 @@ use anyhow::{bail, ensure};
 use tokio::time::sleep;
 use vsrlog::{Client, Config};
 
-pub(crate) use self::readiness::ReadinessTracker;
 pub(crate) use self::report::{ClusterStatus, list_storage_notes};
 use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, TIMEOUT_VARIABLE, create_connector};
 use crate::process::{install_logger, run_async};
@@ -63,18 +61,14 @@ pub(crate) async fn wait_until_ready(
     timeout: Duration,
 ) -> (ClusterStatus, Option<String>) {
     let start_time = Instant::now();
-    let mut trackers = BTreeMap::<_, ReadinessTracker>::new();
     loop {
         let status = ClusterStatus::fetch_statuses(client, config).await;
-        let mut reason = (!status.is_serving).then(|| status.explanation.clone());
-        for replica in &status.replicas {
-            let result = match &replica.status {
-                Some(status) => trackers.entry(replica.id).or_default().check_status(status),
-                None => Err("it does not answer".to_owned()),
-            };
-            let describe = |cause| format!("replica {} is not ready: {cause}", replica.id);
-            reason = reason.or(result.err().map(describe));
-        }
+        let reason = (!status.is_serving).then(|| status.explanation.clone()).or_else(|| {
+            let replica = status.replicas.iter().find(|replica| !replica.is_ready)?;
+            let cause = (replica.status.as_ref().and_then(|status| status.wait_reason))
+                .map_or("it does not answer".to_owned(), |reason| reason.to_string());
+            Some(format!("replica {} is not ready: {cause}", replica.id))
+        });
         if reason.is_none() || start_time.elapsed() >= timeout {
             return (status, reason);
         }

@@ -9,6 +9,7 @@ use vsrlog::{
     TransferProgress, WaitReason,
 };
 
+use super::redundancy::count_stoppable_voters;
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
 const NO_ANSWER: &str = "no answer";
@@ -18,6 +19,8 @@ pub(crate) struct ClusterStatus {
     cluster_id: String,
     pub(crate) is_serving: bool,
     pub(crate) explanation: String,
+    /// How many more voters can be stopped, whichever they are, without stopping the cluster.
+    stoppable_voter_count: usize,
     /// The highest op that any replica knows to be committed.
     pub(crate) commit: OpNumber,
     pub(crate) replicas: Vec<ReplicaReport>,
@@ -31,6 +34,7 @@ pub(crate) struct ReplicaReport {
     zone: u8,
     /// Absent if no replica reports a membership.
     member_role: Option<MemberRole>,
+    pub(crate) is_ready: bool,
     pub(crate) status: Option<ReplicaStatus>,
     /// The number of committed ops that the replica has not applied.
     lag_op_count: Option<u64>,
@@ -57,6 +61,10 @@ impl ClusterStatus {
             Some(message) if statuses.is_empty() => (false, message.clone()),
             _ => explain_statuses(&statuses, results.len()),
         };
+        let ready = statuses.iter().filter(|status| is_serving && status.is_ready());
+        let ready: Vec<_> = ready.map(|status| (status.id, &status.linked_replicas[..])).collect();
+        let stoppable_voter_count =
+            membership.as_ref().map_or(0, |membership| count_stoppable_voters(membership, &ready));
         let replicas = results.into_iter().map(|(id, result)| {
             let member = membership.as_ref().and_then(|it| it.find_member(id));
             let configured = config.replicas.get(id.to_index()).cloned().unwrap_or_default();
@@ -65,20 +73,28 @@ impl ClusterStatus {
                 address: member.and_then(|it| it.address.clone()).unwrap_or(configured.address),
                 zone: member.map_or(configured.zone, |it| it.zone),
                 member_role: member.map(|it| it.role),
+                is_ready: result.as_ref().is_ok_and(ReplicaStatus::is_ready),
                 lag_op_count: result.as_ref().ok().map(|it| commit.count_since(it.applied_op)),
                 error: result.as_ref().err().cloned(),
                 status: result.ok(),
             }
         });
         let cluster_id = config.cluster_id.to_string();
-        Self { cluster_id, is_serving, explanation, commit, replicas: replicas.collect() }
+        Self {
+            cluster_id,
+            is_serving,
+            explanation,
+            stoppable_voter_count,
+            commit,
+            replicas: replicas.collect(),
+        }
     }
 
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas.iter().filter_map(|replica| replica.status.as_ref())
     }
 
-    /// Formats the table and the notes on single replicas, without the explanation.
+    /// Formats the table, the notes on single replicas and the redundancy, without the explanation.
     pub(crate) fn format_replicas(&self) -> String {
         let header = "REPLICA ADDRESS ZONE ROLE STANDING VIEW OP COMMIT LAG LINKS CHECKPOINT";
         let mut rows = vec![create_header(header)];
@@ -106,13 +122,20 @@ impl ClusterStatus {
                 notes += &format!("replica {id}: {note}\n");
             }
         }
+        if self.is_serving {
+            notes += &match self.stoppable_voter_count {
+                0 => "no further voter can be stopped safely\n".to_owned(),
+                1 => "1 more voter can be stopped safely\n".to_owned(),
+                count => format!("{count} more voters can be stopped safely\n"),
+            };
+        }
         format_table(&rows) + &notes
     }
 
     /// Lists what the table and the explanation do not say about `replica`.
     fn list_notes(&self, replica: &ReplicaReport) -> Vec<String> {
         let mut notes = Vec::from_iter(replica.error.clone().filter(|error| error != NO_ANSWER));
-        if replica.member_role == Some(MemberRole::Demoted) {
+        if replica.member_role == Some(MemberRole::Demoted) && replica.status.is_none() {
             notes
                 .push("demoted for being unreachable; it votes again once it is stable".to_owned());
         }
@@ -121,7 +144,7 @@ impl ClusterStatus {
             if supported > active {
                 notes.push(format!("has state machine version {supported}; {active} is active"));
             }
-            notes.extend(status.wait_reason.map(|reason| reason.to_string()));
+            notes.extend(status.wait_reason.map(|reason| format!("not ready: {reason}")));
             let mut unlinked: Vec<_> = self.iter_statuses().map(|peer| peer.id).collect();
             unlinked.retain(|peer| *peer != status.id && !status.linked_replicas.contains(peer));
             if !unlinked.is_empty() {
@@ -135,7 +158,6 @@ impl ClusterStatus {
                 notes.push(format!("warning: its certificate expires at {expiry_time}; renew it"));
             }
         }
-        notes.retain(|note| !self.explanation.ends_with(note));
         notes
     }
 }
@@ -193,12 +215,8 @@ fn format_progress(total_bytes: u64, remaining_bytes: u64, remaining_ms: Option<
 fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool, String) {
     let primaries = statuses.iter().filter(|status| status.role == Role::Primary);
     let primary = primaries.max_by_key(|status| status.view);
-    if let Some(primary) = primary
-        // A primary repairs an old entry in the background.
-        && matches!(primary.wait_reason, None | Some(WaitReason::DamagedEntry { .. }))
-    {
-        let is_ready = |status: &&&ReplicaStatus| status.wait_reason.is_none();
-        let ready_count = statuses.iter().filter(is_ready).count();
+    if let Some(primary) = primary.filter(|status| status.is_serving) {
+        let ready_count = statuses.iter().filter(|status| status.is_ready()).count();
         let explanation = format!(
             "the cluster is serving: replica {} is the primary of view {}, and {ready_count} of \
              {replica_count} replicas are ready",
@@ -208,9 +226,10 @@ fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool,
     }
     // The reasons that an operator can act on come first.
     let rank_reason = |reason: &WaitReason| match reason {
-        WaitReason::LogSpace | WaitReason::DamagedEntry { .. } => 0,
+        WaitReason::LogSpace | WaitReason::DamagedEntry { .. } | WaitReason::DiskStalled => 0,
         WaitReason::VotesAfterRestart { .. } => 1,
         WaitReason::Votes { .. } | WaitReason::ReplicationQuorum { .. } => 2,
+        WaitReason::PrimaryNotServing { .. } | WaitReason::Behind { .. } => 4,
         _ => 3,
     };
     let reasons = statuses.iter().filter_map(|status| Some((status.id, status.wait_reason?)));

@@ -42,6 +42,8 @@ pub enum ExecutorCommand {
     Restore(CheckpointDescriptor),
     /// Retries the blocked command.
     Resume,
+    /// Shows that the executor's thread is not stuck. Overtakes blocked commands.
+    Probe,
 }
 
 /// A report to the replica.
@@ -59,6 +61,8 @@ pub enum ExecutorEvent {
     RelayedReply(ConnectionId, Box<Message>),
     /// A command that names a session was performed.
     SessionCommandDone,
+    /// The answer to [`ExecutorCommand::Probe`].
+    ProbeAnswered,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.
     RestoreBegan,
     /// A `Reconfigure` entry with this membership was applied, or a checkpoint after it restored.

@@ -93,6 +93,9 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
         match command {
+            ExecutorCommand::Probe => {
+                return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
+            }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
             // The damaged chunk may not be part of the new checkpoint, and peers may have freed it.
             ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),
@@ -196,7 +199,7 @@ impl<S: StateMachine> Executor<S> {
                 emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
                 emit(self.state.report_applied());
             }
-            ExecutorCommand::Resume => {}
+            ExecutorCommand::Resume | ExecutorCommand::Probe => {}
         }
         Ok(())
     }

@@ -117,6 +117,7 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
+            Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
             _ => true,
         };
         if !has_zero_reserved_bytes {

@@ -57,6 +57,55 @@ pub enum Role {
     Observer = 4,
 }
 
+/// Why a view was given up. `Display` gives an explanation for operators.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+    TryFromBytes,
+    IntoBytes,
+    Immutable,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum ViewChangeReason {
+    #[default]
+    #[error("no reachable replica has reported the reason")]
+    Unknown = 1,
+    #[error("the replicas started without a primary")]
+    Boot = 2,
+    #[error("the primary was not heard for the suspicion timeout")]
+    PrimarySilent = 3,
+    #[error("the primary restarted")]
+    PrimaryRestarted = 4,
+    #[error("the primary lost its replication quorum")]
+    PrimaryLostQuorum = 5,
+    #[error("the primary had a damaged entry that was not committed")]
+    PrimaryDamaged = 6,
+    #[error("the primary's disk or state machine fell behind, or its log was full")]
+    PrimaryImpaired = 7,
+    #[error("the primary was repeatedly paused or cut off")]
+    PrimaryFlapping = 8,
+    #[error("the primary was shutting down")]
+    PrimaryShutdown = 9,
+    #[error("another replica was nearer to a replication quorum")]
+    NearerReplica = 10,
+    #[error("an operator requested a handover")]
+    OperatorRequest = 11,
+    #[error("the membership changed")]
+    MembershipChange = 12,
+    #[error("the previous view change did not finish")]
+    ViewChangeFailed = 13,
+}
+
 define_wire_struct! {
     /// A running checksum of the state machine's replies.
     #[derive(Default, Serialize, Deserialize)]
@@ -132,12 +181,24 @@ define_wire_struct! {
         is_unstable: bool,
         /// Whether the sender asks for a heartbeat at every tick.
         is_urgent: bool,
-        /// Whether an operator asked for the handover to `successor`.
-        is_handover_requested: bool,
+        /// Why the sender complains, or offers to hand over.
+        complaint_reason: ViewChangeReason,
+        /// Why the sender's view replaced the one before.
+        view_reason: ViewChangeReason,
+        /// Whether the sender's disk has completed no pending write for `lag_timeout_ms`.
+        is_disk_slow: bool,
+        /// Whether that has lasted for the health timeout.
+        is_disk_stalled: bool,
+        /// Whether the sender has synced what the primary had committed `lag_timeout_ms` ago.
+        is_log_synced: bool,
+        /// Whether the sender is a primary that can commit and answer requests.
+        is_serving: bool,
         /// Whether this boot of the sender captured `checkpoint` from its own state.
         is_checkpoint_captured: bool,
         /// Whether the sender's state is known not to be a copy of a single, possibly wrong one.
         is_state_independent: bool,
+        /// Zero.
+        reserved: [u8; 3],
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::determinism::Divergence;
+use super::view_reason::ViewChangeReport;
 use crate::checkpoint::ChunkCommand;
 use crate::executor::ExecutorCommand;
 use crate::message::Message;
@@ -39,6 +40,8 @@ pub enum Action {
     },
     /// Stop the replica, and perform no later action.
     Stop(FatalError),
+    /// The replica has entered a view. For logs; it needs no handling.
+    ReportViewChange(ViewChangeReport),
     /// An infrequent branch was taken. For logs and coverage reports; it needs no handling.
     Trace(TraceEvent),
 }

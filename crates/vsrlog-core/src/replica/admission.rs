@@ -136,6 +136,10 @@ impl Admission {
         !std::mem::replace(&mut self.is_epoch_confirmed, true)
     }
 
+    pub(super) fn has_queued_submissions(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// Returns whether a request that arrives now would wait behind others.
     pub(super) fn is_backlogged(&self) -> bool {
         self.queue.get_bytes() > MAX_UNDELAYED_QUEUE_BYTES

@@ -71,6 +71,7 @@ impl Replica {
                 self.route_to_client(connection, *message)
             }
             ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
+            ExecutorEvent::ProbeAnswered => self.health.record_probe_answer(),
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
             ExecutorEvent::MembershipApplied(membership) => {
                 self.handle_membership_applied(membership)

@@ -2,8 +2,8 @@
 //!
 //! The `Reconfigure` entry is the last of its epoch in that view, and it is committed, so there is no
 //! log to select. What remains of a view change is the proof that the previous epoch starts no more
-//! views: a view-change quorum of the previous voters confirms that it has synced the new epoch. The
-//! primary then appends `EpochStart`, and admits requests again.
+//! views: enough previous voters to intersect every view-change quorum confirm that they have synced
+//! the new epoch. The primary then appends `EpochStart`, and admits requests again.
 //!
 //! One round suffices because the primary answers no probe meanwhile. A voter that confirms and then
 //! loses its disk cannot recover into the previous epoch, and a voter that has helped to start a later

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::action::TraceEvent;
 use super::{Phase, Replica};
-use crate::message::{Role, Standing, StartView};
+use crate::message::{Heartbeat, Role, Standing, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::types::{BootId, Instant, OpNumber, ReplicaId};
 
@@ -20,7 +20,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Election {
-    is_complaining: bool,
+    complaint: Option<ViewChangeReason>,
     /// The number of views entered since one was seen to commit its `ViewStart`.
     attempt_count: u32,
     /// When the view was entered or its view change last moved entries. `None` in the boot's view.
@@ -37,15 +37,19 @@ pub(super) struct Election {
 
 impl Election {
     pub(super) fn is_complaining(&self) -> bool {
-        self.is_complaining
+        self.complaint.is_some()
+    }
+
+    pub(super) fn find_complaint(&self) -> Option<ViewChangeReason> {
+        self.complaint
     }
 
     pub(super) fn withdraw_complaint(&mut self) {
-        self.is_complaining = false;
+        self.complaint = None;
     }
 
     pub(super) fn record_new_view(&mut self, now: Instant) {
-        self.is_complaining = false;
+        self.complaint = None;
         self.attempt_count = self.attempt_count.saturating_add(1);
         self.progress_at = Some(now);
         self.evidence_since = None;
@@ -90,7 +94,7 @@ impl Replica {
         if view > self.view + 1 {
             self.trace_event(TraceEvent::SkippedViews);
         }
-        self.enter_view(view);
+        self.enter_view(view, self.explain_complaints());
     }
 
     pub(super) fn is_view_start_committed(&self) -> bool {
@@ -109,11 +113,12 @@ impl Replica {
             (self.get_now(), self.peers.get_timeout(), self.get_primary());
         let primary_heartbeat = self.peers.find_heartbeat_in_view(primary_id, self.view).copied();
         // Whoever hears that the primary resigns, or has restarted, agrees at once.
-        let has_primary_given_up = primary_heartbeat.is_some_and(|heartbeat| {
-            heartbeat.role == Role::Observer
-                || heartbeat.role == Role::Primary && heartbeat.is_complaining
+        let resignation = primary_heartbeat.and_then(|heartbeat| match heartbeat.role {
+            Role::Observer => Some(ViewChangeReason::PrimaryRestarted),
+            Role::Primary if heartbeat.is_complaining => Some(heartbeat.complaint_reason),
+            _ => None,
         });
-        let is_complaining = match &self.phase {
+        let complaint = match &self.phase {
             Phase::Primary(primary) => {
                 let (start, started_at) = (primary.start, primary.started_at);
                 if self.election.last_commit.0 != self.log.get_commit() {
@@ -122,29 +127,32 @@ impl Replica {
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
                     && self.count_supporters(&start) < self.membership.get_replication_quorum();
-                self.update_damage(started_at)
-                    || lacks_support
-                    || self.find_offer().is_some()
-                    || self.is_confirmation_overdue()
+                let is_unconfirmed = self.is_confirmation_overdue();
+                (self.update_damage(started_at).then_some(ViewChangeReason::PrimaryDamaged))
+                    .or(lacks_support.then_some(ViewChangeReason::PrimaryLostQuorum))
+                    .or(self.find_offer().map(|offer| offer.reason))
+                    .or(is_unconfirmed.then_some(ViewChangeReason::MembershipChange))
             }
             Phase::Backup(backup) => {
                 let is_silent = now - backup.primary_heard_at >= timeout;
-                if is_silent && !self.election.is_complaining {
+                if is_silent && !self.election.is_complaining() {
                     let boot_id = self.peers.compute_echo(primary_id, &self.clock).1;
                     self.election.suspicion = Some((primary_id, boot_id, backup.primary_heard_at));
                 }
-                is_silent || has_primary_given_up
+                resignation.or(is_silent.then_some(ViewChangeReason::PrimarySilent))
             }
-            Phase::Observer | Phase::Voter(_) => {
-                let is_silent =
-                    primary_id != self.id && !self.peers.get_heard().contains(primary_id);
-                let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
-                let has_timed_out =
-                    self.election.progress_at.is_none_or(|time| now - time >= timeout * backoff);
-                is_silent || has_timed_out || has_primary_given_up
-            }
+            Phase::Observer | Phase::Voter(_) => match self.election.progress_at {
+                None => Some(ViewChangeReason::Boot),
+                Some(time) => {
+                    let is_silent =
+                        primary_id != self.id && !self.peers.get_heard().contains(primary_id);
+                    let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
+                    let has_failed = is_silent || now - time >= timeout * backoff;
+                    resignation.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
+                }
+            },
         };
-        if is_complaining && !self.election.is_complaining {
+        if complaint.is_some() && !self.election.is_complaining() {
             let is_primary = self.get_role() == Role::Primary;
             self.trace_event(if is_primary {
                 TraceEvent::OfferedResignation
@@ -152,7 +160,7 @@ impl Replica {
                 TraceEvent::Complained
             });
         }
-        self.election.is_complaining = is_complaining;
+        self.election.complaint = complaint;
     }
 
     /// Defers the timeout of the view change, because entries are moving.
@@ -181,7 +189,7 @@ impl Replica {
             .filter(|&replica| self.membership.is_voter(replica))
             .filter_map(|replica| self.peers.find_heartbeat_in_view(replica, self.view));
         heartbeats.filter(|heartbeat| heartbeat.is_complaining).count()
-            + usize::from(self.election.is_complaining)
+            + usize::from(self.election.is_complaining())
     }
 
     /// Returns the number of linked voters, this one included, that acknowledge the view's entries
@@ -195,10 +203,33 @@ impl Replica {
     }
 
     /// Returns the number of votes within reach, and the number that a view change needs with them.
+    ///
+    /// A vote needs a write. A view change that counted on a hung disk would end a view that may still
+    /// commit, and start none.
     pub(super) fn count_reachable_votes(&self) -> (usize, usize) {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.standing, it.head_epoch));
-        let votes = (peers.chain([(self.id, self.standing, self.log.get_head().epoch)]))
-            .map(|(replica, standing, head_epoch)| VoteSummary { replica, standing, head_epoch });
+        self.count_linked_votes(!self.is_disk_stalled(), |it| !it.is_disk_stalled)
+    }
+
+    /// Returns whether a view change needs no slow disk. Otherwise a view that works is not handed over.
+    pub(super) fn has_fast_vote_quorum(&self) -> bool {
+        let (vote_count, quorum) =
+            self.count_linked_votes(!self.is_disk_slow(), |it| !it.is_disk_slow);
+        vote_count >= quorum
+    }
+
+    fn count_linked_votes(
+        &self,
+        has_own_vote: bool,
+        can_vote: fn(&Heartbeat) -> bool,
+    ) -> (usize, usize) {
+        let peers = (self.peers.iter_linked().filter(|(_, it)| can_vote(it)))
+            .map(|(id, it)| (id, it.standing, it.head_epoch));
+        let own = has_own_vote.then(|| (self.id, self.standing, self.log.get_head().epoch));
+        let votes = (peers.chain(own)).map(|(replica, standing, head_epoch)| VoteSummary {
+            replica,
+            standing,
+            head_epoch,
+        });
         self.membership.count_votes(votes, self.config.rollback_tolerance)
     }
 
@@ -213,6 +244,7 @@ impl Replica {
             && self.is_voter()
             && !self.epochs.is_joining
             && !self.is_shutting_down()
+            && !self.is_disk_stalled()
             && vote_count >= quorum
             && self.count_voters_with_self(self.peers.get_linked().iter())
                 >= self.membership.get_replication_quorum()

@@ -9,7 +9,7 @@
 use super::action::{Action, FatalError, TraceEvent};
 use super::{Replica, ReplicaOptions};
 use crate::entry::Body;
-use crate::message::{CLIENT, Message, NoFields, Payload};
+use crate::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
 use crate::quorum::Membership;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::StoredState;
@@ -128,7 +128,7 @@ impl Replica {
         let continued_view = self.membership.find_continued_view();
         let view = view.max(continued_view.unwrap_or_default());
         if view > self.view {
-            self.enter_view(view);
+            self.enter_view(view, ViewChangeReason::Unknown);
         } else if is_joining {
             // It stays an observer, as after a restart in this view.
             self.save_state();
@@ -136,7 +136,8 @@ impl Replica {
             self.continue_view();
         } else {
             // Its own view number may have started in the old epoch.
-            self.enter_view(self.membership.find_first_view(self.view));
+            let first_view = self.membership.find_first_view(self.view);
+            self.enter_view(first_view, ViewChangeReason::MembershipChange);
         }
         // Heartbeats would spread it too, a round trip later, and would not reach a removed replica.
         let own_id = self.id;

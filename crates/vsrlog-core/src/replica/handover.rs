@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::entry::Body;
-use crate::message::{Heartbeat, Payload, Role, StatusQuery};
+use crate::message::{Heartbeat, Payload, Role, StatusQuery, ViewChangeReason};
 use crate::operator::{OperatorCommand, OperatorError, OperatorReply, OperatorResult};
 use crate::operator::{decode_command, encode_result};
 use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, View};
@@ -22,8 +22,7 @@ const SHUTDOWN_TIMEOUTS: u32 = 8;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Offer {
     pub(super) successor: ReplicaId,
-    /// Whether an operator asked for it.
-    pub(super) is_requested: bool,
+    pub(super) reason: ViewChangeReason,
     view: View,
     expires_at: Instant,
 }
@@ -76,9 +75,9 @@ impl Replica {
             .filter(|offer| offer.view == self.view && self.get_now() < offer.expires_at)
     }
 
-    fn offer_view(&mut self, successor: ReplicaId, is_requested: bool) {
+    fn offer_view(&mut self, successor: ReplicaId, reason: ViewChangeReason) {
         let expires_at = self.get_now() + self.peers.get_timeout() * OFFER_TIMEOUTS;
-        self.handover.offer = Some(Offer { successor, is_requested, view: self.view, expires_at });
+        self.handover.offer = Some(Offer { successor, reason, view: self.view, expires_at });
         self.is_heartbeat_due = true;
     }
 
@@ -93,20 +92,24 @@ impl Replica {
         }
         if self.is_shutting_down() {
             if let Some(successor) = self.find_best_successor(|_| true) {
-                self.offer_view(successor, false);
+                self.offer_view(successor, ViewChangeReason::PrimaryShutdown);
             }
         } else if let Some((successor, reason)) = self.find_better_primary() {
             let interval = self.get_handover_interval();
-            let delay = match reason {
+            let (delay, event) = match reason {
                 // The score of interruptions has taken its time, and the next one would end a delay.
-                TraceEvent::YieldedForFlapping => Duration::ZERO,
-                TraceEvent::YieldedForImpairment => self.peers.get_timeout() * 2,
-                _ => interval,
+                ViewChangeReason::PrimaryFlapping => {
+                    (Duration::ZERO, TraceEvent::YieldedForFlapping)
+                }
+                ViewChangeReason::PrimaryImpaired => {
+                    (self.peers.get_timeout() * 2, TraceEvent::YieldedForImpairment)
+                }
+                _ => (interval, TraceEvent::YieldedForDistance),
             };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
-                self.trace_event(reason);
-                self.offer_view(successor, false);
+                self.trace_event(event);
+                self.offer_view(successor, reason);
             }
         } else {
             self.handover.outranked_since = None;
@@ -126,10 +129,9 @@ impl Replica {
     /// Enters the next view if the primary has offered it to this replica.
     pub(super) fn accept_offer(&mut self) {
         if self.find_named_successor() == Some(self.id) && self.can_lead() {
-            let is_requested =
-                self.find_offering_heartbeat().is_some_and(|it| it.is_handover_requested);
             self.trace_event(TraceEvent::AcceptedHandover);
             self.propose_view();
+            let is_requested = self.view_reason.get_reason() == ViewChangeReason::OperatorRequest;
             self.handover.pinned_view = is_requested.then_some(self.view);
         }
     }
@@ -170,7 +172,7 @@ impl Replica {
                 .ok_or(OperatorError::UnsuitableSuccessor { replica })?,
             None => self.find_best_successor(is_current).ok_or(OperatorError::NoSuccessor)?,
         };
-        self.offer_view(successor, true);
+        self.offer_view(successor, ViewChangeReason::OperatorRequest);
         Ok(OperatorReply::Handover { successor })
     }
 }

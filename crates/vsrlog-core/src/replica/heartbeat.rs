@@ -67,9 +67,16 @@ impl Replica {
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()
                 || self.find_view_start().is_none(),
-            is_handover_requested: offer.is_some_and(|offer| offer.is_requested),
+            complaint_reason: (offer.map(|offer| offer.reason))
+                .unwrap_or(self.election.find_complaint().unwrap_or_default()),
+            view_reason: self.view_reason.get_reason(),
+            is_disk_slow: self.is_disk_slow(),
+            is_disk_stalled: self.is_disk_stalled(),
+            is_log_synced: self.is_log_synced(),
+            is_serving: self.is_serving(),
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
+            reserved: [0; 3],
         }
     }
 
@@ -128,6 +135,7 @@ impl Replica {
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.view {
+            self.learn_view_reason(heartbeat.view_reason);
             self.handle_prepare_ok(sender, heartbeat.acknowledged_op);
             if heartbeat.role == Role::Primary {
                 self.record_primary_heard(sender);

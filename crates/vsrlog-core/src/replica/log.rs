@@ -187,6 +187,11 @@ impl Log {
         self.unsynced_bytes
     }
 
+    /// Returns the number of this boot's writes that are complete, and of those that are not.
+    pub(super) fn count_writes(&self) -> (u64, usize) {
+        (self.write_count - self.pending_writes.len() as u64, self.pending_writes.len())
+    }
+
     pub(super) fn count_damaged_ops(&self) -> u64 {
         self.damaged_ops.iter().map(|ops| ops.end() - ops.start() + 1).sum()
     }

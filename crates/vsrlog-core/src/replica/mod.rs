@@ -18,6 +18,7 @@
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
 //! | `local_reads` | Stale reads, and committed entries for subscribers |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
+//! | `health`, `status`, `view_reason` | Whether the replica is ready, and why its view changed |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
 mod action;
@@ -35,6 +36,7 @@ mod election;
 mod epoch;
 mod fair_queue;
 mod handover;
+mod health;
 mod heartbeat;
 mod local_reads;
 mod log;
@@ -54,6 +56,7 @@ mod state_transfer;
 mod status;
 mod target;
 mod view_change;
+mod view_reason;
 mod window;
 
 use std::time::Duration;
@@ -63,6 +66,7 @@ pub use clock::Now;
 pub use determinism::Divergence;
 pub use state_transfer::TransferProgress;
 pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
+pub use view_reason::ViewChangeReport;
 
 use self::action::Actions;
 use self::apply::ApplyFeed;
@@ -74,6 +78,7 @@ use self::determinism::Determinism;
 use self::election::Election;
 use self::epoch::Epochs;
 use self::handover::Handover;
+use self::health::Health;
 use self::heartbeat::HeartbeatSchedule;
 use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
@@ -89,7 +94,9 @@ use self::salvage::Salvage;
 use self::scrubber::Scrubber;
 use self::state_transfer::StateTransfer;
 use self::view_change::Voter;
+use self::view_reason::ViewReason;
 use crate::config::ProtocolConfig;
+use crate::message::ViewChangeReason;
 use crate::message::{CLIENT, Lane, Message, Payload, Rejection, RejectionReason, Role, Standing};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::state_machine::RequestValidator;
@@ -154,6 +161,8 @@ pub struct Replica {
     clock: Clock,
     peers: Peers,
     election: Election,
+    view_reason: ViewReason,
+    health: Health,
     placement: Placement,
     handover: Handover,
     recovery: RecoveryProgress,
@@ -203,6 +212,8 @@ impl Replica {
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
             election: Election::default(),
+            view_reason: ViewReason::default(),
+            health: Health::default(),
             placement: Placement::default(),
             handover: Handover::default(),
             recovery: RecoveryProgress::default(),
@@ -292,7 +303,7 @@ impl Replica {
         self.has_new_events = true;
         // Only a quorum of complaints creates a view, so a higher view is proof of one.
         if view > self.view {
-            self.enter_view(view);
+            self.enter_view(view, ViewChangeReason::Unknown);
         }
         match message.payload {
             // These are valid whatever view the sender was in.
@@ -429,6 +440,7 @@ impl Replica {
             self.advance_salvage();
             self.advance_range_server();
             self.advance_scrubber();
+            self.advance_health();
             self.advance_heartbeat();
         }
         self.actions.pop_front()

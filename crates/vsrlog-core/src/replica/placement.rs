@@ -7,10 +7,9 @@
 
 use std::time::Duration;
 
-use super::action::TraceEvent;
 use super::round_trips::RoundTrips;
 use super::{Phase, Replica};
-use crate::message::{Heartbeat, Load, Role, Standing};
+use crate::message::{Heartbeat, Load, Role, Standing, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId};
 
@@ -211,8 +210,10 @@ impl Replica {
 
     /// Iterates over the backups to which this primary can hand over.
     pub(super) fn iter_successors(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
-        self.iter_current_peers().filter(|&(replica, heartbeat)| {
-            self.peers.get_linked().contains(replica)
+        let has_votes = self.has_fast_vote_quorum();
+        self.iter_current_peers().filter(move |&(replica, heartbeat)| {
+            has_votes
+                && self.peers.get_linked().contains(replica)
                 && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
                 && (heartbeat.role, heartbeat.standing) == (Role::Backup, Standing::Verified)
                 && heartbeat.can_lead
@@ -234,7 +235,7 @@ impl Replica {
     }
 
     /// Returns a backup that would do clearly better than this primary, and the reason.
-    pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, TraceEvent)> {
+    pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
         let own_heartbeat = self.describe_self();
         let rate = |heartbeat: &Heartbeat| Penalty::new(heartbeat, u32::MAX);
         let own_impairments = rate(&own_heartbeat).get_impairments();
@@ -248,9 +249,9 @@ impl Replica {
                 rate(it).get_impairments() < own_impairments
                     && (!is_overloaded || it.load == Load::Light)
             };
-            (self.find_best_successor(is_better), TraceEvent::YieldedForImpairment)
+            (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
         } else if self.exceeds_score(FLAPPING_SCORE) {
-            (self.find_best_successor(is_flawless), TraceEvent::YieldedForFlapping)
+            (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
         } else {
             // Peers announce upper estimates, so noise in the samples never causes a handover.
             let peer_count = self.membership.get_replication_quorum() - 1;
@@ -263,7 +264,7 @@ impl Replica {
             };
             let is_better =
                 |it: &Heartbeat| is_flawless(it) && is_nearer(it) && !self.is_view_pinned();
-            (self.find_best_successor(is_better), TraceEvent::YieldedForDistance)
+            (self.find_best_successor(is_better), ViewChangeReason::NearerReplica)
         };
         Some((successor?, reason))
     }

@@ -1,10 +1,11 @@
 //! The primary's part of a membership change: it checks the change, and appends its entry.
 //!
-//! Any committed membership is safe (see `epoch`). The checks protect availability: the new epoch
-//! needs both the old and the new voters to start, and there is no way back from it.
+//! Any committed membership is safe (see `epoch`). The checks protect durability and availability: the
+//! new epoch needs both the old and the new voters to start, and there is no way back from it.
 //!
 //! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
-//! when they are stable again, and activates a state machine version that every replica supports.
+//! when they have synced the log again, and activates a state machine version that every replica
+//! supports. A demotion keeps R, so the voters that commit it can also confirm it and commit after it.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ const MIN_FAULT_TOLERANT_VOTERS: usize = 3;
 #[derive(Clone, Debug, Default)]
 pub(super) struct MemberHealth {
     heard_at: [Instant; MAX_REPLICA_COUNT],
-    unready_at: [Instant; MAX_REPLICA_COUNT],
+    unfit_at: [Instant; MAX_REPLICA_COUNT],
 }
 
 impl Replica {
@@ -63,17 +64,19 @@ impl Replica {
         }
     }
 
-    /// Returns the linked replicas, this one included, that satisfy `predicate`.
-    fn select_replicas(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
-        let peers = self.peers.iter_linked().filter(|(_, heartbeat)| predicate(heartbeat));
-        peers.map(|(replica, _)| replica).chain([self.id]).collect()
+    /// Returns the verified linked replicas, this one included, that satisfy `predicate`.
+    fn select_verified(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
+        let own_heartbeat = self.describe_self();
+        (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .filter(|(_, it)| it.standing == Standing::Verified && predicate(it))
+            .map(|(replica, _)| replica)
+            .collect()
     }
 
-    /// Returns the replicas that could become voters without delaying any commit.
-    fn find_ready_replicas(&self) -> ReplicaSet {
-        self.select_replicas(|it| {
-            it.standing == Standing::Verified && !it.is_lagging && it.has_space
-        })
+    /// The rule for every promotion. A voter only acknowledges and votes, so it needs the log synced, and
+    /// not applied.
+    fn find_promotable_replicas(&self) -> ReplicaSet {
+        self.select_verified(|it| it.is_log_synced && it.has_space && !it.is_disk_slow)
     }
 
     /// Returns the next membership, unless the cluster could not continue with it.
@@ -94,7 +97,7 @@ impl Replica {
             rollback_tolerance: current.find_rollback_tolerance(),
         };
         let next = Membership::try_from(record.clone())?;
-        let ready = self.find_ready_replicas();
+        let promotable = self.find_promotable_replicas();
         for member in next.get_members() {
             let replica = member.id;
             let is_moved = |it: &Member| (it.zone, &it.address) != (member.zone, &member.address);
@@ -102,17 +105,24 @@ impl Replica {
                 return Err(ChangeRefusal::MovedMember { replica });
             } else if next.is_voter(replica)
                 && !current.is_voter(replica)
-                && !ready.contains(replica)
+                && !promotable.contains(replica)
             {
                 return Err(ChangeRefusal::NotReady { replica });
             }
         }
-        let verified = self.select_replicas(|heartbeat| heartbeat.standing == Standing::Verified);
-        let next_quorum = next.get_view_change_quorum().max(next.get_replication_quorum());
-        for (voters, required_count) in
-            [(current, current.get_view_change_quorum()), (&next, next_quorum)]
-        {
-            let live_count = voters.count_voters(verified.iter());
+        let (verified, writable) =
+            (self.select_verified(|_| true), self.select_verified(|it| !it.is_disk_slow));
+        let ending_quorum = if next.is_voter(self.id) {
+            current.get_confirmation_quorum()
+        } else {
+            current.get_view_change_quorum()
+        };
+        for (voters, replicas, required_count) in [
+            (current, verified, current.get_view_change_quorum()),
+            (current, writable, ending_quorum),
+            (&next, writable, next.get_view_change_quorum().max(next.get_replication_quorum())),
+        ] {
+            let live_count = voters.count_voters(replicas.iter());
             if live_count < required_count {
                 let voters = voters.get_voters().iter().collect();
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
@@ -120,12 +130,14 @@ impl Replica {
         }
         if !allows_single_point_of_failure {
             check_fault_tolerance(current, &next)?;
+            check_durability(current, &next)?;
         }
         let first_view = if next.is_voter(self.id) {
             FirstView::Continued { view: self.view, primary: self.id }
         } else {
-            (verified.iter().filter(|&replica| next.is_voter(replica)))
-                .min_by_key(|&it| (!ready.contains(it), !self.is_in_own_zone(it)))
+            let applied = self.select_verified(|it| !it.is_lagging && it.has_space);
+            (writable.iter().filter(|&replica| next.is_voter(replica)))
+                .min_by_key(|&it| (!applied.contains(it), !self.is_in_own_zone(it)))
                 .map_or(FirstView::Next, FirstView::LedBy)
         };
         Ok(MembershipRecord { first_view, ..record }.try_into()?)
@@ -149,15 +161,15 @@ impl Replica {
     }
 
     fn update_member_health(&mut self) {
-        let (now, ready) = (self.get_now(), self.find_ready_replicas());
+        let (now, promotable) = (self.get_now(), self.find_promotable_replicas());
         let heard = (self.peers.iter_heard())
             .fold(self.peers.get_heard().0, |mask, (_, heartbeat)| mask | heartbeat.heard.0);
         for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
             if ReplicaSet(heard).contains(replica) || replica == self.id {
                 self.member_health.heard_at[replica.to_index()] = now;
             }
-            if !ready.contains(replica) {
-                self.member_health.unready_at[replica.to_index()] = now;
+            if !promotable.contains(replica) {
+                self.member_health.unfit_at[replica.to_index()] = now;
             }
         }
     }
@@ -173,7 +185,10 @@ impl Replica {
             let mut members = self.membership.get_members().to_vec();
             (members.iter_mut().filter(|it| replicas.contains(&it.id)))
                 .for_each(|it| it.role = role);
-            if let Ok(next) = self.check_change(members, self.membership.get_version(), false) {
+            // A promotion only returns to the voters that an operator chose.
+            let (version, is_promotion) =
+                (self.membership.get_version(), role == MemberRole::Voter);
+            if let Ok(next) = self.check_change(members, version, is_promotion) {
                 return Some(next);
             }
             replicas.pop();
@@ -197,7 +212,7 @@ impl Replica {
     }
 
     fn propose_promotion(&self) -> Option<Membership> {
-        let (times, delay_ms) = (&self.member_health.unready_at, self.config.promotion_delay_ms);
+        let (times, delay_ms) = (&self.member_health.unfit_at, self.config.promotion_delay_ms);
         self.assign_role(
             self.select_overdue(MemberRole::Demoted, times, delay_ms),
             MemberRole::Voter,
@@ -238,4 +253,14 @@ fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), 
     } else {
         Ok(())
     }
+}
+
+/// Refuses a change of the voters after which a reply proves less than it does now, or less than it
+/// would if no voter were demoted.
+fn check_durability(current: &Membership, next: &Membership) -> Result<(), ChangeRefusal> {
+    let actual = next.get_durability();
+    let unmet = [current.get_durability(), next.get_configured_durability()]
+        .into_iter()
+        .find(|&expected| next.get_voters() != current.get_voters() && actual.is_below(expected));
+    unmet.map_or(Ok(()), |expected| Err(ChangeRefusal::LowerDurability { expected, actual }))
 }

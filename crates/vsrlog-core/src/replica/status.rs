@@ -1,4 +1,5 @@
-//! A snapshot of a replica's state for operators, including what it is waiting for.
+//! A snapshot of a replica's state for operators, and the one definition of readiness: a replica is
+//! ready if it has no [`WaitReason`]. `health` has the measurements.
 
 use std::time::SystemTime;
 
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
-use crate::message::{Role, Standing};
+use crate::message::{Role, Standing, ViewChangeReason};
 use crate::quorum::Membership;
 use crate::types::{BootId, OpNumber, ReplicaId, View};
 
@@ -65,10 +66,22 @@ pub struct ReplicaStatus {
     pub repair_request_count: u64,
     /// The number of requested ranges of entries that it has received since it started.
     pub repair_response_count: u64,
-    /// Why it is not fully serving, if it is not.
+    /// Why it is not [ready](Self::is_ready), if it is not.
     pub wait_reason: Option<WaitReason>,
+    /// Whether it is a primary that can commit and answer requests. It need not be ready for that.
+    pub is_serving: bool,
+    /// Why its view replaced the one before.
+    pub view_reason: ViewChangeReason,
     /// When its certificate expires. The server sets it, because the protocol knows no certificates.
     pub certificate: Option<CertificateExpiry>,
+}
+
+impl ReplicaStatus {
+    /// Returns whether the replica is a verified, current member of a cluster that commits, with a disk
+    /// and a state machine that respond.
+    pub fn is_ready(&self) -> bool {
+        self.wait_reason.is_none()
+    }
 }
 
 /// The end of a certificate's validity.
@@ -80,7 +93,7 @@ pub struct CertificateExpiry {
     pub warning_time: SystemTime,
 }
 
-/// Why a replica is not fully serving. `Display` gives an explanation for operators.
+/// Why a replica is not ready. `Display` gives an explanation for operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[non_exhaustive]
@@ -93,7 +106,7 @@ pub enum WaitReason {
     Membership,
     #[error(
         "a new view needs {required_count} votes and {vote_count} are reachable: start or \
-         reconnect more replicas that have their data"
+         reconnect more replicas that have their data and a working disk"
     )]
     Votes { vote_count: usize, required_count: usize },
     #[error(
@@ -104,7 +117,7 @@ pub enum WaitReason {
     VotesAfterRestart { vote_count: usize, required_count: usize },
     #[error(
         "a commit needs {required_count} verified replicas and {replica_count} are reachable: \
-         start or reconnect more replicas"
+         start or reconnect more replicas that have a working disk"
     )]
     ReplicationQuorum { replica_count: usize, required_count: usize },
     #[error("op {op} is damaged here and no reachable replica has supplied an intact copy yet")]
@@ -131,6 +144,33 @@ pub enum WaitReason {
     CatchUp { op: OpNumber },
     #[error("the log has reached its size limit or the disk is full")]
     LogSpace,
+    #[error("the disk does not complete writes")]
+    DiskStalled,
+    #[error(
+        "the state machine makes no progress after op {op}: it is stuck, is restoring a checkpoint, \
+         or waits for one to be written"
+    )]
+    ApplyStalled { op: OpNumber },
+    #[error("the new primary admits requests once it has applied the log up to op {op}")]
+    ApplyBacklog { op: OpNumber },
+    #[error("requests are waiting, and none has committed after op {op}")]
+    CommitStalled { op: OpNumber },
+    #[error("the replica has no link to the primary, replica {primary}")]
+    PrimaryLink { primary: ReplicaId },
+    #[error("the primary, replica {primary}, cannot commit requests")]
+    PrimaryNotServing { primary: ReplicaId },
+    #[error(
+        "the replica is behind: it has synced op {synced_op} and applied op {applied_op} of {commit}"
+    )]
+    Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
+    #[error("the replica was demoted for being unreachable, and has not been promoted yet")]
+    Demoted,
+    #[error("the replicas' replies differ, and no majority agrees")]
+    Diverged,
+    #[error("the replica is shutting down or has stopped")]
+    Stopped,
+    #[error("the replica's protocol thread does not respond, so its status is outdated")]
+    Unresponsive,
 }
 
 impl Replica {
@@ -162,8 +202,78 @@ impl Replica {
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,
             repair_response_count: self.repair.received_range_count,
-            wait_reason: self.find_quorum_wait().or_else(|| self.find_local_wait()),
+            wait_reason: self.find_wait_reason(),
+            is_serving: self.is_serving(),
+            view_reason: self.view_reason.get_reason(),
             certificate: None,
+        }
+    }
+
+    /// Causes come before their effects.
+    fn find_wait_reason(&self) -> Option<WaitReason> {
+        // A full disk stalls writes too.
+        (self.has_space && self.is_disk_stalled())
+            .then_some(WaitReason::DiskStalled)
+            .or_else(|| self.find_quorum_wait())
+            .or_else(|| self.find_local_wait())
+            .or_else(|| self.find_executor_wait())
+            .or_else(|| self.find_service_wait())
+            .or_else(|| self.find_member_wait())
+    }
+
+    /// Returns whether this replica is a primary that can commit and answer requests. That does not need
+    /// its own disk, and the confirmation of an epoch only delays them.
+    pub(super) fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Primary(_))
+            && self.has_space
+            && !self.is_confirmation_overdue()
+            && !self.checkpoints.is_executor_blocked()
+            && self.find_quorum_wait().is_none()
+            && self.find_executor_wait().is_none()
+            && self.find_service_wait().is_none()
+    }
+
+    fn find_executor_wait(&self) -> Option<WaitReason> {
+        let op = self.apply_feed.get_applied_op();
+        self.is_executor_stalled().then_some(WaitReason::ApplyStalled { op })
+    }
+
+    /// Returns why the primary of this started view does not commit.
+    fn find_service_wait(&self) -> Option<WaitReason> {
+        let Phase::Primary(primary) = &self.phase else {
+            let is_blocked = self.find_primary_heartbeat().is_some_and(|it| !it.is_serving);
+            return is_blocked
+                .then(|| WaitReason::PrimaryNotServing { primary: self.get_primary() });
+        };
+        if let Some(replica_count) = self.find_acknowledger_shortage() {
+            let required_count = self.membership.get_replication_quorum();
+            Some(WaitReason::ReplicationQuorum { replica_count, required_count })
+        } else if self.are_commits_stalled() {
+            Some(WaitReason::CommitStalled { op: self.log.get_commit() })
+        } else {
+            let op = primary.start.view_start_op;
+            (self.apply_feed.get_applied_op() < op).then_some(WaitReason::ApplyBacklog { op })
+        }
+    }
+
+    /// Returns why a cluster that commits cannot rely on this replica.
+    fn find_member_wait(&self) -> Option<WaitReason> {
+        if self.is_shutting_down() {
+            Some(WaitReason::Stopped)
+        } else if !self.is_current() {
+            let is_cut_off =
+                self.get_role() != Role::Primary && self.find_primary_heartbeat().is_none();
+            Some(if is_cut_off {
+                WaitReason::PrimaryLink { primary: self.get_primary() }
+            } else {
+                let (synced_op, applied_op) =
+                    (self.log.get_synced_op(), self.apply_feed.get_applied_op());
+                WaitReason::Behind { synced_op, applied_op, commit: self.known_commit }
+            })
+        } else if matches!(self.determinism.find_divergence(), Some(Divergence::Replies { .. })) {
+            Some(WaitReason::Diverged)
+        } else {
+            self.membership.is_demoted(self.id).then_some(WaitReason::Demoted)
         }
     }
 

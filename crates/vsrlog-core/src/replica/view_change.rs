@@ -15,7 +15,8 @@ use super::{Phase, Replica, ResendTimer};
 use crate::entry::EntryRange;
 use crate::history::ViewHistory;
 use crate::message::{
-    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
+    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewChangeReason, ViewNotice,
+    VoteConfirmation,
 };
 use crate::types::{BootId, ConnectionId, OpNumber, ReplicaId, View};
 
@@ -35,8 +36,9 @@ pub(super) struct Voter {
 impl Replica {
     /// Leaves the current view for good. Writes are ordered, so nothing that is stored in the new
     /// view can be on disk without the new view number.
-    pub(super) fn enter_view(&mut self, view: View) {
+    pub(super) fn enter_view(&mut self, view: View, reason: ViewChangeReason) {
         assert!(view > self.view);
+        self.record_new_view(view, reason);
         self.view = view;
         self.save_state();
         let is_in_electorate = self.membership.get_electorate().contains(self.id);

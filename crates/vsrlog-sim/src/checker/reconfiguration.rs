@@ -184,7 +184,7 @@ impl ReconfigurationChecker {
         assert!(is_ordered, "view {view} of epoch {epoch} is out of order with other epochs");
     }
 
-    /// Checks that a majority of the previous voters has left its epoch.
+    /// Checks that a majority or a replication quorum of the previous voters has left its epoch.
     fn check_continuation(&self, primary: ReplicaId, epoch: Epoch, epochs: &EpochChecker) {
         let mut confirmed = self.confirmations.get(&epoch).copied().unwrap_or_default();
         if self.replicas[primary.to_index()].synced_epoch >= epoch {
@@ -192,7 +192,8 @@ impl ReconfigurationChecker {
         }
         let previous = epochs.get_quorums(Epoch(epoch.0 - 1));
         assert!(
-            2 * previous.count_voters(confirmed) > previous.voters.count_replicas(),
+            2 * previous.count_voters(confirmed) > previous.voters.count_replicas()
+                || previous.is_replication_quorum(confirmed),
             "epoch {epoch} starts with only the confirmations {confirmed:?}"
         );
     }

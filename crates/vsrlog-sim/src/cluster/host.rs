@@ -409,6 +409,9 @@ impl Cluster {
                     self.schedule_work(replica, Stage::Apply, Task::Apply);
                 }
             }
+            Action::ReportViewChange(report) => {
+                self.trace(Node::from(replica), format_args!("reports {report:?}"));
+            }
             Action::Trace(event) => {
                 self.trace(Node::from(replica), format_args!("reaches {event:?}"));
                 self.coverage.record_event(event);

@@ -48,9 +48,10 @@ impl Client {
 
     /// Makes voters of `promoted` and standbys of `demoted`, in one step.
     ///
-    /// It is refused if a promoted replica has not [caught up](Client::wait_until_caught_up), or if the
+    /// It is refused if a promoted replica has not synced the log, or if the
     /// old or the new voters lack a live quorum. Unless it `allows_single_point_of_failure`, it is also
-    /// refused if the voters would become fewer than three, or those of one zone a majority.
+    /// refused if the voters would become fewer than three, or those of one zone a majority, or if a
+    /// reply would prove fewer copies or zones.
     pub async fn change_voters(
         &self,
         promoted: &[ReplicaId],
@@ -78,9 +79,9 @@ impl Client {
         .await
     }
 
-    /// Waits, without a time limit, until the member `id` is verified and has applied what was
-    /// committed at that time. Meanwhile `report_progress` gets its status, or `None` if it does not
-    /// answer, up to ten times per second.
+    /// Waits, without a time limit, until the member `id` is [ready](ReplicaStatus::is_ready).
+    /// Meanwhile `report_progress` gets its status, or `None` if it does not answer, up to ten times per
+    /// second.
     pub async fn wait_until_caught_up(
         &self,
         id: ReplicaId,
@@ -88,19 +89,15 @@ impl Client {
     ) -> Result<(), ClientError> {
         // The answer tells this client where the member is.
         self.find_current_status().await?;
-        let (client, mut required_op) = (self.with_timeout(STATUS_TIMEOUT), None);
+        let client = self.with_timeout(STATUS_TIMEOUT);
         loop {
             let status = match client.get_status(id).await {
                 Err(ClientError::Call(CallError::Timeout { .. })) => None,
                 result => Some(result?),
             };
             report_progress(status.as_ref());
-            match status.filter(|status| status.wait_reason.is_none()) {
-                Some(status) if status.applied_op >= *required_op.get_or_insert(status.commit) => {
-                    return Ok(());
-                }
-                Some(_) => {}
-                None => required_op = None,
+            if status.is_some_and(|status| status.is_ready()) {
+                return Ok(());
             }
             self.sleep_for(PROGRESS_INTERVAL).await;
         }

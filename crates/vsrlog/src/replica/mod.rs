@@ -23,17 +23,18 @@ mod protocol_host;
 mod protocol_runner;
 mod query_threads;
 mod role_watcher;
+mod shared_status;
 mod storage_threads;
 
 use std::fmt;
 use std::sync::mpsc::channel;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 
 use crossbeam_channel::bounded;
-use vsrlog_core::ReplicaStatus;
 use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId};
+use vsrlog_core::{ReplicaStatus, WaitReason};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
     Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig, ThreadClass,
@@ -54,6 +55,7 @@ use self::protocol_runner::ProtocolRunner;
 use self::query_threads::QueryPool;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
+use self::shared_status::{SharedStatus, mark_unready};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError};
@@ -77,7 +79,7 @@ pub struct ReplicaOptions {
 /// [`Replica::shutdown`] performs.
 pub struct Replica {
     lifecycle: Arc<Lifecycle>,
-    status: Arc<Mutex<ReplicaStatus>>,
+    status: Arc<SharedStatus>,
     config: Config,
     local_clients: Weak<LocalClients>,
     role_watcher: RoleWatcher,
@@ -160,7 +162,8 @@ impl Replica {
         let clock = Clock::new();
         let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
         let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
-        let status = Arc::new(Mutex::new(core.get_status()));
+        let status =
+            Arc::new(SharedStatus::new(core.get_status(), protocol_config.get_health_timeout()));
         let local_clients = LocalClients::new(replica, &protocol);
 
         // The protocol thread starts first: it owns the senders whose closing ends the others.
@@ -172,6 +175,7 @@ impl Replica {
         let (chunk_commands, chunk_receiver) = channel();
 
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
+        let (view_changes, view_change_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
         let host = ProtocolHost {
             replica: core,
             clock,
@@ -185,6 +189,7 @@ impl Replica {
             chunk_commands,
             disk_load: Arc::clone(&disk_load),
             trace_events,
+            view_changes,
             status: Arc::clone(&status),
             next_status_time: Default::default(),
         };
@@ -257,7 +262,13 @@ impl Replica {
         let mut monitor = ThreadGroup::new(&lifecycle);
         let monitored_status = Arc::clone(&status);
         monitor.spawn_thread("monitor", ThreadClass::Compute, move |lifecycle| {
-            monitor::run_monitor(lifecycle, workers, &monitored_status, &trace_receiver);
+            monitor::run_monitor(
+                lifecycle,
+                workers,
+                &monitored_status,
+                &trace_receiver,
+                &view_change_receiver,
+            );
             Ok(())
         })?;
         Ok(Self {
@@ -271,9 +282,14 @@ impl Replica {
         })
     }
 
-    /// Returns the replica's status as of about 10 ms ago, or its last one if it has stopped.
+    /// Returns the replica's status as of about 10 ms ago. If the replica has stopped or is stuck, that
+    /// is its last status, which is then not [ready](ReplicaStatus::is_ready).
     pub fn get_status(&self) -> ReplicaStatus {
-        self.status.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        let mut status = self.status.get_status();
+        if self.lifecycle.is_stopping() {
+            mark_unready(&mut status, WaitReason::Stopped);
+        }
+        status
     }
 
     /// Returns a watcher of the replica's view and role, which it updates within about 20 ms.

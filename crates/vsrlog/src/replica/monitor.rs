@@ -3,16 +3,16 @@
 //! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use vsrlog_core::storage::StoredState;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress};
+use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport};
 use vsrlog_transport::ReplicaEvent;
 
 use super::lifecycle::{Lifecycle, ThreadGroup};
+use super::shared_status::SharedStatus;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter wait, such as a view change, is routine.
@@ -64,20 +64,21 @@ impl Drop for StopGuard<'_> {
 pub(super) fn run_monitor(
     lifecycle: &Lifecycle,
     workers: ThreadGroup,
-    shared_status: &Mutex<ReplicaStatus>,
+    shared_status: &SharedStatus,
     trace_events: &Receiver<TraceEvent>,
+    view_changes: &Receiver<ViewChangeReport>,
 ) {
     let _guard = StopGuard { lifecycle, workers: Some(workers) };
-    let get_status = || shared_status.lock().unwrap_or_else(PoisonError::into_inner).clone();
     let replica = lifecycle.replica.0;
-    let mut previous = get_status();
+    let mut previous = shared_status.get_status();
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut transfer_log_time = Instant::now();
     while lifecycle.sleep_while_running(POLL_INTERVAL) {
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
         }
-        let status = get_status();
+        log_view_changes(replica, view_changes);
+        let status = shared_status.get_status();
         log_changes(&previous, &status);
         log_checkpoint_changes(&previous, &status);
         let now = Instant::now();
@@ -105,12 +106,21 @@ pub(super) fn run_monitor(
         }
         previous = status;
     }
+    // A primary that shuts down stops right after its handover.
+    log_view_changes(replica, view_changes);
+}
+
+fn log_view_changes(replica: u8, reports: &Receiver<ViewChangeReport>) {
+    for ViewChangeReport { view, primary, reason } in reports.try_iter().take(reports.len()) {
+        let (view, primary) = (view.0, primary.0);
+        tracing::info!(replica, view, primary, "view or role changed, because {reason}");
+    }
 }
 
 fn log_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     let ReplicaStatus { id, view, primary, role, standing, damaged_op_count, .. } = *status;
     let replica = id.0;
-    if (view, role) != (previous.view, previous.role) {
+    if role != previous.role {
         tracing::info!(replica, view = view.0, primary = primary.0, ?role, "view or role changed");
     }
     if standing != previous.standing {

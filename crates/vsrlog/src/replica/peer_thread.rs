@@ -1,12 +1,12 @@
 //! Makes the transport follow the replica's membership, and logs each new one.
 
-use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use vsrlog_core::ReplicaStatus;
 use vsrlog_transport::ReplicaTransport;
 
 use super::lifecycle::Lifecycle;
+use super::shared_status::SharedStatus;
 use crate::peer_addresses::PeerAddresses;
 
 /// A new member is a standby, so no request waits for its connection.
@@ -15,13 +15,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
-    shared_status: &Mutex<ReplicaStatus>,
+    shared_status: &SharedStatus,
     transport: &ReplicaTransport,
 ) {
     let (replica, mut logged_epoch) = (lifecycle.replica.0, Default::default());
     loop {
         let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
-            shared_status.lock().unwrap_or_else(PoisonError::into_inner).clone();
+            shared_status.get_status();
         let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(&peer);
         for (peer, address) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
             match address.map(|address| transport.set_replica_address(peer, address)) {

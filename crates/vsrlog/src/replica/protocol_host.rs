@@ -4,8 +4,8 @@
 //! It handles every event that is ready before it polls for actions, so batches grow with load and
 //! need no timer.
 
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
@@ -13,13 +13,16 @@ use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
 use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber};
-use vsrlog_core::{Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent};
+use vsrlog_core::{
+    Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent, ViewChangeReport,
+};
 use vsrlog_transport::{PendingSends, ReplicaEvent, ReplicaTransport};
 
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
 use super::local_clients::LocalClients;
 use super::role_watcher::RolePublisher;
+use super::shared_status::SharedStatus;
 use crate::clock::Clock;
 
 /// These bound the time for which a busy input delays timers and actions.
@@ -68,7 +71,8 @@ pub(super) struct ProtocolHost {
     pub(super) chunk_commands: Sender<ChunkCommand>,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) trace_events: crossbeam_channel::Sender<TraceEvent>,
-    pub(super) status: Arc<Mutex<ReplicaStatus>>,
+    pub(super) view_changes: crossbeam_channel::Sender<ViewChangeReport>,
+    pub(super) status: Arc<SharedStatus>,
     pub(super) next_status_time: Instant,
 }
 
@@ -121,9 +125,7 @@ impl ProtocolHost {
         let status = self.get_status();
         self.disk_load.record_status(&status);
         self.role_publisher.publish_status(&status);
-        if let Ok(mut published) = self.status.try_lock() {
-            *published = status;
-        }
+        self.status.publish_status(status);
     }
 
     /// Returns the number of messages in `event`, or 1 if it has none.
@@ -203,6 +205,7 @@ impl ProtocolHost {
                     self.transport.send_to_all_clients(message);
                 }
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),
+                Action::ReportViewChange(report) => drop(self.view_changes.try_send(report)),
                 Action::Write(command) => drop(self.writes.send(command)),
                 Action::Read(command) => drop(self.reads.send(command)),
                 Action::Execute(command) => drop(self.executions.send(command)),

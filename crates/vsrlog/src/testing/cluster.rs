@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use tempfile::TempDir;
-use vsrlog_core::message::{Role, Standing};
+use vsrlog_core::message::Role;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
 
@@ -163,7 +163,7 @@ impl<S> TestCluster<S> {
         Ok(fs::remove_dir_all(self.get_data_directory(id))?)
     }
 
-    /// Waits until all running replicas have caught up in one view, and returns its primary. Until
+    /// Waits until all running replicas are ready in one view, and returns its primary. Until
     /// then, a restarted replica still counts as a failed one. Fails if a replica has stopped by itself.
     pub fn wait_until_ready(&self) -> Result<ReplicaId, TestClusterError> {
         let deadline = Instant::now() + TEST_TIMEOUT;
@@ -171,15 +171,13 @@ impl<S> TestCluster<S> {
             self.replicas.values().try_for_each(Replica::check_health)?;
             let statuses: Vec<_> = self.replicas.values().map(Replica::get_status).collect();
             if let Some(primary) = statuses.iter().find(|status| status.role == Role::Primary)
-                && (statuses.iter())
-                    .all(|it| it.view == primary.view && it.standing == Standing::Verified)
-                && !statuses.iter().any(|it| primary.membership.is_demoted(it.id))
+                && statuses.iter().all(|it| it.view == primary.view && it.is_ready())
             {
                 return Ok(primary.id);
             }
             std::thread::sleep(Duration::from_millis(2));
         }
-        Err(TestClusterError::Timeout("every running replica is verified in a started view"))
+        Err(TestClusterError::Timeout("every running replica is ready"))
     }
 
     /// Connects a new client whose calls time out after [`TEST_TIMEOUT`].

@@ -40,8 +40,8 @@ impl EpochModel {
     fn is_confirmed(&self, state: &State, view: u8) -> bool {
         let previous = self.get_quorums(state.get_primary_epoch(view) - 1);
         let quorum = match self.has_rule(EpochRule::ConfirmationQuorum) {
-            true => previous.get_view_change_quorum(),
-            false => previous.get_view_change_quorum() - 1,
+            true => previous.get_confirmation_quorum(),
+            false => previous.get_confirmation_quorum() - 1,
         };
         state.select_replicas(|it| it.confirmations[view] != 0).count_ones() as usize >= quorum
     }

@@ -1,0 +1,38 @@
+//! The replica's latest status, for the threads that do not run the protocol.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use vsrlog_core::{ReplicaStatus, WaitReason};
+
+pub(super) struct SharedStatus {
+    /// The status, and when it was published.
+    latest: Mutex<(ReplicaStatus, Instant)>,
+    max_age: Duration,
+}
+
+impl SharedStatus {
+    pub(super) fn new(status: ReplicaStatus, max_age: Duration) -> Self {
+        Self { latest: Mutex::new((status, Instant::now())), max_age }
+    }
+
+    /// Replaces the status, unless that would block.
+    pub(super) fn publish_status(&self, status: ReplicaStatus) {
+        if let Ok(mut latest) = self.latest.try_lock() {
+            *latest = (status, Instant::now());
+        }
+    }
+
+    /// Returns the latest status. From `max_age` on, it is not ready.
+    pub(super) fn get_status(&self) -> ReplicaStatus {
+        let (mut status, time) = self.latest.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        if time.elapsed() >= self.max_age {
+            mark_unready(&mut status, WaitReason::Unresponsive);
+        }
+        status
+    }
+}
+
+pub(super) fn mark_unready(status: &mut ReplicaStatus, reason: WaitReason) {
+    (status.wait_reason, status.is_serving) = (Some(reason), false);
+}
