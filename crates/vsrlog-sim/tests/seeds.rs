@@ -18,6 +18,8 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
     assert!(unreached_events.is_empty(), "no seed reached {unreached_events:?}");
     for mark in [
         "liveness: RanUnderLoss",
+        "liveness: ImpairedIdleReplica",
+        "liveness: DemotedWithHungDisk",
         "poll: StaleRead",
         "poll: Entries",
         "poll: Trimmed",

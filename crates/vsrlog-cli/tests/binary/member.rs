@@ -90,6 +90,12 @@ fn standby_is_added_promoted_and_removed_and_unsafe_changes_are_refused() {
     assert!(output.ends_with("Epoch 1: voters 0, 1, 2; standbys 3\n"), "{output}");
     assert!(expect_success(&mut cluster.build_command("status --wait-s 120")).contains("standby"));
     assert!(cluster.run_client("member promote 3").ends_with("voters 0, 1, 2, 3; standbys none\n"));
-    assert!(cluster.run_client("member remove 0").ends_with("voters 1, 2, 3; standbys none\n"));
+    let refusal =
+        "only 2 copies in two zones, instead of 3 copies in two zones; pass --allow-fewer-copies";
+    expect_error(&mut cluster.build_client_command("member remove 0"), refusal);
+    let command = &mut cluster.build_client_command("member remove 0 1 --allow-fewer-copies");
+    expect_error(command, "pass --allow-single-point-of-failure");
+    let output = cluster.run_client("member remove 0 --allow-fewer-copies");
+    assert!(output.ends_with("voters 1, 2, 3; standbys none\n"), "{output}");
     cluster.append_record("after");
 }

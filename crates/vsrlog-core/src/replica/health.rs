@@ -38,7 +38,7 @@ impl StallTimer {
 struct LagMeter {
     /// The ops that are not reached yet, each with the time as of which it was the target.
     targets: VecDeque<(Instant, OpNumber)>,
-    reached_at: Option<Instant>,
+    reached: Option<(Instant, OpNumber)>,
 }
 
 impl LagMeter {
@@ -50,9 +50,14 @@ impl LagMeter {
     }
 
     fn record_op(&mut self, own_op: OpNumber) {
-        while let Some((time, _)) = self.targets.pop_front_if(|(_, op)| *op <= own_op) {
-            self.reached_at = self.reached_at.max(Some(time));
+        while let Some(target) = self.targets.pop_front_if(|(_, op)| *op <= own_op) {
+            self.reached = self.reached.max(Some(target));
         }
+    }
+
+    /// Returns the time of the latest reached target, unless a restore has moved `own_op` back.
+    fn find_reached_time(&self, own_op: OpNumber) -> Option<Instant> {
+        self.reached.filter(|&(_, op)| op <= own_op).map(|(time, _)| time)
     }
 }
 
@@ -73,6 +78,11 @@ pub(super) struct Health {
 }
 
 impl Health {
+    /// The previous primary may have been replaced long before this replica learned of that.
+    pub(super) fn record_new_view(&mut self) {
+        (self.sync_lag, self.apply_lag, self.quorum_at) = Default::default();
+    }
+
     pub(super) fn record_probe_answer(&mut self) {
         self.is_executor_probed = false;
         self.answered_probe_count += 1;
@@ -127,8 +137,13 @@ impl Replica {
             self.health.sync_lag.add_target(time, commit.max(view_start_op), max_age);
             self.health.apply_lag.add_target(time, processed_op.max(view_start_op), max_age);
         }
-        self.health.sync_lag.record_op(self.log.get_durable_op().min(self.get_matched_op()));
+        self.health.sync_lag.record_op(self.get_stored_op());
         self.health.apply_lag.record_op(self.apply_feed.get_applied_op());
+    }
+
+    /// Returns the op up to which this replica, voter or not, has synced the log of its view.
+    fn get_stored_op(&self) -> OpNumber {
+        self.log.get_durable_op().min(self.get_matched_op())
     }
 
     /// Iterates over the replicas that would acknowledge an entry, each with the time as of which that
@@ -199,14 +214,16 @@ impl Replica {
 
     /// Returns whether this replica has synced what the primary had committed `lag_timeout_ms` ago.
     pub(super) fn is_log_synced(&self) -> bool {
-        self.log.is_complete()
-            && self.is_within(self.health.sync_lag.reached_at, self.get_max_delay())
+        let time = self.health.sync_lag.find_reached_time(self.get_stored_op());
+        self.is_within(time, self.get_max_delay())
     }
 
     /// Returns whether this replica has synced what the primary had committed, and applied what it had
-    /// applied, at some time of this boot and within the health timeout.
+    /// applied, at some time of this boot and view, and within the health timeout.
     pub(super) fn is_current(&self) -> bool {
-        let time = self.health.sync_lag.reached_at.min(self.health.apply_lag.reached_at);
+        let Health { sync_lag, apply_lag, .. } = &self.health;
+        let time = (sync_lag.find_reached_time(self.get_stored_op()))
+            .min(apply_lag.find_reached_time(self.apply_feed.get_applied_op()));
         self.is_within(time, self.config.get_health_timeout())
     }
 }

@@ -38,7 +38,7 @@ impl Replica {
     /// view can be on disk without the new view number.
     pub(super) fn enter_view(&mut self, view: View, reason: ViewChangeReason) {
         assert!(view > self.view);
-        self.record_new_view(view, reason);
+        self.record_view_reason(view, reason);
         self.view = view;
         self.save_state();
         let is_in_electorate = self.membership.get_electorate().contains(self.id);
@@ -58,6 +58,7 @@ impl Replica {
         };
         self.acknowledgements = Acknowledgements::default();
         self.election.record_new_view(self.get_now());
+        self.health.record_new_view();
         self.discard_rounds();
     }
 

@@ -46,7 +46,7 @@ impl Replica {
     }
 
     /// Records that this replica leaves its view for `view`.
-    pub(super) fn record_new_view(&mut self, view: View, reason: ViewChangeReason) {
+    pub(super) fn record_view_reason(&mut self, view: View, reason: ViewChangeReason) {
         self.actions.extend(self.view_reason.pending_report.take().map(Action::ReportViewChange));
         let report = ViewChangeReport {
             view,

@@ -15,7 +15,7 @@ pub(crate) struct Quorums {
 }
 
 impl Quorums {
-    fn new(membership: &Membership) -> Self {
+    pub(super) fn new(membership: &Membership) -> Self {
         let voters = || membership.get_members().iter().filter(|it| it.role == MemberRole::Voter);
         let zone_sizes = voters().map(|voter| voters().filter(|it| it.zone == voter.zone).count());
         let count = voters().count();

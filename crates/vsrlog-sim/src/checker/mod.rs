@@ -3,6 +3,7 @@
 pub(crate) mod bounds;
 mod checkpoints;
 pub(crate) mod epochs;
+pub(crate) mod health;
 pub(crate) mod history;
 pub(crate) mod log;
 pub(crate) mod protocol;

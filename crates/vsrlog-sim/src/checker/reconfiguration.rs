@@ -1,7 +1,7 @@
 //! The rules of `docs/membership.md` that are not quorum sizes (for those see `epochs`): what a
 //! primary may propose, how a replica crosses an epoch boundary, and that an epoch stays ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vsrlog_core::entry::{Entry, EntryKind};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
@@ -9,7 +9,7 @@ use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
 
-use super::epochs::EpochChecker;
+use super::epochs::{EpochChecker, Quorums};
 use crate::network::Node;
 
 /// Automatic demotion leaves at least this many voters.
@@ -45,12 +45,24 @@ pub(crate) struct ReconfigurationChecker {
     views: BTreeMap<View, ViewRecord>,
     /// The replicas that have confirmed each continued epoch.
     confirmations: BTreeMap<Epoch, ReplicaSet>,
+    /// The epochs that an operator has asked to end even if that lowers durability.
+    waived_epochs: BTreeSet<Epoch>,
 }
 
 impl ReconfigurationChecker {
     pub(super) fn new(config: &ProtocolConfig) -> Self {
-        let (replicas, views, confirmations) = Default::default();
-        Self { is_demotion_enabled: config.demotion_timeout_ms > 0, replicas, views, confirmations }
+        let (replicas, views, confirmations, waived_epochs) = Default::default();
+        Self {
+            is_demotion_enabled: config.demotion_timeout_ms > 0,
+            replicas,
+            views,
+            confirmations,
+            waived_epochs,
+        }
+    }
+
+    pub(crate) fn record_waiver(&mut self, epoch: Epoch) {
+        self.waived_epochs.insert(epoch);
     }
 
     /// Checks a boot that found `epoch`. Only a disk that `may_have_lost_data` can have an older one
@@ -198,7 +210,25 @@ impl ReconfigurationChecker {
         );
     }
 
+    /// Checks that only an operator who accepts it lowers the copies or the zones of a reply.
+    fn check_durability(&self, current: &Membership, next: &Membership) {
+        let is_demotion = current.get_voters().iter().any(|id| next.is_demoted(id));
+        let [before, after] = [current, next].map(|membership| {
+            let quorums = Quorums::new(membership);
+            let zones: BTreeSet<_> =
+                quorums.voters.iter().map(|id| membership.find_zone(id)).collect();
+            (quorums.replication_quorum, zones.len().min(2))
+        });
+        assert!(
+            after.0 >= before.0 && after.1 >= before.1
+                || !is_demotion && self.waived_epochs.contains(&current.get_epoch()),
+            "epoch {} lowers the copies and zones of a reply from {before:?} to {after:?}",
+            next.get_epoch()
+        );
+    }
+
     fn check_proposal(&self, primary: ReplicaId, current: &Membership, next: &Membership) {
+        self.check_durability(current, next);
         let epoch = next.get_epoch();
         let electorate = next.get_voters().iter().chain(current.get_voters().iter()).collect();
         assert!(next.get_electorate() == electorate, "epoch {epoch} has wrong previous voters");

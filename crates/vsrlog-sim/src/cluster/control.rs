@@ -158,6 +158,7 @@ impl Cluster {
         }
 
         host.boot_count += 1;
+        self.health.record_boot(id, self.now);
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (storage.membership.clone(), self.options.protocol.clone());
         let store = self.protocol.checkpoints.observe_store(Arc::clone(&storage.chunks) as _);
@@ -228,6 +229,7 @@ impl Cluster {
     pub fn resume_replica(&mut self, replica: ReplicaId) {
         if self.is_running(replica) && std::mem::take(&mut self.get_process(replica).is_paused) {
             self.trace(Node::from(replica), format_args!("resumes"));
+            self.health.record_resumption(replica, self.now);
             self.retry_deferred_tasks(replica);
         }
     }
@@ -236,6 +238,7 @@ impl Cluster {
     pub fn stall_stage(&mut self, replica: ReplicaId, stage: Stage) {
         self.trace(Node::from(replica), format_args!("stalls {stage:?}"));
         self.hosts[replica.to_index()].is_stalled[stage as usize] = true;
+        self.health.record_stall(replica, stage, Some(self.now));
     }
 
     /// Multiplies the delays of one `stage` of `replica` by `factor` until
@@ -250,6 +253,7 @@ impl Cluster {
         self.trace(Node::from(replica), format_args!("resumes {stage:?}"));
         let host = &mut self.hosts[replica.to_index()];
         (host.is_stalled[stage as usize], host.slowdown_factors[stage as usize]) = (false, 1);
+        self.health.record_stall(replica, stage, None);
         if self.is_running(replica) {
             self.retry_deferred_tasks(replica);
         }
@@ -272,6 +276,7 @@ impl Cluster {
     pub fn set_clock_rate(&mut self, replica: ReplicaId, rate_percent: u64) {
         self.trace(Node::from(replica), format_args!("has a clock rate of {rate_percent}%"));
         self.hosts[replica.to_index()].clock.set_rate(self.now, rate_percent);
+        self.health.record_wrong_clock();
         self.protocol.timestamps.record_wrong_monotonic_clock();
     }
 
@@ -280,6 +285,7 @@ impl Cluster {
         self.trace(Node::from(replica), format_args!("sees its clock jump by {duration:?}"));
         let clock = &mut self.hosts[replica.to_index()].clock;
         clock.set_monotonic_time(self.now, clock.get_monotonic_time(self.now) + duration);
+        self.health.record_wrong_clock();
         self.protocol.timestamps.record_wrong_monotonic_clock();
     }
 

@@ -337,6 +337,7 @@ impl Cluster {
             self.trace(Node::from(id), format_args!("is {}", describe_status(&status)));
         }
         self.protocol.check_step(self.now, &status, &actions);
+        self.health.check_status(self.now, &status);
         self.get_process(id).status = status;
         for action in actions {
             self.perform_action(id, action);

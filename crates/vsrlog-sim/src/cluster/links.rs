@@ -128,6 +128,7 @@ impl Cluster {
         match (source, destination) {
             (_, Node::Client(client)) => self.deliver_to_client(client, message),
             (Node::Replica(_), Node::Replica(replica)) => {
+                self.health.record_arrival(replica, self.now);
                 self.push_input(replica, Input::ReplicaMessage(message));
             }
             (Node::Client(client), Node::Replica(replica)) => {

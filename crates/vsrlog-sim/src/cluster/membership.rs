@@ -38,6 +38,9 @@ impl Cluster {
         change: MembershipChange,
     ) {
         self.trace(Node::from(client), format_args!("requests {change:?}"));
+        if change.allows_single_point_of_failure {
+            self.protocol.reconfiguration.record_waiver(change.epoch);
+        }
         self.send_operator_command(client, replica, &OperatorCommand::ChangeMembership(change));
     }
 

@@ -41,6 +41,7 @@ pub(crate) use self::host::Milestone;
 use self::host::{Host, Task};
 pub(crate) use self::local_reads::POLL_CALL;
 pub use self::options::{ClusterOptions, HostDelays};
+use crate::checker::health::HealthChecker;
 use crate::checker::history::HistoryChecker;
 use crate::checker::protocol::ProtocolChecker;
 use crate::coverage::Coverage;
@@ -76,6 +77,7 @@ pub struct Cluster {
     connection_count: usize,
     protocol: ProtocolChecker,
     history: HistoryChecker,
+    health: HealthChecker,
     coverage: Coverage,
     /// What the replicas did in the last step.
     milestones: Vec<(ReplicaId, Milestone)>,
@@ -97,6 +99,7 @@ impl Cluster {
             network: Network::new(options.network.clone(), cluster_id),
             protocol: ProtocolChecker::new(&membership, options.protocol.clone()),
             history: HistoryChecker::new(options.application.clone()),
+            health: HealthChecker::new(&options.protocol),
             now: Instant(0),
             events: EventQueue::new(),
             clients: Vec::new(),

@@ -23,7 +23,7 @@ use crate::state_machine::CallId;
 
 /// The limit for progress, in configured suspicion timeouts. After faults, the effective timeout may
 /// be 16 times as long, and a view change may back off by a factor of 32 more.
-const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
+pub(super) const PROGRESS_TIMEOUT_COUNT: u32 = 1000;
 /// How long a cluster that must wait is observed, in suspicion timeouts.
 const WAIT_TIMEOUT_COUNT: u32 = 8;
 /// A healed cluster with as many heartbeats per timeout as by default runs under this loss, for this
@@ -68,6 +68,15 @@ impl Driver {
         if expectation == Expectation::Progress && self.rng.draw_chance(0.2) {
             self.record_mark("liveness: FinalPowerLoss");
             all.iter().for_each(|&replica| self.cluster.crash_during_write(replica));
+            expectation = self.await_progress(&all, &[client]);
+        }
+        if expectation == Expectation::Progress && self.rng.draw_chance(0.1) {
+            self.impair_idle_replica();
+            expectation = self.await_progress(&all, &[client]);
+        }
+        let is_demotion_enabled = self.cluster.get_options().protocol.demotion_timeout_ms > 0;
+        if expectation == Expectation::Progress && is_demotion_enabled {
+            self.require_commits_through_demotion(client);
             expectation = self.await_progress(&all, &[client]);
         }
         self.record_mark(match expectation {
@@ -231,11 +240,12 @@ impl Driver {
             self.require_current_timestamp(group, deadline, client)?;
             self.require_settled_membership(group, deadline)?;
             self.require_stable_view(group, client)?;
+            self.require_readiness(group, deadline)?;
         }
         Ok(())
     }
 
-    /// Checks that demoted voters are promoted, unless the primary would refuse that, and that a
+    /// Checks that demoted voters are promoted, unless they would be too many, and that a
     /// version which every member has is activated. Either change makes the expectation stale.
     fn require_settled_membership(
         &mut self,
@@ -247,12 +257,25 @@ impl Driver {
         let demoted = members.iter_mut().filter(|member| member.role == MemberRole::Demoted);
         demoted.for_each(|member| member.role = MemberRole::Voter);
         let is_promotion_due = Membership::from_members(membership.get_epoch(), members)
-            .is_ok_and(|it| it.get_voters() != membership.get_voters() && !it.has_zone_majority());
+            .is_ok_and(|it| it.get_voters() != membership.get_voters());
         let is_activation_due = (group.iter())
             .all(|&id| self.cluster.get_status(id).supported_version > membership.get_version());
         self.require_condition(group, deadline, "a promotion or a new version", |cluster| {
             let is_full = |&id| cluster.get_status(id).wait_reason == Some(WaitReason::LogSpace);
             !is_promotion_due && !is_activation_due || group.iter().any(is_full)
+        })
+    }
+
+    /// Checks that healed replicas report that they are ready, unless an operator has to act.
+    fn require_readiness(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), StaleExpectation> {
+        self.require_condition(group, deadline, "readiness", |cluster| {
+            let mut reasons = group.iter().filter_map(|&id| cluster.get_status(id).wait_reason);
+            reasons.clone().any(|reason| reason == WaitReason::LogSpace)
+                || reasons.all(|it| matches!(it, WaitReason::Diverged | WaitReason::Demoted))
         })
     }
 
@@ -408,7 +431,7 @@ impl Driver {
     }
 }
 
-fn count_yields(cluster: &Cluster) -> u64 {
+pub(super) fn count_yields(cluster: &Cluster) -> u64 {
     use TraceEvent::{YieldedForDistance, YieldedForFlapping, YieldedForImpairment};
     let events = [YieldedForDistance, YieldedForFlapping, YieldedForImpairment];
     events.into_iter().map(|event| cluster.get_coverage().count_event(event)).sum()

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
-use vsrlog_core::quorum::{InvalidMembership, MemberRole};
+use vsrlog_core::quorum::{Durability, InvalidMembership, MemberRole};
 use vsrlog_core::types::{Epoch, ReplicaId};
 use vsrlog_core::{FatalError, ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{
-    A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F, Nondeterminism,
+    A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F, Nondeterminism, Stage,
 };
 
 use crate::script::*;
@@ -145,6 +145,47 @@ fn unsafe_changes_are_refused_with_the_reason() {
     let (change, other_client) = (cluster.create_change(&[A, B, C], &[]), cluster.add_client());
     assert_eq!(get_refusal(&mut cluster, other_client, change), OperatorError::NotPermitted);
     assert_eq!(cluster.get_membership().get_epoch(), Epoch(1));
+}
+
+#[test]
+fn change_that_lowers_the_copies_or_the_zones_of_a_reply_needs_the_option() {
+    let create_durability = |(copy_count, zone_count)| Durability { copy_count, zone_count };
+    for (zones, spare_zones, voters, expected, actual) in [
+        (vec![0, 1, 2, 3, 4], vec![], &[A, B, C, D][..], (3, 2), (2, 2)),
+        (vec![0, 0, 1], vec![0, 0, 0], &[A, B, D, E, F], (3, 2), (3, 1)),
+    ] {
+        let options = ClusterOptions { zones, spare_zones, ..Default::default() };
+        let (mut cluster, client) = start_with_options(options);
+        let list_others = |cluster: &Cluster, voters: &[ReplicaId]| -> Vec<_> {
+            cluster.iter_replicas().filter(|id| !voters.contains(id)).collect()
+        };
+        let old_voters = list_voters(&cluster);
+        cluster.commit_membership(&old_voters, &list_others(&cluster, &old_voters));
+        cluster.wait_for_convergence();
+        cluster.run_for_timeouts(1);
+        let standbys = list_others(&cluster, voters);
+        let mut change = cluster.create_change(voters, &standbys);
+        change.allows_single_point_of_failure = false;
+
+        let [expected, actual] = [expected, actual].map(create_durability);
+        let refusal = ChangeRefusal::LowerDurability { expected, actual };
+        assert_eq!(get_refusal(&mut cluster, client, change), refusal.into());
+        cluster.commit_membership(voters, &standbys);
+        assert_eq!(cluster.get_membership().get_durability(), actual);
+    }
+}
+
+#[test]
+fn change_that_would_depend_on_a_hung_disk_is_refused() {
+    let (mut cluster, client) = start_cluster();
+    cluster.stall_stage(D, Stage::Write);
+    run_load(&mut cluster, client, Duration::from_millis(500));
+
+    let change = cluster.create_change(&[A, B, D], &[C, E, F]);
+
+    let expected =
+        ChangeRefusal::NoLiveQuorum { voters: vec![A, B, D], live_count: 2, required_count: 3 };
+    assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
 }
 
 #[test]

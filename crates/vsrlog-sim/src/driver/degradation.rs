@@ -1,0 +1,95 @@
+//! Long faults in a healthy cluster. They outlast the health timeout and the demotion timeout, which
+//! most random faults do not.
+
+use std::time::Duration;
+
+use vsrlog_core::TraceEvent;
+use vsrlog_core::types::ReplicaId;
+
+use super::Driver;
+use super::liveness::{PROGRESS_TIMEOUT_COUNT, count_yields};
+use crate::cluster::{Cluster, Milestone, Stage};
+use crate::network::ClientId;
+use crate::random::RngExt;
+
+impl Driver {
+    /// Impairs one replica of an idle cluster, for the health checker.
+    pub(super) fn impair_idle_replica(&mut self) {
+        self.record_mark("liveness: ImpairedIdleReplica");
+        let replica = self.draw_replica();
+        let stage = self.rng.draw_element(&[Some(Stage::Write), Some(Stage::Apply), None]);
+        match stage {
+            Some(stage) => self.cluster.stall_stage(replica, stage),
+            None => self.cluster.isolate_replicas(&[replica]),
+        }
+        self.cluster.run_for(self.cluster.get_options().protocol.get_health_timeout() * 2);
+        stage.inspect(|&stage| self.cluster.resume_stage(replica, stage));
+        self.cluster.heal_links();
+    }
+
+    /// Leaves a replication quorum with the primary intact, and checks that it keeps committing. Of the
+    /// other voters, some crash, and the disks of others hang before, during or after the demotion.
+    pub(super) fn require_commits_through_demotion(&mut self, client: ClientId) {
+        let membership = self.cluster.get_membership().clone();
+        let spare_count = membership.get_voter_count() - membership.get_replication_quorum();
+        let Some(primary) = self.cluster.find_primary().filter(|_| spare_count > 0) else { return };
+        let mut intact: Vec<_> =
+            membership.get_voters().iter().filter(|&it| it != primary).collect();
+        self.rng.shuffle(&mut intact);
+        let mut crashed: Vec<_> = intact.drain(..spare_count).collect();
+        intact.push(primary);
+        let hung = crashed.split_off(self.rng.usize(1..=spare_count));
+        let trigger = self.rng.draw_element(&[
+            None,
+            Some(TraceEvent::DemotedVoter),
+            Some(TraceEvent::EnteredEpoch),
+            Some(TraceEvent::ContinuedView),
+        ]);
+
+        self.cluster.get_network_options_mut().loss_probability = 0.0;
+        let (yield_count, view) =
+            (count_yields(&self.cluster), self.cluster.get_status(primary).view);
+        crashed.iter().for_each(|&replica| self.cluster.crash_replica(replica));
+        let stall_disks = |cluster: &mut Cluster| {
+            hung.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Write));
+        };
+        if trigger.is_none() {
+            stall_disks(&mut self.cluster);
+        }
+        let timeout = self.cluster.get_suspicion_timeout();
+        let demotion_ms = self.cluster.get_options().protocol.demotion_timeout_ms;
+        let end = self.cluster.get_time() + Duration::from_millis(demotion_ms) + timeout * 8;
+        let deadline = end + timeout * PROGRESS_TIMEOUT_COUNT;
+        // A handover needs more disks than a commit, and latent damage may stop a replica.
+        let is_excused = |cluster: &Cluster| {
+            count_yields(cluster) > yield_count || !intact.iter().all(|&id| cluster.is_running(id))
+        };
+        let mut has_answer = false;
+        while !is_excused(&self.cluster) && (self.cluster.get_time() < end || !has_answer) {
+            let (call, next_time) =
+                (self.cluster.submit_request(client), self.cluster.get_time() + timeout);
+            while !is_excused(&self.cluster)
+                && (self.cluster.get_result(call).is_none() || self.cluster.get_time() < next_time)
+            {
+                assert!(
+                    self.cluster.run_step(deadline),
+                    "no progress: {intact:?} of view {view} stopped committing, with {crashed:?} down \
+                     and the disks of {hung:?} hanging from {trigger:?} on\n{}",
+                    self.cluster
+                );
+                let is_trigger = |&(_, milestone): &(ReplicaId, Milestone)| {
+                    Some(milestone) == trigger.map(Milestone::Traced)
+                };
+                if self.cluster.get_milestones().iter().any(is_trigger) {
+                    stall_disks(&mut self.cluster);
+                }
+            }
+            has_answer = self.cluster.get_result(call).is_some_and(|result| result.is_ok());
+        }
+        if !hung.is_empty() && self.cluster.get_membership().get_voters() != membership.get_voters()
+        {
+            self.record_mark("liveness: DemotedWithHungDisk");
+        }
+        hung.iter().for_each(|&replica| self.cluster.resume_stage(replica, Stage::Write));
+    }
+}
