@@ -35,7 +35,10 @@ impl QueueSizes {
         let max_range_bytes = config.max_range_bytes.max(ENTRY_HEADER_SIZE + max_body_bytes);
         match action {
             Action::SendToReplica(_, message) => {
-                if let Payload::Prepare(_, entries) = &message.payload {
+                // A single control entry may be larger than the smallest request limit.
+                if let Payload::Prepare(_, entries) = &message.payload
+                    && (entries.len() > 1 || !is_exempt_from_limits(entries[0].get_header().kind))
+                {
                     check_bound("a Prepare", entries.compute_encoded_size(), max_range_bytes);
                 }
             }
