@@ -10,7 +10,10 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
+use crate::format::ViewParameters;
 use crate::message::DecodeError;
+use crate::quorum::Membership;
+use crate::session::{MAX_TICK_UNITS, Registration};
 use crate::types::{Checksum, Epoch, OpNumber, RequestNumber, SessionId, Timestamp, View};
 
 /// The size of an encoded [`EntryHeader`] in bytes.
@@ -62,7 +65,8 @@ impl fmt::Debug for Body {
 pub enum EntryKind {
     /// The first entry of every view. The body is the [`ViewParameters`](crate::format::ViewParameters).
     ViewStart = 1,
-    /// Creates a session. The body is a [`Registration`](crate::session::Registration).
+    /// Creates a session, and ends the one in the header unless that is zero. The body is a
+    /// [`Registration`](crate::session::Registration).
     Register = 2,
     /// A client's request. The body is passed to the state machine.
     Request = 3,
@@ -74,6 +78,12 @@ pub enum EntryKind {
     Reconfigure = 6,
     /// The first entry of an epoch into which a view continues. It has no body.
     EpochStart = 7,
+    /// A request that the state machine's validator refused, which is applied as the empty request. The
+    /// body is the checksum of the refused one.
+    RefusedRequest = 9,
+    /// Says how much monotonic time has at least passed since the previous such entry. The body is one byte,
+    /// at most 128, in units of 1/1024 of the session timeout.
+    SessionTick = 10,
 }
 
 /// The header of a log entry.
@@ -90,7 +100,7 @@ pub struct EntryHeader {
     pub op: OpNumber,
     /// The primary's time; never lower than the previous entry's.
     pub timestamp: Timestamp,
-    /// The session of a `Request` or `Expire` entry; otherwise zero.
+    /// The session of a request, or the one that an `Expire` or `Register` entry ends; otherwise zero.
     pub session: SessionId,
     /// The number of a `Request` entry in its session; otherwise zero.
     pub request_number: RequestNumber,
@@ -243,6 +253,24 @@ impl Entry {
     /// Returns the body.
     pub fn get_body(&self) -> &Bytes {
         &self.body
+    }
+
+    /// Checks that the body is what the entry's kind requires.
+    ///
+    /// [`Entry::decode`] leaves this out, because storage takes its errors for damage, and would discard an
+    /// intact entry that a newer binary wrote.
+    pub fn validate_body(&self) -> Result<(), DecodeError> {
+        let size = self.body.len();
+        let is_valid = match self.header.kind {
+            EntryKind::Request => true,
+            EntryKind::ViewStart => ViewParameters::decode(&self.body).is_ok(),
+            EntryKind::Register => size == size_of::<Registration>(),
+            EntryKind::RefusedRequest => size == size_of::<Checksum>(),
+            EntryKind::Reconfigure => Membership::decode(&self.body).is_some(),
+            EntryKind::SessionTick => matches!(self.body[..], [..=MAX_TICK_UNITS]),
+            EntryKind::Expire | EntryKind::Checkpoint | EntryKind::EpochStart => size == 0,
+        };
+        is_valid.then_some(()).ok_or(DecodeError::InvalidField("body of a control entry"))
     }
 
     /// Returns the size of the entry's encoding in bytes.

@@ -11,10 +11,17 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::EntryHeader;
 use crate::format::ViewParameters;
-use crate::types::{ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId};
+use crate::types::{
+    Checksum, ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId,
+};
 
 /// The bytes charged for a retained reply in addition to its body.
 const REPLY_OVERHEAD_BYTES: usize = 64;
+
+/// `SessionTick` entries measure time in units of which the session timeout has this many.
+pub(crate) const UNITS_PER_TIMEOUT: u32 = 1024;
+/// The most units that one `SessionTick` entry reports.
+pub(crate) const MAX_TICK_UNITS: u8 = 128;
 
 /// The body of a `Register` entry.
 #[derive(
@@ -39,6 +46,30 @@ pub struct Registration {
     pub owner: ClientIdentity,
 }
 
+/// A checksum of a session's requests, in their order.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+)]
+#[repr(transparent)]
+pub struct RequestChain(pub u64);
+
+impl RequestChain {
+    /// Returns the chain after one more request, whose checksum has the low half `request_checksum`.
+    pub fn append_request(self, request_checksum: u64) -> Self {
+        Self(Checksum::compute_salted(self.0, &request_checksum.to_le_bytes()).to_u64())
+    }
+}
+
 /// What a new primary needs to know of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SessionSummary {
@@ -48,28 +79,39 @@ pub struct SessionSummary {
     pub registration: Registration,
     /// Its last request in the log, or zero.
     pub last_request: RequestNumber,
+    /// A lower bound of the time since its last entry, in the units of `SessionTick` entries.
+    pub idle_units: u64,
 }
 
 /// The state of one request of a session.
 pub(crate) enum RequestState<'a> {
     NotExecuted,
-    Executed(OpNumber, &'a Bytes),
-    ReplyDropped,
+    Executed(&'a RetainedReply),
+    /// Holds the session's last request, and the chain up to that.
+    ReplyDropped(RequestNumber, RequestChain),
 }
+
+/// The op of a request, the low half of its checksum, and its reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RetainedReply(pub(crate) OpNumber, pub(crate) u64, pub(crate) Bytes);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Session {
     registration: Registration,
     last_request: RequestNumber,
+    /// Covers the requests up to `last_request`.
+    chain: RequestChain,
+    /// The table's `elapsed_units` at the session's last entry.
+    active_at_units: u64,
     /// The replies to the consecutive requests that end with `last_request`.
-    replies: VecDeque<(OpNumber, Bytes)>,
+    replies: VecDeque<RetainedReply>,
 }
 
 impl Session {
     /// Drops all but the last `retained_count` replies, and returns the bytes charged for them.
     fn drop_replies(&mut self, retained_count: usize) -> usize {
         let dropped_count = self.replies.len().saturating_sub(retained_count);
-        self.replies.drain(..dropped_count).map(|(_, reply)| compute_charge(&reply)).sum()
+        self.replies.drain(..dropped_count).map(|reply| compute_charge(&reply.2)).sum()
     }
 }
 
@@ -83,6 +125,19 @@ pub(crate) struct SessionTable {
     sessions: BTreeMap<SessionId, Arc<Session>>,
     reply_bytes: usize,
     max_reply_bytes: usize,
+    /// The sum of all `SessionTick` entries.
+    elapsed_units: u64,
+}
+
+/// Why an entry does not fit the session table. No primary writes such an entry.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum SessionError {
+    #[error("session {0} does not exist")]
+    Missing(SessionId),
+    #[error("session {0} exists already")]
+    Duplicate(SessionId),
+    #[error("its request number is {actual}, expected {expected}")]
+    WrongNumber { expected: RequestNumber, actual: RequestNumber },
 }
 
 impl SessionTable {
@@ -90,37 +145,62 @@ impl SessionTable {
         self.max_reply_bytes = parameters.max_retained_reply_bytes as usize;
     }
 
-    pub(crate) fn register_session(&mut self, id: SessionId, registration: Registration) {
-        let last_request = RequestNumber(0);
-        self.sessions
-            .insert(id, Arc::new(Session { registration, last_request, replies: VecDeque::new() }));
+    pub(crate) fn register_session(
+        &mut self,
+        id: SessionId,
+        registration: Registration,
+    ) -> Result<(), SessionError> {
+        let (last_request, chain, replies) = Default::default();
+        let active_at_units = self.elapsed_units;
+        let session = Session { registration, last_request, chain, active_at_units, replies };
+        let replaced = self.sessions.insert(id, Arc::new(session));
+        replaced.map_or(Ok(()), |_| Err(SessionError::Duplicate(id)))
     }
 
-    pub(crate) fn expire_session(&mut self, id: SessionId) {
-        let mut session =
-            self.sessions.remove(&id).expect("the primary expires only live sessions");
+    pub(crate) fn expire_session(&mut self, id: SessionId) -> Result<(), SessionError> {
+        let mut session = self.sessions.remove(&id).ok_or(SessionError::Missing(id))?;
         self.reply_bytes -= Arc::make_mut(&mut session).drop_replies(0);
+        Ok(())
     }
 
-    /// Records the execution of a request. `reply` is `None` if it is too large to be sent.
-    pub(crate) fn record_reply(&mut self, header: &EntryHeader, reply: Option<Bytes>) {
-        let session = self
-            .sessions
-            .get_mut(&header.session)
-            .map(Arc::make_mut)
-            .expect("the primary admits only live sessions");
-        assert_eq!(
-            header.request_number,
-            session.last_request + 1,
-            "op {} is not the next request of session {}",
-            header.op,
-            header.session
-        );
-        session.last_request = header.request_number;
+    pub(crate) fn record_tick(&mut self, units: u8) {
+        self.elapsed_units = self.elapsed_units.saturating_add(units.into());
+    }
+
+    /// Checks that the request with `header` is the next one of its session, and returns the owner.
+    pub(crate) fn check_request(
+        &self,
+        header: &EntryHeader,
+    ) -> Result<ClientIdentity, SessionError> {
+        let session =
+            self.sessions.get(&header.session).ok_or(SessionError::Missing(header.session))?;
+        let (expected, actual) = (session.last_request + 1, header.request_number);
+        if actual != expected {
+            return Err(SessionError::WrongNumber { expected, actual });
+        }
+        Ok(session.registration.owner)
+    }
+
+    /// Records the execution of a checked request. `request_checksum` is `None` in the first format, which
+    /// has no room for it, and `reply` is `None` if it is too large to be sent.
+    pub(crate) fn record_reply(
+        &mut self,
+        header: &EntryHeader,
+        request_checksum: Option<u64>,
+        reply: Option<Bytes>,
+    ) {
+        let session = self.sessions.get_mut(&header.session).map(Arc::make_mut);
+        let session = session.expect("check_request has found the session");
+        (session.last_request, session.active_at_units) =
+            (header.request_number, self.elapsed_units);
+        if let Some(request_checksum) = request_checksum {
+            session.chain = session.chain.append_request(request_checksum);
+        }
         let mut retained_count = 0;
         if let Some(reply) = reply {
             self.reply_bytes += compute_charge(&reply);
-            session.replies.push_back((header.op, reply));
+            let request_checksum = request_checksum.unwrap_or_default();
+            session.replies.push_back(RetainedReply(header.op, request_checksum, reply));
             retained_count = usize::from(header.unacknowledged_count);
         }
         self.reply_bytes -= session.drop_replies(retained_count);
@@ -132,7 +212,7 @@ impl SessionTable {
     /// Frees a quarter of the budget, so that the cost of the scan is amortized.
     fn evict_oldest_replies(&mut self) {
         let mut replies: Vec<(OpNumber, SessionId)> = (self.sessions.iter())
-            .flat_map(|(&id, session)| session.replies.iter().map(move |&(op, _)| (op, id)))
+            .flat_map(|(&id, session)| session.replies.iter().map(move |reply| (reply.0, id)))
             .collect();
         replies.sort_unstable();
         for (_, id) in replies {
@@ -155,8 +235,8 @@ impl SessionTable {
         };
         let age = session.last_request.count_since(number) as usize;
         match session.replies.iter().nth_back(age) {
-            Some((op, reply)) => RequestState::Executed(*op, reply),
-            None => RequestState::ReplyDropped,
+            Some(reply) => RequestState::Executed(reply),
+            None => RequestState::ReplyDropped(session.last_request, session.chain),
         }
     }
 
@@ -166,7 +246,57 @@ impl SessionTable {
                 id,
                 registration: session.registration,
                 last_request: session.last_request,
+                // The first tick after the session's last entry may report time before that entry.
+                idle_units: (self.elapsed_units.saturating_sub(session.active_at_units))
+                    .saturating_sub(MAX_TICK_UNITS.into()),
             })
             .collect()
+    }
+
+    /// Returns whether `reply_bytes` is the charge of the replies, which a decoded table must be checked for.
+    pub(crate) fn is_consistent(&self) -> bool {
+        let replies = self.sessions.values().flat_map(|session| &session.replies);
+        self.reply_bytes == replies.map(|reply| compute_charge(&reply.2)).sum()
+    }
+}
+
+/// The table as release 0.1.0 stored it, without checksums and ticks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstFormatTable {
+    sessions: BTreeMap<SessionId, FirstFormatSession>,
+    reply_bytes: usize,
+    max_reply_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FirstFormatSession {
+    registration: Registration,
+    last_request: RequestNumber,
+    replies: Vec<(OpNumber, Bytes)>,
+}
+
+impl From<&SessionTable> for FirstFormatTable {
+    fn from(table: &SessionTable) -> Self {
+        let sessions = table.sessions.iter().map(|(&id, session)| {
+            let Session { registration, last_request, ref replies, .. } = **session;
+            let replies = replies.iter().map(|reply| (reply.0, reply.2.clone())).collect();
+            (id, FirstFormatSession { registration, last_request, replies })
+        });
+        let SessionTable { reply_bytes, max_reply_bytes, .. } = *table;
+        Self { sessions: sessions.collect(), reply_bytes, max_reply_bytes }
+    }
+}
+
+impl From<FirstFormatTable> for SessionTable {
+    fn from(table: FirstFormatTable) -> Self {
+        let FirstFormatTable { sessions, reply_bytes, max_reply_bytes } = table;
+        let sessions = sessions.into_iter().map(|(id, session)| {
+            let FirstFormatSession { registration, last_request, replies } = session;
+            let replies =
+                replies.into_iter().map(|(op, body)| RetainedReply(op, 0, body)).collect();
+            let (chain, active_at_units) = Default::default();
+            (id, Arc::new(Session { registration, last_request, chain, active_at_units, replies }))
+        });
+        Self { sessions: sessions.collect(), reply_bytes, max_reply_bytes, elapsed_units: 0 }
     }
 }

@@ -144,6 +144,11 @@ impl Checksum {
         twox_hash::XxHash3_128::oneshot(bytes).into()
     }
 
+    /// Returns the low 64 bits.
+    pub fn to_u64(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
+
     /// Computes a checksum of `bytes` that is valid only under `salt`.
     pub fn compute_salted(salt: u64, bytes: &[u8]) -> Self {
         twox_hash::XxHash3_128::oneshot_with_seed(salt, bytes).into()

@@ -134,7 +134,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Membership(NoFields {}, Body::new(vec![1])),
         Payload::MembershipNotice(NoFields {}, Body::new(vec![2])),
         Payload::Relay(Relay { token: 1, identity: 2.into() }, body.clone()),
-        Payload::Register(Register { nonce }),
+        Payload::Register(Register { nonce, previous_session: Default::default() }),
         Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),
         Payload::AwaitReply(AwaitReply { session }),
         Payload::CloseSession(CloseSession { session }),
@@ -156,7 +156,16 @@ fn create_samples() -> Vec<Message> {
             min_awaited_bytes: 1,
             max_requests_in_flight: 3,
         }),
-        Payload::Reply(Reply { session, number, op, min_awaited_bytes: 1 }, body.clone()),
+        Payload::Reply(
+            Reply { session, number, op, min_awaited_bytes: 1, request_checksum: 2 },
+            body.clone(),
+        ),
+        Payload::ReplyUnavailable(ReplyUnavailable {
+            session,
+            number,
+            last_number: number,
+            chain: Default::default(),
+        }),
         Payload::ReadReply(ReadReply { read_id: 1, op }, body.clone()),
         Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
         Payload::ViewNotice(ViewNotice { primary: ReplicaId(2) }),
@@ -266,7 +275,7 @@ fn large_body_is_shared_instead_of_copied() {
     assert_eq!(Message::decode(chunks.concat().into(), CLUSTER), Ok(message));
 }
 
-/// Returns a `Prepare` of one entry with a body of 71 bytes for each of `views`.
+/// Returns a `Prepare` of one entry for each of `views`. All but the second have a body of 71 bytes.
 fn create_varied_prepare(views: &[u32]) -> Message {
     let mut head = LogHead { op: OpNumber(20_000_000), ..LogHead::default() };
     let entries = views.iter().zip(0..).map(|(&view, index)| {
@@ -275,7 +284,7 @@ fn create_varied_prepare(views: &[u32]) -> Message {
             session: SessionId(5_000 + index),
             request_number: RequestNumber(100_000 - index),
             unacknowledged_count: index as u16,
-            body: Body::new(vec![index as u8; 71]),
+            body: Body::new(vec![index as u8; if index == 1 { 0 } else { 71 }]),
         };
         let entry = Entry::new(&head, Epoch(2), View(view), Timestamp(1 << 60 | index), content);
         head = entry.get_header().to_head();
@@ -289,7 +298,7 @@ fn create_varied_prepare(views: &[u32]) -> Message {
 fn packed_entries_round_trip_with_headers_of_nine_bytes() {
     let message = create_varied_prepare(&[3; 100]);
     let bytes = message.encode(CLUSTER);
-    assert_eq!(bytes.len(), HEADER_SIZE + size_of::<LogHead>() + 100 * (9 + 71));
+    assert_eq!(bytes.len(), HEADER_SIZE + size_of::<LogHead>() + 100 * 9 + 99 * 71);
     assert_eq!(Message::decode(bytes, CLUSTER), Ok(message));
 }
 
@@ -309,4 +318,25 @@ fn packed_entries_that_exceed_the_largest_body_when_unpacked_are_rejected() {
     let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
     let bytes = wrap_payload(Payload::Prepare(prepare, entries)).encode(CLUSTER);
     assert_eq!(Message::decode(bytes, CLUSTER), Err(DecodeError::BodyTooLarge(size)));
+}
+
+#[test]
+fn malformed_control_entry_is_rejected_in_both_encodings() {
+    use EntryKind::*;
+    for kind in [ViewStart, Register, Expire, Checkpoint, Reconfigure, RefusedRequest, SessionTick]
+    {
+        for size in [3, 5000] {
+            let content = EntryContent::new(kind, Body::new(vec![0xff; size]));
+            let entry = Entry::new(&LogHead::default(), Epoch(0), View(1), Timestamp(0), content);
+            let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+            let message =
+                wrap_payload(Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()));
+            let expected = DecodeError::InvalidField("body of a control entry");
+            assert_eq!(
+                Message::decode(message.encode(CLUSTER), CLUSTER),
+                Err(expected),
+                "{kind:?}"
+            );
+        }
+    }
 }

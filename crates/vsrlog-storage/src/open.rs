@@ -3,7 +3,6 @@
 //! Opening syncs what a crashed process may have left unsynced, recovers the log, and records the
 //! result in a new generation of the superblock. Whatever it discarded can then never return.
 
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use vsrlog_core::quorum::Membership;
@@ -105,7 +104,10 @@ impl Storage {
         log.anchor.generation += 1;
         let stored_state = log.to_stored_state();
 
-        let salt = log.salt.or(options.salt).unwrap_or_else(|| RandomState::new().hash_one(()));
+        let salt = log
+            .salt
+            .or(options.salt)
+            .unwrap_or_else(|| getrandom::u64().expect("the system has a random number generator"));
         let (Position { segment, block }, first_segment) =
             (log.anchor.position, log.anchor.start.first_segment);
         let superblock =

@@ -9,6 +9,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use aws_lc_rs::{hkdf, hmac};
 use foldhash::HashMap;
 use quinn_proto::{
     ClientConfig, ConnectionHandle, ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig,
@@ -27,6 +28,7 @@ use crate::probe_limiter::ProbeLimiter;
 use crate::profile::{
     DENSE_ACK_DELAY, MAX_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile,
 };
+use crate::random::draw_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
 use crate::statistics::Counters;
@@ -139,7 +141,8 @@ impl Driver {
         let side = if acceptor.is_some() { Side::Server } else { Side::Client };
         let [quic_config, dense_quic_config] = [MAX_ACK_DELAY, DENSE_ACK_DELAY]
             .map(|ack_delay| profile.build_quic_config(side, options, ack_delay));
-        let mut endpoint_config = EndpointConfig::default();
+        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &draw_bytes::<32>());
+        let mut endpoint_config = EndpointConfig::new(Arc::new(reset_key));
         endpoint_config
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
             // After a restart every peer needs a reset. One is smaller than the packet it answers.
@@ -149,7 +152,9 @@ impl Driver {
         let server_config = acceptor.as_ref().map(|acceptor| {
             let credentials = &acceptor.owner.credentials;
             endpoint_config.reset_key(credentials.reset_key.clone());
-            let mut server_config = ServerConfig::with_crypto(credentials.acceptor_tls.clone());
+            let token_key = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&draw_bytes::<32>());
+            let mut server_config =
+                ServerConfig::new(credentials.acceptor_tls.clone(), Arc::new(token_key));
             server_config
                 .transport_config(quic_config.clone())
                 .migration(false)

@@ -23,6 +23,7 @@ mod mailbox;
 mod moderation;
 mod probe_limiter;
 mod profile;
+mod random;
 mod replica;
 mod routing;
 mod scheduling;

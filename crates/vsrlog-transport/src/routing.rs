@@ -20,6 +20,7 @@ use vsrlog_core::types::ReplicaId;
 
 use crate::error::TransportError;
 use crate::profile::NetworkOptions;
+use crate::random::draw_bytes;
 use crate::socket::PacketSocket;
 
 /// Lower routes are the ids of dialing replicas.
@@ -116,11 +117,8 @@ impl RoutingTable {
 /// Returns the route of a new client socket. Routes are consecutive within a process and start at
 /// random, so that the sockets of one process and those of many spread over a replica's threads.
 pub(crate) fn allocate_client_route() -> u8 {
-    static NEXT_INDEX: LazyLock<AtomicUsize> = LazyLock::new(|| {
-        let mut first_index = [0];
-        aws_lc_rs::rand::fill(&mut first_index).expect("the system has a random number generator");
-        AtomicUsize::new(first_index[0].into())
-    });
+    static NEXT_INDEX: LazyLock<AtomicUsize> =
+        LazyLock::new(|| AtomicUsize::new(draw_bytes::<1>()[0].into()));
     let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
     FIRST_CLIENT_ROUTE + (index % usize::from(CLIENT_ROUTE_COUNT)) as u8
 }
@@ -153,8 +151,8 @@ pub(crate) struct RoutedIdGenerator(pub(crate) u8);
 
 impl ConnectionIdGenerator for RoutedIdGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
-        let mut bytes = [self.0; CONNECTION_ID_SIZE];
-        aws_lc_rs::rand::fill(&mut bytes[1..]).expect("the system has a random number generator");
+        let mut bytes = draw_bytes::<CONNECTION_ID_SIZE>();
+        bytes[0] = self.0;
         ConnectionId::new(&bytes)
     }
 

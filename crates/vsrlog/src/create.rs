@@ -96,7 +96,7 @@ fn create_directories(
         ..ReplicaConfig::default()
     };
     let replicas = locations.iter().cloned().map(to_replica).collect();
-    let config = Config::new(rand::random::<u128>().into(), replicas, &directory);
+    let config = Config::new(crate::random::draw_unique_number().into(), replicas, &directory);
     let membership = config.to_membership()?;
     if membership.get_voter_count() < locations.len() {
         let error = InvalidMembership::VoterCount(locations.len());

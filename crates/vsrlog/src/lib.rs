@@ -27,6 +27,7 @@ mod log_reader;
 mod objects;
 mod peer_addresses;
 mod plain_log;
+mod random;
 mod replica;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -69,7 +69,10 @@ impl Flooder {
     }
 
     pub(crate) fn register_session(&self, nonce: u128) -> SessionId {
-        self.send_payload(Payload::Register(Register { nonce: nonce.into() }));
+        self.send_payload(Payload::Register(Register {
+            nonce: nonce.into(),
+            previous_session: Default::default(),
+        }));
         self.wait_for(|received| match received {
             Received::Message(Payload::Registered(registered)) => Some(registered.session),
             _ => None,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::primary::PrimaryTracker;
-use super::{CallError, CallId, ClientAction, ClientConfig, Reply};
+use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply};
 use crate::entry::Body;
 use crate::message::{AwaitReply, CLIENT, HEADER_SIZE, Message, Payload};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
@@ -41,28 +41,27 @@ pub(super) struct Context {
     connected: ReplicaSet,
     /// The session for which `AwaitReply` was last sent, when it was first sent, and when to send it again.
     awaited: Option<(SessionId, Instant, Instant)>,
-    seed: u128,
+    random: RandomSource,
 }
 
 impl Context {
-    pub(super) fn new(membership: Membership, config: ClientConfig, seed: u128) -> Self {
+    pub(super) fn new(membership: Membership, config: ClientConfig, random: RandomSource) -> Self {
         Self {
             now: Instant(0),
             config,
-            rng: fastrand::Rng::with_seed(seed as u64 ^ (seed >> 64) as u64),
+            rng: fastrand::Rng::with_seed(random.draw_number() as u64),
             connected: ReplicaSet((1 << MAX_REPLICA_COUNT) - 1),
             primary: PrimaryTracker::new(membership),
             actions: VecDeque::new(),
             pending_count: 0,
             pending_bytes: 0,
             awaited: None,
-            seed,
+            random,
         }
     }
 
-    /// The generator has only 64 bits of state, so the seed is mixed in to keep all 128.
-    pub(super) fn draw_nonce(&mut self) -> RegistrationNonce {
-        (self.seed ^ self.rng.u128(..)).into()
+    pub(super) fn draw_nonce(&self) -> RegistrationNonce {
+        self.random.draw_number().into()
     }
 
     pub(super) fn has_capacity(&self, size: usize) -> bool {

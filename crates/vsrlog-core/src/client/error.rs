@@ -60,6 +60,10 @@ pub enum CallError {
     /// The session ended while the request was in flight. Later calls use a new one.
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,
+    /// Another client has used this one's session, which means that a process was cloned together with
+    /// its memory. Later calls use a new session.
+    #[error("another client has sent other requests in this client's session; {execution}")]
+    SessionConflict { execution: Execution },
     /// A new primary has lower limits than the request was sent under. Later calls respect them.
     #[error(
         "the primary has lower request limits than the session was registered with; the request \
@@ -88,6 +92,7 @@ impl CallError {
         match *self {
             Self::Timeout { execution, .. }
             | Self::Cancelled { execution }
+            | Self::SessionConflict { execution }
             | Self::Closed { execution } => execution,
             Self::RequestTooLarge { .. }
             | Self::QueueFull { .. }

@@ -13,6 +13,7 @@ mod context;
 mod error;
 mod primary;
 mod queries;
+mod random;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use self::context::{Call, Context};
 pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
+pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
@@ -119,11 +121,8 @@ pub struct Client {
 impl Client {
     /// Creates a client, which assumes that it is connected to every replica. It registers a
     /// session when it has a request to send.
-    ///
-    /// Registration nonces and jitter derive from `seed`, which must differ between all clients of
-    /// a cluster, past and present.
-    pub fn new(membership: Membership, config: ClientConfig, seed: u128) -> Self {
-        let mut context = Context::new(membership, config, seed);
+    pub fn new(membership: Membership, config: ClientConfig, random: RandomSource) -> Self {
+        let mut context = Context::new(membership, config, random);
         // A random start keeps late answers to an earlier client from matching a read of this one.
         let next_call_id = CallId(context.rng.u64(..1 << 62));
         Self {
@@ -312,9 +311,11 @@ impl Client {
                 self.requests.handle_registered(context, &registered, self.is_closed);
             }
             Payload::Reply(reply, body) => {
-                let result = to_reply(reply.op, body);
                 self.requests.set_min_awaited_bytes(context, reply.min_awaited_bytes);
-                self.requests.handle_result(context, reply.session, reply.number, result);
+                self.requests.handle_reply(context, &reply, body.get_bytes().clone());
+            }
+            Payload::ReplyUnavailable(notice) => {
+                self.requests.handle_reply_unavailable(context, &notice);
             }
             Payload::ReadReply(reply, body) => {
                 self.complete_query(CallId(reply.read_id), to_reply(reply.op, body));

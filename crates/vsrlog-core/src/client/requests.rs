@@ -9,16 +9,23 @@
 //! lack. That happens at once when a loss is likely (a new view, a new connection, a rejection). A
 //! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
 //! if that prefix is answered and the remainder still is not.
+//!
+//! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
+//! client has used that number, and the session is given up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use bytes::Bytes;
 
 use super::context::{Call, Context};
 use super::window::SendWindow;
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
-    CloseSession, Payload, Register, Registered, Rejection, RejectionReason, Request,
+    self, CloseSession, Payload, Register, Registered, Rejection, RejectionReason,
+    ReplyUnavailable, Request,
 };
+use crate::session::RequestChain;
 use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
 
 /// While the primary is connected, only every so many timeouts probe all replicas, and a relay is tried
@@ -45,6 +52,8 @@ struct NumberedRequest {
     id: CallId,
     /// `None` once the request is answered.
     call: Option<Call>,
+    /// Covers the session's requests up to this one.
+    chain: RequestChain,
     /// Whether the caller already has a result.
     is_reported: bool,
     /// When the window last admitted the request.
@@ -73,6 +82,10 @@ struct PartialRetry {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RequestPipeline {
     session: Session,
+    /// The last session that has ended, or zero.
+    previous_session: SessionId,
+    /// Covers all numbered requests of the session.
+    chain: RequestChain,
     waiting: VecDeque<Call>,
     /// The requests from number `acknowledged + 1` on. The first one is unanswered.
     numbered: VecDeque<NumberedRequest>,
@@ -219,15 +232,50 @@ impl RequestPipeline {
         }
     }
 
-    /// Handles the news that a request has executed.
-    pub(super) fn handle_result(
+    pub(super) fn handle_reply(
         &mut self,
         context: &mut Context,
-        session: SessionId,
-        number: RequestNumber,
+        reply: &message::Reply,
+        body: Bytes,
+    ) {
+        let Some(index) = self.find_unanswered(reply.session, reply.number) else { return };
+        let call = self.numbered[index].call.as_ref().expect("the request is unanswered");
+        if call.body.get_checksum().to_u64() == reply.request_checksum {
+            return self.complete_request(context, index, Ok(Reply { op: reply.op, body }));
+        }
+        // The request is only ever sent with this number, and another request has taken that.
+        let execution = Execution::NotExecuted;
+        self.numbered[index].report_result(context, Err(CallError::SessionConflict { execution }));
+        self.abandon_shared_session(context);
+    }
+
+    pub(super) fn handle_reply_unavailable(
+        &mut self,
+        context: &mut Context,
+        notice: &ReplyUnavailable,
+    ) {
+        let Some(index) = self.find_unanswered(notice.session, notice.number) else { return };
+        let later_count = notice.last_number.count_since(notice.number) as usize;
+        let last_request = self.numbered.get(index.saturating_add(later_count));
+        if last_request.is_some_and(|request| request.chain == notice.chain) {
+            self.complete_request(context, index, Err(CallError::ReplyUnavailable));
+        } else {
+            self.abandon_shared_session(context);
+        }
+    }
+
+    fn abandon_shared_session(&mut self, context: &mut Context) {
+        self.end_session(context, CallError::SessionConflict { execution: Execution::Unknown });
+        self.send_requests(context);
+    }
+
+    /// Handles the news that the unanswered request at `index` has executed.
+    fn complete_request(
+        &mut self,
+        context: &mut Context,
+        index: usize,
         result: Result<Reply, CallError>,
     ) {
-        let Some(index) = self.find_unanswered(session, number) else { return };
         let request = &mut self.numbered[index];
         let call = request.call.take().expect("the request is unanswered");
         context.release_call(&call);
@@ -256,9 +304,6 @@ impl RequestPipeline {
         let index = self.find_unanswered(session, number);
         let is_registering = matches!(self.session, Session::Registering(_));
         match (reason, index) {
-            (RejectionReason::ReplyUnavailable, _) => {
-                self.handle_result(context, session, number, Err(CallError::ReplyUnavailable));
-            }
             (RejectionReason::SessionExpired, _) if self.get_session() == Some(session) => {
                 self.end_session(context, CallError::SessionExpired);
             }
@@ -332,6 +377,7 @@ impl RequestPipeline {
 
     /// Fails the numbered requests with `error`. They are never sent in another session.
     fn end_session(&mut self, context: &mut Context, error: CallError) {
+        let previous_session = self.get_session().unwrap_or(self.previous_session);
         if let Some(session) = self.get_session() {
             context.send_to_primary(Payload::CloseSession(CloseSession { session }));
         }
@@ -341,14 +387,19 @@ impl RequestPipeline {
                 context.release_call(call);
             }
         }
-        *self = Self { waiting: std::mem::take(&mut self.waiting), ..Self::default() };
+        let waiting = std::mem::take(&mut self.waiting);
+        *self = Self { waiting, previous_session, ..Self::default() };
+    }
+
+    fn create_registration(&self, nonce: RegistrationNonce) -> Payload {
+        Payload::Register(Register { nonce, previous_session: self.previous_session })
     }
 
     fn send_registration(&self, context: &mut Context) {
         if let Session::Registering(nonce) = self.session
             && !self.is_idle()
         {
-            context.send_to_primary(Payload::Register(Register { nonce }));
+            context.send_to_primary(self.create_registration(nonce));
         }
     }
 
@@ -367,11 +418,11 @@ impl RequestPipeline {
                 is_unreachable && (has_no_path || self.retry_count >= RETRIES_PER_BROADCAST);
             let replicas = context.primary.get_membership().iter_replicas();
             for replica in replicas.filter(|&replica| is_for_all || replica == primary) {
-                context.send(replica, Payload::Register(Register { nonce }));
+                context.send(replica, self.create_registration(nonce));
             }
             let new_relay = needs_relay.then(|| context.draw_relay()).flatten();
             for relay in (next_hop != primary).then_some(next_hop).into_iter().chain(new_relay) {
-                context.send_through(relay, primary, Payload::Register(Register { nonce }));
+                context.send_through(relay, primary, self.create_registration(nonce));
             }
         }
     }
@@ -441,8 +492,10 @@ impl RequestPipeline {
                 let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
                 context.finish_call(&call, Err(CallError::Timeout { execution, last_rejection }));
             } else {
+                self.chain = self.chain.append_request(call.body.get_checksum().to_u64());
                 let request = NumberedRequest {
                     id: call.id,
+                    chain: self.chain,
                     call: Some(call),
                     is_reported: false,
                     sent_at: context.now,

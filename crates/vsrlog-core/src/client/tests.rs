@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::message::{self, CLIENT, Registered, Rejection, ViewNotice};
+use crate::session::RequestChain;
 use crate::types::{Epoch, RegistrationNonce, RequestNumber, View};
 
 const SESSION: SessionId = SessionId(7);
@@ -15,13 +16,25 @@ struct Fixture {
     client: Client,
     now: Instant,
     sent: Vec<(u8, Payload)>,
+    /// The checksum of the last request that was sent with each number.
+    checksums: BTreeMap<u64, u64>,
     results: BTreeMap<CallId, Result<Reply, CallError>>,
 }
 
 impl Fixture {
     fn new(config: ClientConfig, seed: u128) -> Self {
-        let client = Client::new(Membership::new(Epoch(0), vec![0; 3]).unwrap(), config, seed);
-        Self { client, now: Instant(0), sent: Vec::new(), results: BTreeMap::new() }
+        let client = Client::new(
+            Membership::new(Epoch(0), vec![0; 3]).unwrap(),
+            config,
+            RandomSource::from_seed(seed),
+        );
+        Self {
+            client,
+            now: Instant(0),
+            sent: Vec::new(),
+            checksums: BTreeMap::new(),
+            results: BTreeMap::new(),
+        }
     }
 
     /// Submits `count` requests of `size` bytes and answers the registration in view 1.
@@ -36,6 +49,9 @@ impl Fixture {
         while let Some(action) = self.client.poll_action() {
             match action {
                 ClientAction::Send(replica, message) => {
+                    if let Payload::Request(request, body) = &message.payload {
+                        self.checksums.insert(request.number.0, body.get_checksum().to_u64());
+                    }
                     self.sent.push((replica.0, message.payload));
                 }
                 ClientAction::Complete(id, result) => {
@@ -75,7 +91,31 @@ impl Fixture {
     }
 
     fn deliver_reply(&mut self, view: u32, number: u64) {
-        self.deliver_from_primary(view, create_reply(number));
+        self.deliver_from_primary(view, self.create_reply(number));
+    }
+
+    /// Reports that the reply to request `number` is dropped, after requests with `checksums` have executed.
+    fn deliver_unavailable(&mut self, number: u64, checksums: &[u64]) {
+        let chain =
+            checksums.iter().copied().fold(RequestChain::default(), RequestChain::append_request);
+        let (number, last_number) = (RequestNumber(number), RequestNumber(checksums.len() as u64));
+        let notice = message::ReplyUnavailable { session: SESSION, number, last_number, chain };
+        self.deliver_from_primary(1, Payload::ReplyUnavailable(notice));
+    }
+
+    fn create_reply(&self, number: u64) -> Payload {
+        let request_checksum = self.checksums.get(&number).copied().unwrap_or_default();
+        let (number, op) = (RequestNumber(number), OpNumber(100 + number));
+        Payload::Reply(
+            message::Reply {
+                session: SESSION,
+                number,
+                op,
+                min_awaited_bytes: u64::MAX,
+                request_checksum,
+            },
+            Body::new("reply"),
+        )
     }
 
     fn deliver_rejection(&mut self, view: u32, reason: RejectionReason, id: u64) {
@@ -138,14 +178,6 @@ fn create_registered(nonce: RegistrationNonce, session: SessionId) -> Payload {
     })
 }
 
-fn create_reply(number: u64) -> Payload {
-    let (number, op) = (RequestNumber(number), OpNumber(100 + number));
-    Payload::Reply(
-        message::Reply { session: SESSION, number, op, min_awaited_bytes: u64::MAX },
-        Body::new("reply"),
-    )
-}
-
 #[test]
 fn window_advances_with_cumulative_acknowledgement() {
     let (mut fixture, calls) = Fixture::with_requests(7, 1);
@@ -164,7 +196,7 @@ fn only_a_recent_report_of_a_light_load_makes_the_client_await_backups() {
     let (mut fixture, _) = Fixture::with_requests(1, 1);
     fixture.sent.clear();
     for number in 1..=2 {
-        let Payload::Reply(reply, body) = create_reply(number) else { unreachable!() };
+        let Payload::Reply(reply, body) = fixture.create_reply(number) else { unreachable!() };
         let reply = message::Reply { min_awaited_bytes: 0, ..reply };
         fixture.deliver_from_primary(1, Payload::Reply(reply, body));
         assert!(fixture.sent.iter().all(|(_, payload)| matches!(payload, Payload::AwaitReply(_))));
@@ -375,9 +407,38 @@ fn request_is_not_numbered_while_the_primary_is_disconnected() {
 fn unavailable_reply_means_executed() {
     let (mut fixture, calls) = Fixture::with_requests(5, 1);
     fixture.sent.clear();
-    fixture.deliver_rejection(1, RejectionReason::ReplyUnavailable, 1);
+    fixture.deliver_unavailable(1, &[fixture.checksums[&1]; 3]);
     assert_eq!(fixture.get_error(calls[0]).get_execution(), Execution::Executed);
     assert_eq!(fixture.take_requests(), [(0, 5)]);
+}
+
+#[test]
+fn unavailable_reply_after_requests_of_a_clone_does_not_mean_executed() {
+    for (executed_count, first_checksum_change) in [(1, 1), (3, 1), (9, 0)] {
+        let (mut fixture, calls) = Fixture::with_requests(3, 1);
+        let mut checksums = vec![fixture.checksums[&1]; executed_count];
+        checksums[0] ^= first_checksum_change;
+        fixture.deliver_unavailable(1, &checksums);
+        let expected = CallError::SessionConflict { execution: Execution::Unknown };
+        assert!(calls.iter().all(|&call| fixture.get_error(call) == expected));
+    }
+}
+
+#[test]
+fn reply_to_another_request_ends_the_session() {
+    let (mut fixture, calls) = Fixture::with_requests(5, 1);
+    fixture.checksums.insert(2, 12_345);
+    fixture.deliver_reply(1, 2);
+    let executions = calls[..4].iter().map(|&call| match fixture.get_error(call) {
+        CallError::SessionConflict { execution } => execution,
+        error => panic!("expected a conflict, got: {error}"),
+    });
+    let (unknown, not_executed) = (Execution::Unknown, Execution::NotExecuted);
+    assert!(executions.eq([unknown, not_executed, unknown, unknown]));
+    let Some((_, Payload::Register(register))) = fixture.sent.last() else { panic!("no Register") };
+    assert_eq!(register.previous_session, SESSION);
+    fixture.answer_registration(1, SessionId(8));
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
 }
 
 #[test]
@@ -490,7 +551,7 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
                         std::cmp::Ordering::Equal => executed_sizes.push(body.get_bytes().len()),
                         std::cmp::Ordering::Less => {}
                     }
-                    create_reply(number)
+                    fixture.create_reply(number)
                 }
                 payload => panic!("unexpected {payload:?}"),
             };

@@ -59,6 +59,8 @@ pub enum ExecutorEvent {
     ReadAnswered { query_bytes: usize },
     /// This message is for a client that is connected through a backup.
     RelayedReply(ConnectionId, Box<Message>),
+    /// A `SessionTick` entry was applied.
+    SessionTickApplied,
     /// A command that names a session was performed.
     SessionCommandDone,
     /// The answer to [`ExecutorCommand::Probe`].

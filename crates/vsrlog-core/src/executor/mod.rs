@@ -12,6 +12,7 @@ mod replies;
 mod state;
 
 use std::collections::VecDeque;
+use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
@@ -27,12 +28,12 @@ use crate::checkpoint::{
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::config::ProtocolConfig;
-use crate::entry::{Entry, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
-use crate::format::ViewParameters;
+use crate::entry::{Entry, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
 use crate::load::LoadMeter;
 use crate::message::RejectionReason;
 use crate::quorum::{INITIAL_VERSION, Membership};
-use crate::session::Registration;
+use crate::session::{Registration, SessionError};
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
 use crate::types::{Checksum, ReplicaId, SessionId};
 
@@ -40,6 +41,12 @@ use crate::types::{Checksum, ReplicaId, SessionId};
 const MARK_INTERVAL_NS: u64 = 100_000_000;
 /// The entries whose small requests are previewed together.
 const PREVIEW_GROUP_SIZE: usize = 64;
+
+/// Stops the replica before an entry whose checksums are valid, but which no correct primary writes.
+fn refuse_entry(header: &EntryHeader, cause: &dyn Display) -> CheckpointError {
+    let EntryHeader { kind, op, .. } = header;
+    CheckpointError::Fatal(format!("cannot apply the {kind:?} entry at op {op}: {cause}"))
+}
 
 /// A state machine with exactly-once sessions and checkpoints.
 pub struct Executor<S> {
@@ -148,8 +155,9 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Apply(ref entries) => {
                 let applied_count =
                     (self.state.applied.op + 1).count_since(entries.get_first_op()) as usize;
-                let result =
-                    entries[applied_count..].chunks(PREVIEW_GROUP_SIZE).try_for_each(|group| {
+                let result = entries[applied_count.min(entries.len())..]
+                    .chunks(PREVIEW_GROUP_SIZE)
+                    .try_for_each(|group| {
                         self.preview_group(group);
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
@@ -224,17 +232,21 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
         let (header, parent) = (entry.get_header(), self.state.applied);
-        assert!(
-            header.op == parent.op + 1 && header.parent_checksum == parent.checksum,
-            "op {} does not continue the applied log, which ends at op {}",
-            header.op,
-            parent.op
-        );
+        let refuse = |cause: &dyn Display| refuse_entry(header, cause);
+        if header.op.count_since(parent.op) != 1 || header.parent_checksum != parent.checksum {
+            return Err(refuse(&format_args!("it does not follow the applied op {}", parent.op)));
+        }
+        entry.validate_body().map_err(|error| refuse(&error))?;
+        if self.state.format < CURRENT_FORMAT
+            && matches!(header.kind, EntryKind::RefusedRequest | EntryKind::SessionTick)
+        {
+            return Err(refuse(&format_args!("format {} has no such kind", self.state.format)));
+        }
         let original_op = self.state.op_gaps.to_original_op(header.op);
         match header.kind {
             EntryKind::ViewStart => {
-                let parameters = ViewParameters::decode(entry.get_body())
-                    .expect("the primary wrote its parameters");
+                let parameters =
+                    ViewParameters::decode(entry.get_body()).map_err(|error| refuse(&error))?;
                 self.state.sessions.set_parameters(parameters);
                 self.state.format = parameters.format;
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
@@ -243,19 +255,33 @@ impl<S: StateMachine> Executor<S> {
             }
             EntryKind::Register => {
                 let registration = Registration::read_from_bytes(entry.get_body())
-                    .expect("the primary wrote a registration");
-                self.state.sessions.register_session(SessionId(original_op.0), registration);
+                    .expect("validate_body has checked the size");
+                if header.session != SessionId(0) {
+                    self.end_session(header.session).map_err(|error| refuse(&error))?;
+                }
+                (self.state.sessions.register_session(SessionId(original_op.0), registration))
+                    .map_err(|error| refuse(&error))?;
                 self.send_registered(SessionId(original_op.0), emit);
             }
-            EntryKind::Request => self.apply_request(entry, emit)?,
+            EntryKind::Request => {
+                self.apply_request(header, entry.get_body(), header.body_checksum, emit)?
+            }
+            EntryKind::RefusedRequest => {
+                let checksum = Checksum::read_from_bytes(entry.get_body())
+                    .expect("validate_body has checked the size");
+                self.apply_request(header, &[], checksum, emit)?
+            }
             EntryKind::Expire => {
-                self.state.sessions.expire_session(header.session);
-                self.routes.remove_route(header.session);
+                self.end_session(header.session).map_err(|error| refuse(&error))?
+            }
+            EntryKind::SessionTick => {
+                self.state.sessions.record_tick(entry.get_body()[0]);
+                emit(ExecutorOutput::Event(ExecutorEvent::SessionTickApplied));
             }
             EntryKind::Checkpoint | EntryKind::EpochStart => {}
             EntryKind::Reconfigure => {
                 let membership =
-                    Membership::decode(entry.get_body()).expect("the primary wrote a membership");
+                    Membership::decode(entry.get_body()).expect("validate_body has decoded it");
                 let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
                 if epoch < Some(membership.get_epoch()) {
                     self.report_membership(&membership, membership.get_version(), emit)?;
@@ -272,31 +298,45 @@ impl<S: StateMachine> Executor<S> {
         Ok(())
     }
 
+    fn end_session(&mut self, session: SessionId) -> Result<(), SessionError> {
+        self.routes.remove_route(session);
+        self.state.sessions.expire_session(session)
+    }
+
+    /// Applies `request`. `request_checksum` is that of the request as its client sent it.
     fn apply_request(
         &mut self,
-        entry: &Entry,
+        header: &EntryHeader,
+        request: &[u8],
+        request_checksum: Checksum,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
-        let header = entry.get_header();
         let version = self.state.version.max(INITIAL_VERSION);
-        let registration = self.state.sessions.find_registration(header.session);
+        let caller = self.state.sessions.check_request(header);
         let context = ApplyContext {
-            caller: registration.expect("the primary admits only live sessions").owner,
+            caller: caller.map_err(|error| refuse_entry(header, &error))?,
             op: self.state.op_gaps.to_original_op(header.op),
             timestamp: header.timestamp,
             version,
             format: self.state.format,
             history_budget_bytes: self.state.history_budget_bytes,
         };
-        self.state_machine.prefetch_request(&context, entry.get_body(), &self.checkpoint)?;
-        let reply = self.state_machine.apply(&context, entry.get_body());
+        self.state_machine.prefetch_request(&context, request, &self.checkpoint)?;
+        let reply = self.state_machine.apply(&context, request);
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
-        self.state.reply_checksum = u128::from_le_bytes(checksum.0) as u64;
+        self.state.reply_checksum = checksum.to_u64();
         // A boxed slice has no spare capacity that the reply budget would not count.
         let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
-        self.send_first_reply(header, reply.as_ref(), emit);
+        let (request_checksum, is_too_large) = (request_checksum.to_u64(), reply.is_none());
+        if let Some(reply) = &reply {
+            self.send_first_reply(header, request_checksum, reply, emit);
+        }
         self.state_machine.finish_request();
-        self.state.sessions.record_reply(header, reply);
+        let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
+        self.state.sessions.record_reply(header, stored_checksum, reply);
+        if is_too_large {
+            self.repeat_reply(header.session, header.request_number, emit);
+        }
         Ok(())
     }
 
@@ -343,7 +383,12 @@ impl<S: StateMachine> Executor<S> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let mut state = ExecutorState::read_from(&self.checkpoint)?;
-        assert_eq!(state.applied, descriptor.head, "the manifest belongs to another checkpoint");
+        if state.applied != descriptor.head || !state.sessions.is_consistent() {
+            return Err(CheckpointError::Fatal(format!(
+                "the checkpoint of op {} holds the state of op {}, or an inconsistent session table",
+                descriptor.head.op, state.applied.op
+            )));
+        }
         if let Some(membership) = &state.membership {
             self.report_membership(membership, state.version, emit)?;
         }

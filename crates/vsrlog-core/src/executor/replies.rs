@@ -1,4 +1,7 @@
 //! Addresses the executor's answers to clients.
+//!
+//! An answer goes to the connection that last used the session, which is not always the one that sent the
+//! request. So each answer says which request executed, and the client compares that with its own.
 
 use std::collections::BTreeMap;
 
@@ -6,11 +9,9 @@ use bytes::Bytes;
 
 use super::{Executor, ExecutorEvent, ExecutorOutput};
 use crate::entry::{Body, EntryHeader, LogHead};
-use crate::message::{CLIENT, Message, Payload, Registered, Rejection, RejectionReason, Reply};
-use crate::session::{RequestState, SessionTable};
-use crate::types::{
-    ClientAddress, ConnectionId, Epoch, OpNumber, ReplicaId, RequestNumber, SessionId, View,
-};
+use crate::message::{CLIENT, Message, Payload, Registered, Reply, ReplyUnavailable};
+use crate::session::{RequestState, RetainedReply, SessionTable};
+use crate::types::{ClientAddress, ConnectionId, Epoch, ReplicaId, RequestNumber, SessionId, View};
 
 /// A backup answers a large request only if that is this many times larger than its reply, and under
 /// a light load any request whose reply fits into one packet. Both bound the additional traffic.
@@ -74,23 +75,21 @@ impl<S> Executor<S> {
     pub(super) fn send_first_reply(
         &self,
         header: &EntryHeader,
-        body: Option<&Bytes>,
+        request_checksum: u64,
+        body: &Bytes,
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
-        let reply = self.create_reply(header.session, header.request_number, header.op);
+        let EntryHeader { session, request_number: number, op, .. } = *header;
+        let min_awaited_bytes = self.get_min_awaited_bytes().into();
+        let reply = Reply { session, number, op, min_awaited_bytes, request_checksum };
         let request_size = header.body_size as usize;
-        let is_worthwhile = |body: &&Bytes| {
-            let is_large = request_size >= self.config.large_request_bytes;
-            is_large && body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO
-                || body.len() <= MAX_SMALL_REPLY_BYTES && reply.min_awaited_bytes == 0
-        };
-        if let Some(body) = body.filter(is_worthwhile)
-            && !self.routes.connections.contains_key(&reply.session)
-            && let Some(&connection) = self.routes.awaited.get(&reply.session)
-        {
+        let is_large = request_size >= self.config.large_request_bytes;
+        let is_worthwhile = is_large && body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO
+            || body.len() <= MAX_SMALL_REPLY_BYTES && min_awaited_bytes == 0;
+        let find_awaiting = || is_worthwhile.then(|| self.routes.awaited.get(&session)).flatten();
+        if let Some(&connection) = self.routes.connections.get(&session).or_else(find_awaiting) {
             emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
         }
-        self.send_reply(reply, body, emit);
     }
 
     pub(super) fn repeat_reply(
@@ -102,15 +101,19 @@ impl<S> Executor<S> {
         if number == RequestNumber(0) {
             return self.send_registered(session, emit);
         }
-        match self.state.sessions.find_request(session, number) {
-            RequestState::NotExecuted => {}
-            RequestState::Executed(op, reply) => {
-                self.send_reply(self.create_reply(session, number, op), Some(reply), emit)
+        let Some(&connection) = self.routes.connections.get(&session) else { return };
+        let payload = match self.state.sessions.find_request(session, number) {
+            RequestState::NotExecuted => return,
+            RequestState::Executed(&RetainedReply(op, request_checksum, ref body)) => {
+                let min_awaited_bytes = self.get_min_awaited_bytes().into();
+                let reply = Reply { session, number, op, min_awaited_bytes, request_checksum };
+                Payload::Reply(reply, Body::new(body.clone()))
             }
-            RequestState::ReplyDropped => {
-                self.send_reply(self.create_reply(session, number, OpNumber(0)), None, emit)
+            RequestState::ReplyDropped(last_number, chain) => {
+                Payload::ReplyUnavailable(ReplyUnavailable { session, number, last_number, chain })
             }
-        }
+        };
+        emit(self.address_payload(connection, payload));
     }
 
     pub(super) fn send_registered(
@@ -138,29 +141,6 @@ impl<S> Executor<S> {
         if is_light { 0 } else { self.config.large_request_bytes as u32 }
     }
 
-    fn create_reply(&self, session: SessionId, number: RequestNumber, op: OpNumber) -> Reply {
-        Reply { session, number, op, min_awaited_bytes: self.get_min_awaited_bytes().into() }
-    }
-
-    fn send_reply(
-        &self,
-        reply: Reply,
-        body: Option<&Bytes>,
-        emit: &mut impl FnMut(ExecutorOutput),
-    ) {
-        let Some(&connection) = self.routes.connections.get(&reply.session) else { return };
-        let payload = match body {
-            Some(body) => Payload::Reply(reply, Body::new(body.clone())),
-            None => Payload::Rejection(Rejection {
-                reason: RejectionReason::ReplyUnavailable,
-                session: reply.session,
-                id: reply.number.0,
-            }),
-        };
-        emit(self.address_payload(connection, payload));
-    }
-
-    /// Answers the read `read_id` of `query`.
     fn address_payload(&self, connection: ConnectionId, payload: Payload) -> ExecutorOutput {
         self.get_client_sender().address_payload(connection, payload)
     }

@@ -10,7 +10,7 @@ use crate::membership_encoding::FirstFormatMembership;
 use crate::message::ReplyMark;
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
-use crate::session::SessionTable;
+use crate::session::{FirstFormatTable, SessionTable};
 use crate::types::OpNumber;
 
 /// A function of the applied log and the replies to it.
@@ -45,7 +45,7 @@ struct FirstFormatState {
     view_start_op: OpNumber,
     membership: Option<FirstFormatMembership>,
     version: u32,
-    sessions: SessionTable,
+    sessions: FirstFormatTable,
     reply_checksum: u64,
     periodic_mark: ReplyMark,
 }
@@ -76,7 +76,7 @@ impl ExecutorState {
             view_start_op: self.view_start_op,
             membership: self.membership.clone().map(Into::into),
             version: self.version,
-            sessions: self.sessions.clone(),
+            sessions: (&self.sessions).into(),
             reply_checksum: self.reply_checksum,
             periodic_mark: self.periodic_mark,
         };
@@ -94,7 +94,7 @@ impl ExecutorState {
             membership: (state.membership.map(Membership::try_from).transpose())
                 .map_err(CheckpointError::from_cause)?,
             version: state.version,
-            sessions: state.sessions,
+            sessions: state.sessions.into(),
             reply_checksum: state.reply_checksum,
             periodic_mark: state.periodic_mark,
             format: FIRST_FORMAT,

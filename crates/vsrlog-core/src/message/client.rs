@@ -3,6 +3,7 @@
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::define_wire_struct;
+use crate::session::RequestChain;
 use crate::types::{OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
 
 define_wire_struct! {
@@ -10,6 +11,9 @@ define_wire_struct! {
     Register {
         /// The same in every retry, and different for every session.
         nonce: RegistrationNonce,
+        /// The client's last session, or zero. It ends first, so that none of its requests can execute
+        /// after one of the new session.
+        previous_session: SessionId,
     }
 }
 
@@ -55,6 +59,23 @@ define_wire_struct! {
         op: OpNumber,
         /// Replaces [`Registered::min_awaited_bytes`], which depends on the load.
         min_awaited_bytes: u64,
+        /// The low half of the checksum of the request that executed. A client whose request has
+        /// another checksum shares its session with a clone, and must not use the reply.
+        request_checksum: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Answers a [`Request`] whose number has executed, if the reply was too large or is not retained.
+    ReplyUnavailable {
+        /// The session.
+        session: SessionId,
+        /// The request.
+        number: RequestNumber,
+        /// The session's last executed request.
+        last_number: RequestNumber,
+        /// Covers the session's requests up to `last_number`. It tells a client whether they were its own.
+        chain: RequestChain,
     }
 }
 
@@ -165,8 +186,6 @@ pub enum RejectionReason {
     LogFull = 4,
     /// [`Request`]: it exceeds a limit in [`Registered`]. An earlier attempt may have executed.
     LimitExceeded = 5,
-    /// [`Request`]: it executed, but its reply was too large to send or is no longer retained.
-    ReplyUnavailable = 6,
     /// [`Read`]: this replica cannot answer now. Retry, here or at another replica.
     ReadUnavailable = 7,
     /// [`Read`]: the query or its result is too large.

@@ -6,7 +6,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use super::header::{DecodeError, FIELDS_SIZE, HEADER_SIZE, Header, PROTOCOL_VERSION};
 use super::packed::{pack_entries, unpack_entries};
 use super::{Message, Payload};
-use crate::entry::{Body, EntryRange};
+use crate::entry::{Body, Entry, EntryRange};
 use crate::history::ViewHistory;
 use crate::types::{Checksum, ClusterId};
 
@@ -206,10 +206,12 @@ macro_rules! define_commands {
         fn join_payload(header: &Header, body: Bytes) -> Result<Payload, DecodeError> {
             $(if header.command == $range_command {
                 let entries = verify_head(header, EntryRange::decode(body)?)?;
+                entries.iter().try_for_each(Entry::validate_body)?;
                 return Ok(Payload::$range(decode_fields(header)?, entries));
             })*
             if header.command == PACKED_PREPARE_COMMAND {
                 let entries = verify_head(header, unpack_entries(body)?)?;
+                entries.iter().try_for_each(Entry::validate_body)?;
                 return Ok(Payload::Prepare(decode_fields(header)?, entries));
             }
             let body = Body::verify(body, header.body_checksum)?;
@@ -261,6 +263,7 @@ define_commands! {
         ViewNotice = 132,
         LogTrimmed = 135,
         LostHistory = 144,
+        ReplyUnavailable = 150,
     }
     with_body {
         Chunk = 17,

@@ -81,6 +81,7 @@ pub enum Payload {
     // To a client.
     Registered(Registered),
     Reply(Reply, Body),
+    ReplyUnavailable(ReplyUnavailable),
     ReadReply(ReadReply, Body),
     Entries(ReadReply, EntryRange),
     LogTrimmed(LogTrimmed),
@@ -155,6 +156,7 @@ impl Payload {
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::Registered(_)
             | Self::Reply(..)
+            | Self::ReplyUnavailable(_)
             | Self::ReadReply(..)
             | Self::Entries(..)
             | Self::LogTrimmed(_)

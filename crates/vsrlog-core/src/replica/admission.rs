@@ -11,7 +11,7 @@
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use zerocopy::IntoBytes;
 use super::action::{Action, TraceEvent};
 use super::checkpoint_schedule::CheckpointSchedule;
 use super::fair_queue::FairQueue;
+use super::sessions::{Session, Sessions};
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -28,12 +29,9 @@ use crate::message::{CloseSession, HEADER_SIZE, Payload, Register, RejectionReas
 use crate::quorum::Membership;
 use crate::session::{Registration, SessionSummary};
 use crate::types::{
-    ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, RequestNumber, SessionId,
-    Timestamp, View,
+    ClientAddress, ClientRole, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
 
-/// The number of scans for idle sessions per session timeout.
-const EXPIRY_SCAN_COUNT: u32 = 8;
 /// What may accumulate between two admissions while the pipeline has room.
 const MAX_UNDELAYED_QUEUE_BYTES: usize = 1 << 20;
 
@@ -51,54 +49,6 @@ impl Submission {
             Self::Request(_, body) => HEADER_SIZE + body.get_bytes().len(),
             Self::Register(_) | Self::Close(_) => HEADER_SIZE,
         }
-    }
-}
-
-#[derive(Clone, Debug)]
-struct Session {
-    registration: Registration,
-    last_request: RequestNumber,
-    connection: Option<ConnectionId>,
-    active_at: Instant,
-    /// The op of its last entry in this view, or 0.
-    last_op: OpNumber,
-}
-
-/// The sessions as of the head of the log.
-#[derive(Clone, Debug, Default)]
-struct Sessions {
-    by_id: BTreeMap<SessionId, Session>,
-    by_registration: BTreeMap<Registration, SessionId>,
-    /// The removed sessions whose `Expire` entries have not committed, with the ops of those entries.
-    expiring: BTreeMap<SessionId, OpNumber>,
-    next_scan_at: Instant,
-    /// The version of the state machine in which their next requests are applied.
-    active_version: u32,
-}
-
-impl Sessions {
-    fn insert_session(&mut self, summary: SessionSummary, now: Instant) {
-        let SessionSummary { id, registration, last_request } = summary;
-        let (connection, last_op) = (None, OpNumber(0));
-        self.by_id.insert(
-            id,
-            Session { registration, last_request, connection, active_at: now, last_op },
-        );
-        self.by_registration.insert(registration, id);
-    }
-
-    /// Returns the `Expire` entry for `op`, if session `id` exists.
-    fn remove_session(&mut self, id: SessionId, op: OpNumber) -> Option<EntryContent> {
-        self.by_registration.remove(&self.by_id.remove(&id)?.registration);
-        self.expiring.insert(id, op);
-        Some(EntryContent {
-            session: id,
-            ..EntryContent::new(EntryKind::Expire, Body::new(Vec::new()))
-        })
-    }
-
-    fn find_owned(&mut self, id: SessionId, client: ClientAddress) -> Option<&mut Session> {
-        self.by_id.get_mut(&id).filter(|session| session.registration.owner == client.identity)
     }
 }
 
@@ -210,11 +160,9 @@ impl Replica {
             && primary.admission.sessions.is_none()
         {
             primary.admission.early_sessions.clear();
-            let sessions = primary
-                .admission
-                .sessions
-                .insert(Sessions { active_version, ..Sessions::default() });
-            summaries.into_iter().for_each(|summary| sessions.insert_session(summary, now));
+            let timeout = Duration::from_millis(self.config.session_timeout_ms);
+            primary.admission.sessions =
+                Some(Sessions::new(active_version, timeout, summaries, now));
         }
     }
 
@@ -255,10 +203,12 @@ impl Replica {
         else {
             return;
         };
-        let mut idle_sessions = self.find_idle_sessions(sessions).into_iter();
+        self.scan_idle_sessions(sessions);
+        let mut due_tick = self.find_due_session_tick(sessions);
         let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
         if queue.is_empty()
-            && idle_sessions.len() == 0
+            && sessions.idle_ids.is_empty()
+            && due_tick.is_none()
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
@@ -294,16 +244,14 @@ impl Replica {
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
             && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
-            let content = if let Some((client, submission)) = queue.pop_item() {
-                self.judge_submission(sessions, client, submission, batch.head.op + 1)
-            } else if let Some(id) = idle_sessions.next() {
-                let is_idle =
-                    sessions.by_id.get(&id).is_some_and(|session| self.is_session_idle(session));
-                is_idle.then(|| sessions.remove_session(id, batch.head.op + 1)).flatten().inspect(
-                    |_| {
-                        self.trace_event(TraceEvent::ExpiredSession);
-                    },
-                )
+            let op = batch.head.op + 1;
+            let content = if let Some(elapsed_time) = due_tick.take() {
+                Some(sessions.create_tick(elapsed_time, self.get_now(), op))
+            } else if let Some((client, submission)) = queue.pop_item() {
+                self.judge_submission(sessions, client, submission, op)
+            } else if let Some(id) = sessions.idle_ids.pop() {
+                let content = sessions.expire_idle_session(id, self.get_now(), op);
+                content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
             } else {
                 break;
             };
@@ -343,26 +291,6 @@ impl Replica {
         }
     }
 
-    fn is_session_idle(&self, session: &Session) -> bool {
-        self.get_now() - session.active_at >= Duration::from_millis(self.config.session_timeout_ms)
-    }
-
-    fn find_idle_sessions(&self, sessions: &mut Sessions) -> Vec<SessionId> {
-        if self.get_now() < sessions.next_scan_at {
-            return Vec::new();
-        }
-        let timeout = Duration::from_millis(self.config.session_timeout_ms);
-        sessions.next_scan_at = self.get_now() + timeout / EXPIRY_SCAN_COUNT;
-        // A client that waits for the log is not idle. If commits took longer than the timeout, each
-        // session would otherwise expire before its registration is answered.
-        let (processed_op, now) = (self.get_processed_op(), self.get_now());
-        let waiting_sessions = sessions.by_id.values_mut().filter(|it| it.last_op > processed_op);
-        waiting_sessions.for_each(|session| session.active_at = now);
-        let idle_sessions =
-            sessions.by_id.iter().filter(|(_, session)| self.is_session_idle(session));
-        idle_sessions.map(|(&id, _)| id).collect()
-    }
-
     /// Returns the entry for `submission` at `op`, or answers it without one.
     fn judge_submission(
         &mut self,
@@ -394,27 +322,30 @@ impl Replica {
         op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
         let registration = Registration { nonce: register.nonce, owner: client.identity };
-        let existing_id = sessions.by_registration.get(&registration).copied();
+        let existing_id = sessions.find_id(&registration);
         let id = existing_id.unwrap_or(SessionId(op.0));
+        let mut ended_id = SessionId(0);
         if existing_id.is_none() {
             self.require_space()?;
-            if sessions.by_id.len() >= self.config.max_sessions {
+            if sessions.find_owned(register.previous_session, client).is_some() {
+                ended_id = register.previous_session;
+                sessions.remove_session(ended_id, op);
+            } else if sessions.count_sessions() >= self.config.max_sessions {
                 return Err(RejectionReason::TooManySessions);
             }
-            let summary = SessionSummary { id, registration, last_request: RequestNumber(0) };
+            let (last_request, idle_units) = Default::default();
+            let summary = SessionSummary { id, registration, last_request, idle_units };
             sessions.insert_session(summary, self.get_now());
         }
-        let session = sessions.by_id.get_mut(&id).expect("both maps hold the session");
+        let session = sessions.find_owned(id, client).expect("the registration names its owner");
         self.attach_session(id, session, client);
         if existing_id.is_some() {
             self.repeat_reply(id, RequestNumber(0));
             return Ok(None);
         }
         session.last_op = op;
-        Ok(Some(EntryContent::new(
-            EntryKind::Register,
-            Body::new(registration.as_bytes().to_vec()),
-        )))
+        let body = Body::new(registration.as_bytes().to_vec());
+        Ok(Some(EntryContent { session: ended_id, ..EntryContent::new(EntryKind::Register, body) }))
     }
 
     fn judge_request(
@@ -449,7 +380,7 @@ impl Replica {
         }
         self.require_space()?;
         (session.last_request, session.last_op) = (number, op);
-        let (kind, body) = (EntryKind::Request, self.filter_request(body, sessions.active_version));
+        let (kind, body) = self.filter_request(body, sessions.active_version);
         Ok(Some(EntryContent {
             kind,
             session: id,
@@ -459,14 +390,18 @@ impl Replica {
         }))
     }
 
-    /// Returns `body`, or an empty one if the validator refuses it in `version`. The session then stays
-    /// in order, and the request gets its error reply like any other.
-    fn filter_request(&self, body: &Body, version: u32) -> Body {
+    /// Returns the entry for `body`, which holds only its checksum if the validator refuses it in `version`.
+    /// The session then stays in order, and the request gets its error reply like any other.
+    fn filter_request(&self, body: &Body, version: u32) -> (EntryKind, Body) {
         let request: &[u8] = body.get_bytes();
         let is_valid = self.request_validator.is_none_or(|validator| {
             matches!(catch_unwind(|| validator(request, version)), Ok(Ok(())))
         });
-        if is_valid { body.clone() } else { Body::new(Vec::new()) }
+        if is_valid {
+            (EntryKind::Request, body.clone())
+        } else {
+            (EntryKind::RefusedRequest, Body::new(body.get_checksum().0.to_vec()))
+        }
     }
 
     fn require_space(&mut self) -> Result<(), RejectionReason> {
@@ -478,7 +413,7 @@ impl Replica {
     }
 
     fn attach_session(&mut self, id: SessionId, session: &mut Session, client: ClientAddress) {
-        session.active_at = self.get_now();
+        session.record_activity(self.get_now());
         let connection = client.connection;
         if session.connection.replace(connection) != Some(connection) {
             self.send_session_command(ExecutorCommand::RouteReplies {

@@ -11,7 +11,7 @@ use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
 use crate::message::{AwaitReply, Standing};
 use crate::state_machine::MAX_PREVIEW_COUNT;
-use crate::types::{ClientAddress, OpNumber};
+use crate::types::{ClientAddress, Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ApplyFeed {
@@ -29,6 +29,9 @@ pub(super) struct ApplyFeed {
     unseen_restore_count: usize,
     /// The session commands that the executor has not performed yet.
     session_command_count: usize,
+    /// When the executor last reported a `SessionTick` entry, or else the time of the boot or the restore.
+    /// Every such entry up to `applied_op` was created earlier.
+    session_tick_at: Instant,
 }
 
 impl ApplyFeed {
@@ -49,6 +52,10 @@ impl ApplyFeed {
         self.session_command_count
     }
 
+    pub(super) fn get_session_tick_time(&self) -> Instant {
+        self.session_tick_at
+    }
+
     /// Returns whether the next entry is a `Checkpoint` that waits for the previous one.
     pub(super) fn is_waiting_for_checkpoint(&self) -> bool {
         self.held_entries
@@ -66,6 +73,7 @@ impl Replica {
                 self.handle_sessions_loaded(view, version, sessions)
             }
             ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
+            ExecutorEvent::SessionTickApplied => self.apply_feed.session_tick_at = self.get_now(),
             ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
             ExecutorEvent::RelayedReply(connection, message) => {
                 self.route_to_client(connection, *message)
@@ -115,6 +123,7 @@ impl Replica {
             sent_op: checkpoint.head.op,
             unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
             session_command_count: self.apply_feed.session_command_count,
+            session_tick_at: self.get_now(),
             ..ApplyFeed::default()
         };
         if let Phase::Primary(primary) = &mut self.phase {

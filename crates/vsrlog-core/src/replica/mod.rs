@@ -7,7 +7,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
-//! | `admission`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
+//! | `admission`, `sessions`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
@@ -52,6 +52,7 @@ mod repair;
 mod round_trips;
 mod salvage;
 mod scrubber;
+mod sessions;
 mod state_transfer;
 mod status;
 mod target;

@@ -9,6 +9,7 @@ pub(crate) mod log;
 pub(crate) mod protocol;
 mod reconfiguration;
 mod restart;
+mod sessions;
 #[cfg(test)]
 mod tests;
 mod timestamps;

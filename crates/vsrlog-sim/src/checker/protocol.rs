@@ -16,6 +16,7 @@ use super::checkpoints::CheckpointChecker;
 use super::log::LogChecker;
 use super::reconfiguration::ReconfigurationChecker;
 use super::restart::RestartChecker;
+use super::sessions::SessionChecker;
 use super::timestamps::TimestampChecker;
 use crate::network::Node;
 
@@ -56,6 +57,7 @@ pub(crate) struct ProtocolChecker {
     pub(crate) checkpoints: CheckpointChecker,
     restarts: RestartChecker,
     pub(crate) reconfiguration: ReconfigurationChecker,
+    pub(crate) sessions: SessionChecker,
     pub(crate) timestamps: TimestampChecker,
     config: ProtocolConfig,
     replicas: Vec<ReplicaRecord>,
@@ -66,6 +68,7 @@ impl ProtocolChecker {
         Self {
             restarts: RestartChecker::new(config.rollback_tolerance),
             reconfiguration: ReconfigurationChecker::new(&config),
+            sessions: SessionChecker::new(&config),
             timestamps: TimestampChecker::new(membership.get_voter_count(), &config),
             replicas: vec![ReplicaRecord::default(); MAX_REPLICA_COUNT],
             log: LogChecker::new(membership),
@@ -432,6 +435,7 @@ impl ProtocolChecker {
             }
             let header = entry.get_header();
             self.timestamps.check_new_entry(now, header);
+            self.sessions.observe_entry(now, header, self.log.get_committed_log());
             self.reconfiguration.check_entry(status.id, entry, &self.log.epochs);
             if !is_exempt_from_limits(header.kind) {
                 let op_count = header.op.count_since(status.synced_op.min(status.applied_op));

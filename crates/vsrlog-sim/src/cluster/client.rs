@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::client::{self, CallError, Client, ClientAction, Execution, ReadTarget, Reply};
+use vsrlog_core::client::{
+    self, CallError, Client, ClientAction, Execution, RandomSource, ReadTarget, Reply,
+};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
 use vsrlog_core::operator::{OperatorCommand, encode_command};
@@ -48,6 +50,8 @@ pub struct Answer {
 
 pub(super) struct ClientHost {
     client: Client,
+    /// The client whose certificate this one has, if it is a clone.
+    original: Option<ClientId>,
     pending_calls: BTreeMap<client::CallId, CallId>,
     connections: [Option<ConnectionId>; MAX_REPLICA_COUNT],
     /// The earliest scheduled [`Event::ClientTimer`].
@@ -69,6 +73,18 @@ impl Cluster {
     pub fn restart_client(&mut self, client: ClientId) {
         self.trace(Node::from(client), format_args!("restarts"));
         self.clients[client.0] = self.create_client_host();
+        self.history.record_client_restart(client);
+        self.connect_to_all_replicas(client);
+    }
+
+    /// Crashes `client` and replaces it with a copy of the idle client `original`, as if that one's memory
+    /// image were started a second time. Both then use one session, with the same request numbers.
+    pub fn clone_client(&mut self, original: ClientId, client: ClientId) {
+        self.trace(Node::from(client), format_args!("becomes a clone of {original:?}"));
+        let source = &self.clients[original.0];
+        assert!(source.client.get_next_deadline().is_none(), "{original:?} is not idle");
+        let (copy, original) = (source.client.clone(), source.original.or(Some(original)));
+        self.clients[client.0] = ClientHost { client: copy, original, ..self.create_client_host() };
         self.history.record_client_restart(client);
         self.connect_to_all_replicas(client);
     }
@@ -188,7 +204,12 @@ impl Cluster {
     fn create_client_host(&mut self) -> ClientHost {
         let config = self.options.client.clone();
         ClientHost {
-            client: Client::new(self.get_membership().clone(), config, self.rng.u128(..)),
+            client: Client::new(
+                self.get_membership().clone(),
+                config,
+                RandomSource::from_seed(self.rng.u128(..)),
+            ),
+            original: None,
             pending_calls: BTreeMap::new(),
             connections: [None; MAX_REPLICA_COUNT],
             timer: None,
@@ -249,7 +270,8 @@ impl Cluster {
         replica: ReplicaId,
     ) -> Option<ClientAddress> {
         let connection = self.clients[client.0].connections[replica.to_index()]?;
-        Some(ClientAddress { connection, identity: get_identity(client) })
+        let identity = get_identity(self.clients[client.0].original.unwrap_or(client));
+        Some(ClientAddress { connection, identity })
     }
 
     /// Returns the client at the other end of `connection`, if that is still open.
@@ -274,7 +296,10 @@ impl Cluster {
         handle_event(&mut self.clients[client.0].client, self.now);
         while let Some(action) = self.clients[client.0].client.poll_action() {
             match action {
-                ClientAction::Send(replica, message) => self.send_message(client, replica, message),
+                ClientAction::Send(replica, message) => {
+                    self.protocol.sessions.observe_client_message(&message.payload);
+                    self.send_message(client, replica, message)
+                }
                 ClientAction::Complete(id, result) => {
                     let call = self.clients[client.0].pending_calls.remove(&id);
                     let call =
@@ -305,6 +330,10 @@ fn describe_result(result: &Result<Reply, CallError>) -> &'static str {
     match result {
         Ok(_) => "call: Answered",
         Err(CallError::SessionExpired) => "call: SessionExpired",
+        Err(CallError::SessionConflict { execution: Execution::NotExecuted }) => {
+            "call: ReplyOfClone"
+        }
+        Err(CallError::SessionConflict { .. }) => "call: SessionConflict",
         Err(CallError::ReplyUnavailable) => "call: ReplyUnavailable",
         Err(error) if error.get_execution() == Execution::NotExecuted => "call: NotExecuted",
         Err(_) => "call: OutcomeUnknown",

@@ -278,6 +278,7 @@ impl Cluster {
         self.hosts[replica.to_index()].clock.set_rate(self.now, rate_percent);
         self.health.record_wrong_clock();
         self.protocol.timestamps.record_wrong_monotonic_clock();
+        self.protocol.sessions.record_wrong_monotonic_clock();
     }
 
     /// Moves the monotonic clock of `replica` forward by `duration`.
@@ -287,6 +288,7 @@ impl Cluster {
         clock.set_monotonic_time(self.now, clock.get_monotonic_time(self.now) + duration);
         self.health.record_wrong_clock();
         self.protocol.timestamps.record_wrong_monotonic_clock();
+        self.protocol.sessions.record_wrong_monotonic_clock();
     }
 
     /// Returns the disk of `replica`, to copy, damage or inspect it.

@@ -82,6 +82,8 @@ define_faults! {
     DeviceErrors = 2,
     FullDisk = 1,
     ClientRestart = 1,
+    /// A client is replaced by a copy of another one, with its session.
+    ClientClone = 2,
     Cancellation = 1,
     ConnectionReset = 1,
     /// Not faults, but as useful right after a milestone.
@@ -224,6 +226,7 @@ impl Driver {
             Fault::DeviceErrors => self.start_device_errors(replica),
             Fault::FullDisk => self.fill_disk(replica),
             Fault::ClientRestart => self.restart_client(),
+            Fault::ClientClone => self.clone_client(),
             Fault::Cancellation => self.cancel_calls(),
             Fault::ConnectionReset => {
                 let client = self.draw_client();
@@ -295,7 +298,7 @@ impl Driver {
         self.schedule_boot(replica);
     }
 
-    fn request_handover(&mut self, replica: ReplicaId) {
+    pub(super) fn request_handover(&mut self, replica: ReplicaId) {
         let Some(view) = self.cluster.find_status(replica).map(|status| status.view) else {
             return;
         };
@@ -334,7 +337,7 @@ impl Driver {
 
     /// A replica that fails to boot stays down until [`Step::RestartStoppedReplicas`] finds it. So
     /// a second rolled-back disk waits until the first one is verified.
-    fn boot_replica(&mut self, replica: ReplicaId) {
+    pub(super) fn boot_replica(&mut self, replica: ReplicaId) {
         self.is_boot_scheduled[replica.to_index()] = false;
         let memory = self.cluster.get_disk(replica).get_memory();
         memory.restore_power();

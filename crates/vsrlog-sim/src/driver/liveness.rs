@@ -79,6 +79,9 @@ impl Driver {
             self.require_commits_through_demotion(client);
             expectation = self.await_progress(&all, &[client]);
         }
+        if expectation == Expectation::Progress && self.rng.draw_chance(0.1) {
+            self.check_abandoned_session_expires(clients[0], client);
+        }
         self.record_mark(match expectation {
             Expectation::Progress => "liveness: AllProgressed",
             Expectation::WaitForReplicas => "liveness: WaitedForReplicas",

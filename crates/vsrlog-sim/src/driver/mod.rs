@@ -14,6 +14,7 @@ mod liveness;
 mod membership_faults;
 mod network_faults;
 mod parameters;
+mod sessions;
 mod workload;
 
 use std::time::Duration;

@@ -36,7 +36,8 @@ fn register_sessions(cluster: &mut Cluster, client: ClientId, op_count: usize) -
     let window = usize::from(cluster.get_options().protocol.max_requests_in_flight);
     let (first_op, session_count) = (cluster.get_commit() + 1, op_count.div_ceil(window) as u64);
     for nonce in 0..session_count {
-        let register = Register { nonce: u128::from(nonce).into() };
+        let register =
+            Register { nonce: u128::from(nonce).into(), previous_session: Default::default() };
         cluster.inject_client_message(client, A, Payload::Register(register));
     }
     cluster.wait_until(|cluster| cluster.get_commit() + 1 == first_op + session_count);

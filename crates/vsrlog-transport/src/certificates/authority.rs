@@ -15,6 +15,7 @@ use vsrlog_core::types::Checksum;
 use super::pem_file::WARNING_PERIOD;
 use super::validation::CredentialFiles;
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
+use crate::random::draw_bytes;
 
 /// A certificate and its private key.
 #[derive(Clone)]
@@ -169,7 +170,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
         // rcgen would derive it from the public key, which a renewal keeps.
-        parameters.serial_number = Some(rand::random::<u64>().max(1).into());
+        parameters.serial_number = Some(u64::from_le_bytes(draw_bytes()).max(1).into());
         let now = SystemTime::now();
         parameters.not_after = self.certificate.expiry_time.min(now + self.validity).into();
         // Valid from rcgen's default of 1975, a short-lived certificate would be due from its start.

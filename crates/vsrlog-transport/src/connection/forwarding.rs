@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use vsrlog_core::entry::{Body, ENTRY_HEADER_SIZE, EntryRange};
+use vsrlog_core::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryRange};
 use vsrlog_core::message::{
     CLIENT, DecodeError, ForwardedPrepare, Header, Message, Payload, Prepare, RequestPart,
 };
@@ -173,6 +173,7 @@ impl ReceivedBodies {
                 };
                 buffer[..ENTRY_HEADER_SIZE].copy_from_slice(header.get_bytes());
                 let entries = EntryRange::decode(buffer.into())?;
+                entries.iter().try_for_each(Entry::validate_body)?;
                 let payload = Payload::Prepare(Prepare { commit, transfer_id: 0 }, entries);
                 Ok(Some(Message { payload, ..message }))
             }

@@ -215,6 +215,12 @@ pub(crate) fn create_request(number: u32, size: usize) -> Message {
 
 pub(crate) fn create_reply(number: u32, size: usize) -> Message {
     let (session, op) = Default::default();
-    let reply = Reply { session, number: RequestNumber(number.into()), op, min_awaited_bytes: 0 };
+    let reply = Reply {
+        session,
+        number: RequestNumber(number.into()),
+        op,
+        min_awaited_bytes: 0,
+        request_checksum: 0,
+    };
     create_message(number, Payload::Reply(reply, create_body(number, size)))
 }

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::types::OpNumber;
 
+use super::process::OwnerProcess;
 use super::{Call, Client, ClientError};
 
 /// The open batch waits for a reply only when this many are unanswered.
@@ -130,9 +131,11 @@ impl Coalescer {
 
     fn start_task(shared: Shared) -> Self {
         let (timeout, shared) = (shared.client.timeout, Arc::new(shared));
-        let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
-        let runtime = &shared.client.owner.driver.runtime;
-        runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
+        if !shared.get_process().is_inherited() {
+            let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
+            let runtime = &shared.client.owner.driver.runtime;
+            runtime.handle.spawn(poll_fn(move |context| task.poll_batches(context)));
+        }
         Self { owner: Arc::new(SharedOwner(shared)), timeout }
     }
 
@@ -153,6 +156,9 @@ impl Coalescer {
     /// Submits `request` unchanged as a request of its own, after all earlier calls.
     pub fn submit_alone(&self, request: impl Into<Bytes>) -> Call {
         let shared = &*self.owner.0;
+        if shared.get_process().is_inherited() {
+            return shared.client.submit(request);
+        }
         let mut state = lock_mutex(&shared.state);
         let waker = if state.open_batch.is_some() { state.task_waker.take() } else { None };
         shared.send_open_batch(&mut state);
@@ -164,6 +170,10 @@ impl Coalescer {
     /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
     pub fn submit_parts(&self, header: &[u8], item_count: usize, parts: &[&[u8]]) -> CoalescedCall {
         let shared = &*self.owner.0;
+        let process = shared.get_process().clone();
+        if let Err(error) = process.check_process(Execution::NotExecuted) {
+            return CoalescedCall::from_error(error);
+        }
         let size: usize = parts.iter().map(|part| part.len()).sum();
         let max_bytes = shared.client.get_max_request_bytes();
         if header.len() + size > max_bytes {
@@ -209,11 +219,15 @@ impl Coalescer {
             drop(state);
             waker.wake();
         }
-        CoalescedCall { completion, first_index, waker_index: None }
+        CoalescedCall { completion, first_index, waker_index: None, process }
     }
 }
 
 impl Shared {
+    fn get_process(&self) -> &OwnerProcess {
+        &self.client.owner.driver.process
+    }
+
     fn send_open_batch(&self, state: &mut State) {
         let Some(batch) = state.open_batch.take() else { return };
         let OpenBatch { request, header_size, item_count, start_time, timeout, completer } = batch;
@@ -232,6 +246,9 @@ impl Shared {
 
 impl Drop for SharedOwner {
     fn drop(&mut self) {
+        if self.0.get_process().is_inherited() {
+            return;
+        }
         let mut state = lock_mutex(&self.0.state);
         state.is_abandoned = true;
         let waker = state.task_waker.take();
@@ -304,12 +321,14 @@ pub struct CoalescedCall {
     completion: Arc<Completion>,
     first_index: usize,
     waker_index: Option<usize>,
+    process: OwnerProcess,
 }
 
 impl CoalescedCall {
-    fn from_error(error: CallError) -> Self {
+    fn from_error(error: impl Into<ClientError>) -> Self {
         let completion = Completion { result: Err(error.into()).into(), ..Completion::default() };
-        Self { completion: Arc::new(completion), first_index: 0, waker_index: None }
+        let process = OwnerProcess::default();
+        Self { completion: Arc::new(completion), first_index: 0, waker_index: None, process }
     }
 }
 
@@ -317,7 +336,8 @@ impl Future for CoalescedCall {
     type Output = Result<CoalescedReply, ClientError>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { completion, first_index, waker_index } = self.get_mut();
+        let Self { completion, first_index, waker_index, process } = self.get_mut();
+        process.check_process(Execution::Unknown)?;
         let Some(result) = completion.result.get().or_else(|| {
             // The result is set before the wakers are taken, so under the mutex one of them is seen.
             let mut wakers = lock_mutex(&completion.wakers);

@@ -3,12 +3,13 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use vsrlog_core::client::ClientConfig;
+use vsrlog_core::client::{ClientConfig, Execution};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::ClientIdentity;
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
+use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
 use crate::config::Config;
@@ -48,6 +49,7 @@ pub struct Connector {
     pub(super) peers: PeerAddresses,
     pub(super) transport_config: ClientTransportConfig,
     pub(super) socket_pool: ClientSocketPool,
+    pub(super) process: OwnerProcess,
     max_request_bytes: usize,
     /// The thread of the clients that are connected outside a tokio runtime.
     own_runtime: Arc<Mutex<Option<ClientRuntime>>>,
@@ -72,6 +74,7 @@ impl Connector {
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,
             own_runtime: Arc::default(),
+            process: OwnerProcess::default(),
             options,
         })
     }
@@ -91,6 +94,7 @@ impl Connector {
 
     /// Like [`Connector::connect`], but returns at once, even if the cluster is down.
     pub fn connect_in_background(&self) -> Result<Client, ClientError> {
+        self.process.check_process(Execution::NotExecuted)?;
         let driver = Driver::start(self, self.select_runtime()?)?;
         let owner = DriverOwner { driver, max_request_bytes: self.max_request_bytes };
         Ok(Client { owner: Arc::new(owner), timeout: self.options.timeout })

@@ -11,7 +11,8 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
-    CallError, CallId, Client as CoreClient, ClientAction, Execution, ReadTarget, Reply,
+    CallError, CallId, Client as CoreClient, ClientAction, Execution, RandomSource, ReadTarget,
+    Reply,
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
@@ -19,10 +20,12 @@ use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
+use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::Clock;
 use crate::peer_addresses::PeerAddresses;
+use crate::random::draw_unique_number;
 use crate::replica::LocalLink;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
@@ -78,6 +81,7 @@ struct State {
 
 pub(super) struct Driver {
     state: Mutex<State>,
+    pub(super) process: OwnerProcess,
     pub(super) runtime: ClientRuntime,
     clock: Clock,
     retry_timeout: Duration,
@@ -96,7 +100,11 @@ impl Driver {
     ) -> Result<Arc<Self>, ClientError> {
         let Connector { options, membership, peers, transport_config, socket_pool, .. } = connector;
         let clock = Clock::new();
-        let mut core = CoreClient::new(membership.clone(), options.limits.clone(), rand::random());
+        let mut core = CoreClient::new(
+            membership.clone(),
+            options.limits.clone(),
+            RandomSource::new(draw_unique_number),
+        );
         for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
             core.handle_disconnected(clock.read_monotonic(), replica);
         }
@@ -114,6 +122,7 @@ impl Driver {
                 is_closed: false,
                 is_close_pending: false,
             }),
+            process: connector.process.clone(),
             runtime: runtime.clone(),
             clock,
             retry_timeout: options.limits.retry_timeout,
@@ -140,6 +149,7 @@ impl Driver {
         body: Body,
         timeout: Duration,
     ) -> Result<(CallId, oneshot::Receiver<CallResult>), ClientError> {
+        self.process.check_process(Execution::NotExecuted)?;
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state, now| {
             if let Some(error) = state.find_incompatibility(kind) {
@@ -167,11 +177,13 @@ impl Driver {
     }
 
     pub(super) fn cancel_call(&self, id: CallId) {
-        self.update_state(|state, now| state.core.cancel(now, id));
+        if !self.process.is_inherited() {
+            self.update_state(|state, now| state.core.cancel(now, id));
+        }
     }
 
     pub(super) fn has_capacity(&self, size: usize) -> bool {
-        self.lock_state().core.has_capacity(size)
+        self.process.is_inherited() || self.lock_state().core.has_capacity(size)
     }
 
     pub(super) fn get_membership(&self) -> Membership {
@@ -236,6 +248,9 @@ impl Driver {
     }
 
     pub(super) fn close(&self) {
+        if self.process.is_inherited() {
+            return;
+        }
         self.update_state(|state, now| {
             if !std::mem::replace(&mut state.is_closed, true) {
                 let is_primary_up =
@@ -248,7 +263,9 @@ impl Driver {
     }
 
     pub(super) async fn wait_until_stopped(&self) {
-        self.stopped_signal.wait().await;
+        if !self.process.is_inherited() {
+            self.stopped_signal.wait().await;
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

@@ -28,6 +28,9 @@ pub enum ClientError {
     /// A client outside a tokio runtime cannot start its thread.
     #[error("cannot start the client's thread: {0}")]
     ThreadSpawn(Arc<io::Error>),
+    /// The client, connector or call was created before `fork`, and only the parent process can use it.
+    #[error("the client belongs to the parent process; connect again after the fork; {execution}")]
+    Inherited { execution: Execution },
     /// The configuration is not valid.
     #[error(transparent)]
     Config(#[from] ConfigError),
@@ -74,6 +77,7 @@ impl ClientError {
         match self {
             Self::Call(error) => error.get_execution(),
             Self::Encoding(error) => error.execution,
+            Self::Inherited { execution } => *execution,
             _ => Execution::NotExecuted,
         }
     }

@@ -7,6 +7,7 @@ mod error;
 mod membership;
 mod operator;
 mod poller;
+mod process;
 mod runtime;
 mod subscription;
 mod typed;
@@ -44,6 +45,8 @@ use crate::replica::LocalLink;
 ///
 /// Clones share the session. Calls may be made from any thread, and many may be incomplete at once.
 /// The session ends at [`Client::close`], or when the last clone and the last [`Call`] are dropped.
+///
+/// In the child of a `fork`, calls fail with [`ClientError::Inherited`]. Connect again there.
 #[derive(Clone)]
 pub struct Client {
     owner: Arc<DriverOwner>,
@@ -97,6 +100,9 @@ impl Client {
     pub async fn enqueue(&self, request: impl Into<Bytes>) -> Call {
         let request = request.into();
         let driver = &self.owner.driver;
+        if driver.process.is_inherited() {
+            return self.submit(request);
+        }
         let start_time = std::time::Instant::now();
         // The mutex is fair, so small requests cannot starve a large one.
         let _guard = driver.enqueue_lock.lock().await;
@@ -263,6 +269,7 @@ impl Future for Call {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = match &mut self.state {
             CallState::Pending { owner, kind, receiver, .. } => {
+                owner.driver.process.check_process(Execution::Unknown)?;
                 let result = ready!(Pin::new(receiver).poll(context));
                 let result =
                     result.unwrap_or(Err(CallError::Closed { execution: Execution::Unknown }));

@@ -58,19 +58,24 @@ impl Poller {
         pinned_replica: Option<ReplicaId>,
         time_limit: TimeLimit,
     ) -> Self {
-        let links = client.owner.driver.list_links();
         let mut poller = Self {
             client,
             pinned_replica,
             time_limit,
-            // Spreads the pollers of all clients over the replicas.
-            replica: links[rand::random_range(0..links.len())].0,
+            replica: ReplicaId(0),
             call: None,
             attempt_timeout: MIN_ATTEMPT_TIMEOUT,
             wait_start: (time_limit == TimeLimit::Reply).then(Instant::now),
             suspicions: Vec::new(),
             trimmed: None,
         };
+        if poller.client.owner.driver.process.is_inherited() {
+            // Its first attempt fails.
+            return poller;
+        }
+        // Spreads the pollers of all clients over the replicas.
+        let links = poller.client.owner.driver.list_links();
+        poller.replica = links[rand::random_range(0..links.len())].0;
         poller.select_next_replica();
         poller.leave_primary();
         let local_replica = poller.client.owner.driver.find_local_replica();

@@ -156,7 +156,7 @@ impl Replica {
             state_machine_version,
             request_validator: state_machine.get_request_validator(),
             config: protocol_config.clone(),
-            boot_id: BootId(rand::random_range(1..=u64::MAX)),
+            boot_id: BootId((crate::random::draw_unique_number() as u64).max(1)),
             trust_disk: options.trust_disk,
         };
         let clock = Clock::new();

@@ -10,6 +10,7 @@ mod determinism;
 mod embedding;
 mod fatal_errors;
 mod fixture;
+mod fork;
 mod handover;
 mod local_reads;
 mod membership;

@@ -97,7 +97,10 @@ impl RelayedClient {
 
     /// Submits `request` in a new session with `nonce`, and returns the body of the reply.
     pub(crate) async fn submit_request(&mut self, nonce: u128, request: Vec<u8>) -> Body {
-        let register = Payload::Register(Register { nonce: nonce.into() });
+        let register = Payload::Register(Register {
+            nonce: nonce.into(),
+            previous_session: Default::default(),
+        });
         let session = self.send_payload(register, |answer, sent| match (answer, sent) {
             (Payload::Registered(answer), Payload::Register(sent)) => {
                 (answer.nonce == sent.nonce).then_some(answer.session)

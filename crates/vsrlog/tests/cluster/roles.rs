@@ -96,7 +96,8 @@ async fn identity_and_role_hold_directly_and_through_a_relay() {
     }
 
     let config = issue_config(cluster.get_config(), &Identity::Reader("billing".into()));
-    let register = Payload::Register(Register { nonce: 1.into() });
+    let register =
+        Payload::Register(Register { nonce: 1.into(), previous_session: Default::default() });
     let mut reader = RelayedClient::connect(&config, relay);
     let reason = reader.send_payload(register, |answer, _| match answer {
         Payload::Rejection(rejection) => Some(rejection.reason),

@@ -130,7 +130,10 @@ impl Node {
             version,
             sessions,
         });
-        let payload = Payload::Register(Register { nonce: u128::from(status.head.op.0).into() });
+        let payload = Payload::Register(Register {
+            nonce: u128::from(status.head.op.0).into(),
+            previous_session: Default::default(),
+        });
         let message = create_message(&self.options.membership, status.id, view, payload);
         let client = ClientAddress { connection: ConnectionId(1), identity: Default::default() };
         self.replica.handle_client_message(client, Message { sender: CLIENT, ..message });

@@ -1,0 +1,40 @@
+//! Where a client's identities come from.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::types::Checksum;
+
+/// Yields numbers that no other client of the cluster ever gets.
+///
+/// A client calls it for each session, at the time of the registration. A generator in the process would
+/// be copied by `fork` or with a memory image, and the copies would register the same session.
+#[derive(Clone)]
+pub struct RandomSource(Arc<dyn Fn() -> u128 + Send + Sync>);
+
+impl RandomSource {
+    /// Uses `draw_number`, which should ask the operating system.
+    pub fn new(draw_number: impl Fn() -> u128 + Send + Sync + 'static) -> Self {
+        Self(Arc::new(draw_number))
+    }
+
+    /// Creates a deterministic source for a simulation. Its clones continue one sequence.
+    pub fn from_seed(seed: u128) -> Self {
+        let draw_count = AtomicU64::new(0);
+        Self::new(move || {
+            let salt = draw_count.fetch_add(1, Ordering::Relaxed);
+            u128::from_le_bytes(Checksum::compute_salted(salt, &seed.to_le_bytes()).0)
+        })
+    }
+
+    pub(super) fn draw_number(&self) -> u128 {
+        (self.0)()
+    }
+}
+
+impl fmt::Debug for RandomSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RandomSource").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,75 @@
+//! No session expires before its timeout, whatever the wall clocks show and however views change.
+//!
+//! The driver checks that an abandoned session does expire. The history checker sees a client that takes
+//! the reply of its clone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::entry::{EntryHeader, EntryKind};
+use vsrlog_core::message::Payload;
+use vsrlog_core::types::{Checksum, Instant, SessionId};
+
+pub(crate) struct SessionChecker {
+    /// The true time before which no session may expire. It is zero once a monotonic clock has been wrong.
+    min_idle_time: Duration,
+    /// The sessions that a client has asked to close.
+    closed: BTreeSet<SessionId>,
+    /// When each entry that is not checked yet was created.
+    creation_times: BTreeMap<Checksum, Instant>,
+    /// When the last committed entry of each live session was created.
+    active_times: BTreeMap<SessionId, Instant>,
+    checked_count: usize,
+}
+
+impl SessionChecker {
+    pub(crate) fn new(config: &ProtocolConfig) -> Self {
+        let (closed, creation_times, active_times) = Default::default();
+        let min_idle_time = Duration::from_millis(config.session_timeout_ms);
+        Self { min_idle_time, closed, creation_times, active_times, checked_count: 0 }
+    }
+
+    pub(crate) fn record_wrong_monotonic_clock(&mut self) {
+        self.min_idle_time = Duration::ZERO;
+    }
+
+    pub(crate) fn observe_client_message(&mut self, payload: &Payload) {
+        self.closed.extend(match payload {
+            Payload::CloseSession(close) => Some(close.session),
+            Payload::Register(register) => Some(register.previous_session),
+            _ => None,
+        });
+    }
+
+    /// Records a new entry, and checks the entries of `committed_log` that are not checked yet.
+    pub(crate) fn observe_entry(
+        &mut self,
+        now: Instant,
+        header: &EntryHeader,
+        committed_log: &[EntryHeader],
+    ) {
+        self.creation_times.insert(header.checksum, now);
+        committed_log[self.checked_count..].iter().for_each(|header| self.check_committed(header));
+        self.checked_count = committed_log.len();
+    }
+
+    fn check_committed(&mut self, header: &EntryHeader) {
+        let EntryHeader { op, session, kind, .. } = *header;
+        let Some(created_at) = self.creation_times.remove(&header.checksum) else { return };
+        if matches!(kind, EntryKind::Expire | EntryKind::Register)
+            && let Some(active_at) = self.active_times.remove(&session)
+        {
+            let idle_time = created_at - active_at;
+            assert!(
+                self.closed.contains(&session) || idle_time >= self.min_idle_time,
+                "op {op} expires session {session}, which has been idle for only {idle_time:?}"
+            );
+        }
+        match kind {
+            EntryKind::Register => self.active_times.insert(SessionId(op.0), created_at),
+            EntryKind::Request => self.active_times.insert(session, created_at),
+            _ => None,
+        };
+    }
+}

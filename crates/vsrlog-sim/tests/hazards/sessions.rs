@@ -1,0 +1,184 @@
+//! Sessions that clones share, that outlive their clients, or that another session follows.
+
+use std::time::Duration;
+
+use vsrlog_core::client::{CallError, Execution};
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::message::{Payload, Rejection, RejectionReason};
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_sim::{A, CallOptions, ClientId, Cluster, ClusterOptions, LinkState, MIN_PAYLOAD_SIZE};
+
+use crate::script::*;
+
+const SESSION_TIMEOUT: Duration = Duration::from_secs(16);
+const NOT_EXECUTED: CallError = CallError::SessionConflict { execution: Execution::NotExecuted };
+
+fn add_clone(cluster: &mut Cluster, original: ClientId) -> ClientId {
+    let clone = cluster.add_client();
+    cluster.clone_client(original, clone);
+    clone
+}
+
+fn start_with_zones(zones: Vec<u8>) -> (Cluster, ClientId) {
+    let session_timeout_ms = SESSION_TIMEOUT.as_millis() as u64;
+    let protocol = ProtocolConfig { session_timeout_ms, ..ClusterOptions::default().protocol };
+    start_with_options(ClusterOptions { zones, protocol, ..Default::default() })
+}
+
+fn restart_primary(cluster: &mut Cluster) {
+    let primary = cluster.find_primary().expect("a view has started");
+    let view = cluster.get_status(primary).view;
+    cluster.crash_replica(primary);
+    cluster.restart_replica(primary);
+    cluster.wait_for_primary_after(view);
+    cluster.wait_for_convergence();
+}
+
+#[test]
+fn clone_does_not_get_the_repeated_reply_of_the_original() {
+    for is_relayed in [false, true] {
+        let (mut cluster, original) = start_cluster();
+        let clone = add_clone(&mut cluster, original);
+        if is_relayed {
+            cluster.set_link(clone, A, LinkState::Cut);
+        }
+        cluster.commit_request(original);
+
+        let call = cluster.submit_request(clone);
+
+        assert_eq!(cluster.wait_for_result(call), Err(NOT_EXECUTED));
+        assert_eq!(cluster.count_event(TraceEvent::RelayedClientMessage) > 0, is_relayed);
+        assert_eq!(cluster.commit_request(clone).state.version, 3);
+    }
+}
+
+#[test]
+fn clone_does_not_get_the_first_reply_of_the_original() {
+    for is_from_primary in [true, false] {
+        // A backup answers a large request.
+        let protocol = ProtocolConfig { large_request_bytes: 1, ..Default::default() };
+        let options = CallOptions { request_size: 16 * MIN_PAYLOAD_SIZE, ..Default::default() };
+        let (mut cluster, original) = start_with_protocol(protocol);
+        let clone = add_clone(&mut cluster, original);
+        let replies = cluster.drop_packets(match_packets!(Payload::Reply(..), |p| {
+            (p.source == A) != is_from_primary || p.destination == original
+        }));
+        // The clone's request takes over the routes of the session before the original's commits.
+        let entries = cluster.drop_entries_to(&ALL);
+        let [original_call, call] = [original, clone].map(|client| {
+            let call = cluster.submit_request_with(client, options);
+            cluster.run_for(Duration::from_millis(10));
+            call
+        });
+        cluster.remove_rule(entries);
+
+        assert_eq!(cluster.wait_for_result(call), Err(NOT_EXECUTED));
+        cluster.remove_rule(replies);
+        assert!(cluster.find_executed_op(original_call).is_some());
+    }
+}
+
+#[test]
+fn clone_does_not_get_a_reply_that_a_checkpoint_holds() {
+    let protocol = ProtocolConfig { checkpoint_interval_bytes: 1, ..Default::default() };
+    let options = ClusterOptions { zones: vec![0], protocol, ..Default::default() };
+    let (mut cluster, original) = start_with_options(options);
+    let (clone, other) = (add_clone(&mut cluster, original), cluster.add_client());
+    let op = cluster.commit_request(original).op;
+    while cluster.get_status(A).checkpoint.head.op < op {
+        cluster.commit_request(other);
+    }
+    restart_primary(&mut cluster);
+
+    let call = cluster.submit_request(clone);
+
+    assert_eq!(cluster.wait_for_result(call), Err(NOT_EXECUTED));
+}
+
+#[test]
+fn clone_is_not_told_that_its_request_executed_when_the_reply_is_dropped() {
+    let (mut cluster, original) = start_cluster();
+    let clone = add_clone(&mut cluster, original);
+    cluster.commit_requests(original, 3);
+
+    let call = cluster.submit_request(clone);
+
+    let expected = CallError::SessionConflict { execution: Execution::Unknown };
+    assert_eq!(cluster.wait_for_result(call), Err(expected));
+    assert_eq!(cluster.commit_request(clone).state.version, 5);
+}
+
+#[test]
+fn clones_register_different_sessions() {
+    let mut cluster = Cluster::start(ClusterOptions::default());
+    let original = cluster.add_client();
+    let clients = [original, add_clone(&mut cluster, original)];
+    let calls = clients.map(|client| cluster.submit_request(client));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    assert_eq!(cluster.count_committed_entries(EntryKind::Register), 2);
+}
+
+#[test]
+fn request_of_an_ended_session_does_not_execute_after_the_next_session() {
+    let (mut cluster, client) = start_cluster();
+    let session = cluster.get_client(client).get_session().unwrap();
+    let replies = cluster.copy_packets(match_packets!(Payload::Reply(..), |p| p.source == A));
+    cluster.commit_request(client);
+    let mut packet = cluster.wait_for_packet(replies);
+    cluster.drop_packets(match_packets!(Payload::CloseSession(_)));
+    let delayed = cluster.drop_packets(match_packets!(Payload::Request(request, _), |_p| {
+        request.session == session
+    }));
+    let refused = cluster.submit_request(client);
+    let request = cluster.wait_for_packet(delayed);
+    // A primary with lower limits would send this, and its successor could admit the delayed copy.
+    let rejection = Rejection { reason: RejectionReason::LimitExceeded, session, id: 3 };
+    packet.message.payload = Payload::Rejection(rejection);
+    cluster.inject_packets([packet]);
+    assert_eq!(cluster.wait_for_result(refused), Err(CallError::LimitsChanged));
+    cluster.commit_request(client);
+
+    cluster.remove_rule(delayed);
+    cluster.inject_packets([request]);
+    cluster.run_for_timeouts(1);
+
+    assert_eq!(cluster.find_executed_op(refused), None);
+}
+
+#[test]
+fn abandoned_session_expires_while_the_primary_keeps_restarting() {
+    for zones in [vec![0], vec![0, 0, 1, 1, 2, 2]] {
+        let (mut cluster, client) = start_with_zones(zones);
+        cluster.restart_client(client);
+        let start = cluster.get_time();
+        while cluster.count_committed_entries(EntryKind::Expire) == 0 {
+            assert!(cluster.get_time() - start < 2 * SESSION_TIMEOUT, "the session is still alive");
+            cluster.run_for(SESSION_TIMEOUT / 16);
+            restart_primary(&mut cluster);
+        }
+        assert!(cluster.get_time() - start >= SESSION_TIMEOUT);
+
+        // Without an idle session of an earlier view, an idle cluster appends nothing.
+        let commit = cluster.get_commit();
+        cluster.run_for(SESSION_TIMEOUT);
+        assert_eq!(cluster.get_commit(), commit);
+    }
+}
+
+#[test]
+fn live_session_survives_view_changes_and_jumps_of_all_wall_clocks() {
+    let (mut cluster, client) = start_with_zones(vec![0, 1, 2]);
+    let session = cluster.get_client(client).get_session();
+    for day_count in 1..=32 {
+        for replica in cluster.iter_replicas() {
+            cluster.set_wall_clock_offset(replica, day_count * 86_400_000);
+        }
+        restart_primary(&mut cluster);
+        cluster.run_for(SESSION_TIMEOUT / 16);
+        if day_count % 4 == 0 {
+            cluster.commit_request(client);
+        }
+    }
+    assert!(cluster.count_committed_entries(EntryKind::SessionTick) > 64);
+    assert_eq!(cluster.get_client(client).get_session(), session);
+}
