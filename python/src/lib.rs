@@ -18,7 +18,7 @@ mod subscription;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::ids::{generate_transfer_id, generate_transfer_ids, reset_id_generator};
+    use crate::ids::{generate_transfer_id, generate_transfer_ids};
     #[pymodule_export]
     use crate::ledger::{
         create_accounts, create_transfers, get_summary, list_result_names, lookup_accounts,

@@ -4,6 +4,7 @@
 //! `docs/ledger.md` specifies the records, requests and results.
 
 mod client;
+mod ids;
 mod ledger;
 mod records;
 mod results;
@@ -14,10 +15,10 @@ pub use client::{
     BatchReply, ExportedTransfer, LedgerClient, LedgerError, SummaryReply, TransferExport,
     WriteBatch,
 };
+pub use ids::generate_transfer_id;
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{
-    Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id,
-    generate_transfer_id, get_id_time_ms,
+    Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id, get_id_time_ms,
 };
 pub use results::{AccountResult, Refusal, TransferResult};
 pub use wire::MAX_BATCH_SIZE;

@@ -46,7 +46,7 @@ impl Account {
 )]
 #[repr(C)]
 pub struct Transfer {
-    /// A UUIDv7 or ULID, such as [`generate_transfer_id`] returns. An id takes effect at most once.
+    /// A UUIDv7 or ULID, such as [`generate_transfer_id`](crate::generate_transfer_id) returns. An id takes effect at most once.
     pub id: u128,
     /// The account that pays.
     pub debit_account_id: u128,
@@ -181,11 +181,6 @@ pub struct Summary {
     pub remembered_id_count: u64,
     /// A digest of the ids and totals of all accounts.
     pub balance_digest: u64,
-}
-
-/// Returns a new transfer id: a UUIDv7 with the current time.
-pub fn generate_transfer_id() -> u128 {
-    uuid::Uuid::now_v7().as_u128()
 }
 
 /// Builds a transfer id from the low 48 bits of `time_ms` and the low 80 bits of `suffix`.

@@ -44,6 +44,7 @@ mod lost_quorum;
 mod member;
 mod output;
 mod process;
+mod reset_time;
 mod start;
 mod status;
 
@@ -93,6 +94,8 @@ pub enum OperatorCommand {
     Status(status::Arguments),
     /// Make another replica the primary.
     Handover(handover::Arguments),
+    /// Set log time to the replicas' wall clocks, after wrong clocks have been corrected.
+    ResetTime(reset_time::Arguments),
     /// Add, replace, remove, promote and demote replicas of the running cluster.
     #[command(subcommand)]
     Member(member::Command),
@@ -125,6 +128,7 @@ impl OperatorCommand {
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
             Self::Handover(arguments) => handover::run_command(&arguments),
+            Self::ResetTime(arguments) => reset_time::run_command(&arguments),
             Self::Member(command) => member::run_command(&command),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),

@@ -33,8 +33,13 @@ pub struct ProtocolConfig {
     pub promotion_delay_ms: u64,
     /// The idle time after which a session expires.
     pub session_timeout_ms: u64,
-    /// The largest distance of an entry's timestamp from the median clock of the replicas.
+    /// How far the primary's wall clock may be from the cluster's time and still give the timestamps.
     pub max_clock_offset_ms: u64,
+    /// How long a majority of the wall clocks must keep a jump before log time follows it.
+    pub clock_jump_delay_ms: u64,
+    /// The running time after an outage or a jump of log time before that counts toward the age of
+    /// data. Wrong clocks that are corrected within it delete nothing.
+    pub clock_jump_grace_ms: u64,
     /// The number of disks that may be silently rolled back at the same time.
     pub rollback_tolerance: usize,
     /// The largest request or query.
@@ -108,6 +113,8 @@ impl Default for ProtocolConfig {
             promotion_delay_ms: 20,
             session_timeout_ms: 300_000,
             max_clock_offset_ms: 500,
+            clock_jump_delay_ms: 600_000,
+            clock_jump_grace_ms: 7 * ONE_DAY_MS,
             rollback_tolerance: 1,
             max_request_bytes: MIB,
             large_request_bytes: 16 * KIB,
@@ -172,6 +179,8 @@ impl ProtocolConfig {
             promotion_delay_ms: 1, ONE_DAY_MS;
             session_timeout_ms: 1, 365 * ONE_DAY_MS;
             max_clock_offset_ms: 0, ONE_DAY_MS;
+            clock_jump_delay_ms: 1, 365 * ONE_DAY_MS;
+            clock_jump_grace_ms: 1, 365 * ONE_DAY_MS;
             rollback_tolerance: 0, crate::quorum::MAX_VOTER_COUNT;
             max_request_bytes: 1, MAX_PAYLOAD_SIZE;
             large_request_bytes: 1, u32::MAX;

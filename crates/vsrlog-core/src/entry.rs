@@ -78,6 +78,8 @@ pub enum EntryKind {
     Reconfigure = 6,
     /// The first entry of an epoch into which a view continues. It has no body.
     EpochStart = 7,
+    /// Moves log time forward by more than has elapsed, or back. The body is its parent's timestamp.
+    TimeStep = 8,
     /// A request that the state machine's validator refused, which is applied as the empty request. The
     /// body is the checksum of the refused one.
     RefusedRequest = 9,
@@ -98,7 +100,7 @@ pub struct EntryHeader {
     pub body_checksum: Checksum,
     /// The position in the log.
     pub op: OpNumber,
-    /// The primary's time; never lower than the previous entry's.
+    /// The primary's time; lower than the previous entry's only in a `TimeStep` entry.
     pub timestamp: Timestamp,
     /// The session of a request, or the one that an `Expire` or `Register` entry ends; otherwise zero.
     pub session: SessionId,
@@ -188,6 +190,11 @@ impl EntryContent {
         let (session, request_number) = Default::default();
         Self { kind, session, request_number, unacknowledged_count: 0, body }
     }
+
+    /// Creates the content of the `TimeStep` entry after an entry with `parent_timestamp`.
+    pub fn new_time_step(parent_timestamp: Timestamp) -> Self {
+        Self::new(EntryKind::TimeStep, Body::new(parent_timestamp.as_bytes().to_vec()))
+    }
 }
 
 /// A log entry whose checksums are valid.
@@ -212,7 +219,10 @@ impl Entry {
             parent_checksum: parent.checksum,
             body_checksum: content.body.checksum,
             op: parent.op + 1,
-            timestamp: timestamp.max(parent.timestamp),
+            timestamp: match content.kind {
+                EntryKind::TimeStep => timestamp,
+                _ => timestamp.max(parent.timestamp),
+            },
             session: content.session,
             request_number: content.request_number,
             epoch,
@@ -266,11 +276,20 @@ impl Entry {
             EntryKind::ViewStart => ViewParameters::decode(&self.body).is_ok(),
             EntryKind::Register => size == size_of::<Registration>(),
             EntryKind::RefusedRequest => size == size_of::<Checksum>(),
+            EntryKind::TimeStep => size == size_of::<Timestamp>(),
             EntryKind::Reconfigure => Membership::decode(&self.body).is_some(),
             EntryKind::SessionTick => matches!(self.body[..], [..=MAX_TICK_UNITS]),
             EntryKind::Expire | EntryKind::Checkpoint | EntryKind::EpochStart => size == 0,
         };
         is_valid.then_some(()).ok_or(DecodeError::InvalidField("body of a control entry"))
+    }
+
+    /// Returns an upper bound of the previous entry's timestamp.
+    pub fn get_max_parent_timestamp(&self) -> Timestamp {
+        match (self.header.kind, Timestamp::read_from_bytes(&self.body)) {
+            (EntryKind::TimeStep, Ok(parent_timestamp)) => parent_timestamp,
+            _ => self.header.timestamp,
+        }
     }
 
     /// Returns the size of the entry's encoding in bytes.

@@ -24,6 +24,8 @@ pub struct ViewParameters {
     pub max_retained_reply_bytes: u64,
     /// See [`ProtocolConfig::history_budget_bytes`](crate::ProtocolConfig).
     pub history_budget_bytes: Option<u64>,
+    /// See [`ProtocolConfig::clock_jump_grace_ms`](crate::ProtocolConfig).
+    pub clock_jump_grace_ms: u64,
 }
 
 impl ViewParameters {

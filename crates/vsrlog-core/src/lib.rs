@@ -8,6 +8,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
 
+mod age;
 pub mod checkpoint;
 pub mod client;
 pub mod config;
@@ -34,6 +35,6 @@ pub mod workload;
 pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, CertificateExpiry, Divergence, FatalError, Now, Replica, ReplicaOptions, ReplicaStatus,
-    TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, Now, Replica,
+    ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
 };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Durability, InvalidMembership, Member};
-use crate::types::{Epoch, ReplicaId, View};
+use crate::types::{Epoch, ReplicaId, Timestamp, View};
 
 /// A command for one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,11 @@ pub enum OperatorCommand {
     },
     /// Asks the primary to start the next epoch.
     ChangeMembership(MembershipChange),
+    /// Asks the primary to set log time to the replicas' wall clocks, even if that is earlier.
+    ResetTime {
+        /// The operator's wall clock, with which the replicas' must agree.
+        operator_time: Timestamp,
+    },
 }
 
 /// The members of the next epoch.
@@ -76,6 +81,11 @@ pub enum OperatorReply {
     },
     /// The primary appends the change. It takes effect if that entry commits.
     ChangeMembership,
+    /// The primary appends the reset. Its status shows when that entry has committed.
+    ResetTime {
+        /// The primary's view. If it ends first, the command has to be repeated.
+        view: View,
+    },
 }
 
 /// Why a replica refuses an [`OperatorCommand`].
@@ -100,6 +110,16 @@ pub enum OperatorError {
     UnsuitableSuccessor { replica: ReplicaId },
     #[error("the membership change is refused: {0}")]
     ChangeRefused(#[from] ChangeRefusal),
+    #[error(
+        "the primary does not hear {required_count} voters whose wall clocks agree: correct the \
+         clocks, or start more replicas"
+    )]
+    ClocksDisagree { required_count: usize },
+    #[error(
+        "the replicas' wall clocks differ from this machine's by {:+} s: correct the wrong ones first",
+        offset_ms / 1_000
+    )]
+    OperatorClockDiffers { offset_ms: i64 },
 }
 
 /// The answer to an [`OperatorCommand`].

@@ -1,7 +1,10 @@
 //! The interface that an application implements.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
+use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use crate::quorum::INITIAL_VERSION;
@@ -16,7 +19,8 @@ pub const MAX_PREVIEW_COUNT: usize = 16;
 pub struct ApplyContext {
     /// The request's op number.
     pub op: OpNumber,
-    /// The time at which the primary ordered the request. It never decreases along the log.
+    /// The time at which the primary ordered the request. It decreases along the log only where an
+    /// operator has reset log time. To expire something, use [`ApplyContext::get_age`].
     pub timestamp: Timestamp,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
@@ -28,6 +32,7 @@ pub struct ApplyContext {
     /// The owner of the certificate that submitted the request. It depends only on the certificate's role
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
+    pub(crate) time_steps: TimeSteps,
 }
 
 /// The cluster has activated a version of the state machine that this binary does not have.
@@ -54,6 +59,7 @@ impl ApplyContext {
             format: CURRENT_FORMAT,
             caller,
             history_budget_bytes: None,
+            time_steps: TimeSteps::default(),
         }
     }
 
@@ -61,6 +67,16 @@ impl ApplyContext {
     /// That release had no such rule, and its entries must replay as they executed.
     pub fn has_operator_permission(&self) -> bool {
         self.caller.get_role() == ClientRole::Operator || self.format == FIRST_FORMAT
+    }
+
+    /// Returns how old the earlier request at `op` with `timestamp` is at least. Delete data by this
+    /// age, and not by a difference of timestamps.
+    ///
+    /// An outage or a jump of the clocks counts only after the cluster has run for
+    /// [`clock_jump_grace_ms`](crate::ProtocolConfig), so wrong clocks can be corrected first. A later
+    /// call may return less than an earlier one.
+    pub fn get_age(&self, op: OpNumber, timestamp: Timestamp) -> Duration {
+        self.time_steps.compute_age(self.timestamp, op, timestamp)
     }
 }
 

@@ -18,13 +18,24 @@ pub(crate) struct Clock {
     base_time: Instant,
     base_reading: Instant,
     rate_percent: u64,
-    pub(crate) wall_offset_ns: i64,
+    /// The wall clock was `wall_offset_ns` ahead at the true time `wall_base_time`.
+    wall_base_time: Instant,
+    wall_offset_ns: i64,
+    wall_rate_percent: u64,
 }
 
 impl Default for Clock {
     fn default() -> Self {
-        let (base_time, base_reading) = Default::default();
-        Self { base_time, base_reading, rate_percent: 100, wall_offset_ns: 0 }
+        let (base_time, base_reading, wall_base_time, wall_offset_ns) = Default::default();
+        let (rate_percent, wall_rate_percent) = (100, 100);
+        Self {
+            base_time,
+            base_reading,
+            rate_percent,
+            wall_base_time,
+            wall_offset_ns,
+            wall_rate_percent,
+        }
     }
 }
 
@@ -34,7 +45,17 @@ impl Clock {
     }
 
     pub(crate) fn get_wall_time(&self, now: Instant) -> Timestamp {
-        Timestamp(get_true_wall_time(now).0.saturating_add_signed(self.wall_offset_ns))
+        Timestamp(get_true_wall_time(now).0.saturating_add_signed(self.get_wall_offset_ns(now)))
+    }
+
+    pub(crate) fn get_wall_offset_ns(&self, now: Instant) -> i64 {
+        let elapsed_ns = (now.0 - self.wall_base_time.0) as i64;
+        self.wall_offset_ns + elapsed_ns / 100 * (self.wall_rate_percent as i64 - 100)
+    }
+
+    pub(crate) fn set_wall_clock(&mut self, now: Instant, offset_ns: i64, rate_percent: u64) {
+        (self.wall_base_time, self.wall_offset_ns) = (now, offset_ns);
+        self.wall_rate_percent = rate_percent;
     }
 
     /// Returns the first true time at which the monotonic clock shows at least `reading`.

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine};
-use vsrlog_core::types::{Checksum, OpNumber, Timestamp};
+use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
 
@@ -44,7 +44,7 @@ pub struct State {
 pub(crate) struct Execution {
     pub(crate) call: CallId,
     pub(crate) op: OpNumber,
-    pub(crate) timestamp: Timestamp,
+    pub(crate) context: ApplyContext,
     pub(crate) state: State,
 }
 
@@ -146,7 +146,7 @@ impl StateMachine for HashChain {
         self.executions.borrow_mut().push(Execution {
             call: get_call(request),
             op: context.op,
-            timestamp: context.timestamp,
+            context: *context,
             state: self.state,
         });
         self.encode_reply(request)

@@ -94,16 +94,19 @@ fn loss_of_synced_data_without_a_fault_is_caught() {
 #[test]
 #[should_panic(expected = "ahead of the correct clocks")]
 fn timestamp_far_from_the_correct_clocks_is_caught() {
-    let protocol = ProtocolConfig { max_clock_offset_ms: 100, ..Default::default() };
+    let protocol =
+        ProtocolConfig { max_clock_offset_ms: 100, clock_jump_delay_ms: 1, ..Default::default() };
     let mut cluster = Cluster::start(ClusterOptions { protocol, ..create_options() });
     let client = cluster.add_client();
+    cluster.run_for(cluster.get_suspicion_timeout());
     cluster.set_wall_clock_offset(A, 86_400_000);
     let rule = cluster.hold_packets(|packet| packet.source == B && packet.destination == A);
-    cluster.run_for(cluster.get_suspicion_timeout() / 4);
+    cluster.wait_until(|cluster| !cluster.get_matched_packets(rule).is_empty());
     let mut packet = cluster.get_matched_packets(rule)[0].clone();
     if let Payload::Heartbeat(heartbeat) = &mut packet.message.payload {
         heartbeat.wall_time.0 += 86_400_000_000_000;
     }
     cluster.inject_packets([packet]);
+    cluster.run_for(cluster.get_suspicion_timeout() / 4);
     cluster.commit_request(client);
 }

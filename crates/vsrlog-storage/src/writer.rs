@@ -344,10 +344,10 @@ impl LogWriter {
         } else if let Some(entries) = self.reader.read_entry(op)? {
             Some(entries.get_head())
         } else {
-            // The timestamp of a damaged parent is unknown. Its child's is an upper bound, which keeps
+            // The timestamp of a damaged parent is unknown. Its child has an upper bound, which keeps
             // later timestamps monotonic. The run's epoch is a lower bound, which only enlarges quorums.
             let run = anchor.history.get_runs().iter().rfind(|run| run.first_op <= op);
-            let (checksum, timestamp) = (header.parent_checksum, header.timestamp);
+            let (checksum, timestamp) = (header.parent_checksum, entry.get_max_parent_timestamp());
             run.map(|run| LogHead { checksum, op, timestamp, epoch: run.epoch, view: run.view })
         };
         parent

@@ -54,8 +54,8 @@ pub use vsrlog_core::types::{
     Timestamp, View,
 };
 pub use vsrlog_core::{
-    CertificateExpiry, Divergence, FatalError, ProtocolConfig, ReplicaStatus, TransferProgress,
-    WaitReason,
+    CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, ProtocolConfig,
+    ReplicaStatus, TransferProgress, WaitReason,
 };
 pub use vsrlog_transport::{
     CertificateError, CongestionControl, ConnectionError, TransportError, TransportStatistics,

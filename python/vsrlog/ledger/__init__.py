@@ -1,8 +1,6 @@
 """Blocking and asyncio clients for the fernhollow ledger."""
 
-import os
-
-from .._native import MAX_BATCH_SIZE, generate_transfer_id, reset_id_generator
+from .._native import MAX_BATCH_SIZE, generate_transfer_id
 from .client import AsyncLedgerClient, LedgerClient
 from .layouts import (
     ACCOUNT_DTYPE,
@@ -26,8 +24,6 @@ from .records import (
     TransferState,
 )
 from .replies import BatchReply, WriteReply
-
-os.register_at_fork(after_in_child=reset_id_generator)
 
 __all__ = [
     "ACCOUNT_DTYPE",

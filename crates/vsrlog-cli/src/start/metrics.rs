@@ -58,6 +58,16 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value.cast_signed()));
     }
+    #[rustfmt::skip]
+    let offsets_ms = [
+        ("clock_offset_seconds", "How far its wall clock is ahead of the cluster's time", status.clock.offset_ms),
+        ("pending_clock_jump_seconds", "The jump of the wall clocks that log time has not adopted", Some(status.clock.pending_jump_ms)),
+        ("log_time_lead_seconds", "How far log time is ahead of the wall clocks", Some(status.clock.log_time_lead_ms)),
+    ];
+    for (name, help, offset_ms) in offsets_ms {
+        let offset_s = offset_ms.map_or(f64::NAN, |offset_ms| offset_ms as f64 / 1e3);
+        registry.register(name, help, ConstGauge::new(offset_s));
+    }
     if let Some(time) =
         status.certificate.and_then(|it| it.expiry_time.duration_since(UNIX_EPOCH).ok())
     {

@@ -151,6 +151,7 @@ impl ClusterStatus {
                 notes.push(format!("no link to these running replicas: {}", format_list(unlinked)));
             }
             notes.extend(list_storage_notes(status));
+            notes.extend(status.clock.find_warning().map(|warning| format!("warning: {warning}")));
             if let Some(expiry) = status.certificate
                 && SystemTime::now() >= expiry.warning_time
             {

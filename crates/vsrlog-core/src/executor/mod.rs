@@ -250,6 +250,7 @@ impl<S: StateMachine> Executor<S> {
                 self.state.sessions.set_parameters(parameters);
                 self.state.format = parameters.format;
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
+                self.state.time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
                 self.state.view_start_op = header.op;
                 self.routes.advance_view(header.view);
             }
@@ -278,7 +279,7 @@ impl<S: StateMachine> Executor<S> {
                 self.state.sessions.record_tick(entry.get_body()[0]);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionTickApplied));
             }
-            EntryKind::Checkpoint | EntryKind::EpochStart => {}
+            EntryKind::Checkpoint | EntryKind::EpochStart | EntryKind::TimeStep => {}
             EntryKind::Reconfigure => {
                 let membership =
                     Membership::decode(entry.get_body()).expect("validate_body has decoded it");
@@ -289,6 +290,9 @@ impl<S: StateMachine> Executor<S> {
                     self.state.membership = Some(membership);
                 }
             }
+        }
+        if self.state.format != FIRST_FORMAT {
+            self.state.time_steps.record_entry(parent.timestamp, header, original_op);
         }
         self.state.applied = header.to_head();
         self.load.record_head(&self.state.applied);
@@ -313,13 +317,18 @@ impl<S: StateMachine> Executor<S> {
     ) -> Result<(), CheckpointError> {
         let version = self.state.version.max(INITIAL_VERSION);
         let caller = self.state.sessions.check_request(header);
+        // The state records the entry only once it is applied, because a prefetch may fail.
+        let mut time_steps = self.state.time_steps;
+        let op = self.state.op_gaps.to_original_op(header.op);
+        time_steps.record_entry(self.state.applied.timestamp, header, op);
         let context = ApplyContext {
             caller: caller.map_err(|error| refuse_entry(header, &error))?,
-            op: self.state.op_gaps.to_original_op(header.op),
+            op,
             timestamp: header.timestamp,
             version,
             format: self.state.format,
             history_budget_bytes: self.state.history_budget_bytes,
+            time_steps,
         };
         self.state_machine.prefetch_request(&context, request, &self.checkpoint)?;
         let reply = self.state_machine.apply(&context, request);

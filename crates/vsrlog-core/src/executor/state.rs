@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ExecutorEvent, ExecutorOutput};
+use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
 use crate::entry::LogHead;
 use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
@@ -36,6 +37,7 @@ pub(super) struct ExecutorState {
     pub(super) is_initial: bool,
     /// That of the last `ViewStart` entry.
     pub(super) history_budget_bytes: Option<u64>,
+    pub(super) time_steps: TimeSteps,
 }
 
 /// The state in [`FIRST_FORMAT`]. Its encoding has no names, so no type in it may change its fields.

@@ -40,6 +40,21 @@ pub enum Load {
     Behind = 3,
 }
 
+/// How far a replica's steady clock can be relied on.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, TryFromBytes, IntoBytes, Immutable,
+)]
+#[repr(u32)]
+pub enum SteadyState {
+    /// It has no time.
+    #[default]
+    Unset = 1,
+    /// It was started from wall clocks that disagreed, and may be behind.
+    Provisional = 2,
+    /// It goes back to a time on which a majority of the wall clocks agreed.
+    Confirmed = 3,
+}
+
 /// What a replica does in its view.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TryFromBytes, IntoBytes, Immutable,
@@ -130,6 +145,12 @@ define_wire_struct! {
         echo_boot_id: BootId,
         /// The sender's wall clock.
         wall_time: Timestamp,
+        /// The sender's estimate of the true time, which runs on its monotonic clock.
+        steady_time: Timestamp,
+        /// How far `steady_time` can be relied on.
+        steady_state: SteadyState,
+        /// The number of resets of log time that `steady_time` has had.
+        time_reset_count: u32,
         /// The last op in the sender's log.
         head_op: OpNumber,
         /// The highest op that the sender holds and knows to be committed.

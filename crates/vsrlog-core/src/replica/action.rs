@@ -166,8 +166,14 @@ define_trace_events! {
     ReachedCheckpointOverrun,
     /// An idle session was expired.
     ExpiredSession,
-    /// The primary's clock was too far from the median clock to be used.
+    /// The primary's wall clock was too far from the cluster's time to be used.
     CorrectedClock,
+    /// The steady clock was replaced with that of the peers.
+    CorrectedSteadyClock,
+    /// The steady clock adopted a lasting jump of the wall clocks.
+    AdoptedClockJump,
+    /// A `TimeStep` entry was appended.
+    SteppedLogTime,
     /// A prefix of the log was trimmed.
     TrimmedLog,
     /// A checkpoint was written after a state transfer had superseded it.

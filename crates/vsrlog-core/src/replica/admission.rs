@@ -20,6 +20,7 @@ use zerocopy::IntoBytes;
 use super::action::{Action, TraceEvent};
 use super::checkpoint_schedule::CheckpointSchedule;
 use super::fair_queue::FairQueue;
+use super::log_time::NextTimestamp;
 use super::sessions::{Session, Sessions};
 use super::window::ByteWindow;
 use super::{Phase, Replica};
@@ -212,11 +213,16 @@ impl Replica {
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
+            && !self.is_time_reset_due()
         {
             return;
         }
         sessions.expiring.retain(|_, op| *op > self.log.get_commit());
-        let (head, timestamp) = (self.log.get_head(), self.compute_timestamp());
+        let head = self.log.get_head();
+        let (timestamp, time_step) = match self.compute_timestamp(head.timestamp) {
+            NextTimestamp::Continuous(timestamp) => (timestamp, None),
+            NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
+        };
         let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
         // It is exempt from the limits, because it is what frees a full log.
         if is_checkpoint_due {
@@ -236,6 +242,11 @@ impl Replica {
             self.push_entry(&mut batch, content, pipeline);
             sessions.active_version = sessions.active_version.max(self.membership.get_version());
             *is_reconfiguring = false;
+        }
+        if let Some(timestamp) = time_step.filter(|_| !*is_reconfiguring && self.has_space) {
+            batch.timestamp = timestamp;
+            self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), pipeline);
+            self.record_time_step(batch.head.op);
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while !*is_reconfiguring
@@ -286,6 +297,7 @@ impl Replica {
             pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
+            self.record_timestamp_used();
             self.send_prepare(&entries);
             self.log.append_entries(entries, self.known_commit, &mut self.actions);
         }
@@ -444,27 +456,5 @@ impl Replica {
             }
             Submission::Close(_) => {}
         }
-    }
-
-    /// Among fewer clocks than a replication quorum, a wrong one could be the median. Requests wait
-    /// meanwhile, which costs nothing because they could not commit.
-    fn has_clock_quorum(&self) -> bool {
-        self.peers.get_heard().count_replicas() + 1 >= self.membership.get_replication_quorum()
-    }
-
-    /// Returns the timestamp for new entries.
-    pub(super) fn compute_timestamp(&mut self) -> Timestamp {
-        if !self.has_clock_quorum() {
-            return self.log.get_head().timestamp;
-        }
-        let timestamp = self.clock.compute_cluster_time(
-            self.peers.iter_wall_clocks(&self.clock),
-            self.log.get_head().timestamp,
-            Duration::from_millis(self.config.max_clock_offset_ms),
-        );
-        if timestamp != self.clock.get_machine_time().wall {
-            self.trace_event(TraceEvent::CorrectedClock);
-        }
-        timestamp
     }
 }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::action::{Action, TraceEvent};
+use super::log_time::NextTimestamp;
 use super::normal::Primary;
 use super::target::TargetLog;
 use super::{Phase, Replica, ResendTimer};
@@ -260,10 +261,13 @@ impl Replica {
         let parameters = ViewParameters {
             history_budget_bytes: self.config.history_budget_bytes,
             format: CURRENT_FORMAT,
+            clock_jump_grace_ms: self.config.clock_jump_grace_ms,
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };
         let content = EntryContent::new(EntryKind::ViewStart, Body::new(parameters.encode()));
-        let timestamp = self.compute_timestamp();
+        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) =
+            self.compute_timestamp(head.timestamp);
+        self.record_timestamp_used();
         let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
         let mut start =
             StartView { view_start_op: head.op + 1, voter_boot_ids: Default::default() };

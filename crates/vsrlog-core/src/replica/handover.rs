@@ -150,6 +150,9 @@ impl Replica {
                 self.request_handover(view, successor)
             }
             Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
+            Ok(OperatorCommand::ResetTime { operator_time }) => {
+                self.request_time_reset(operator_time)
+            }
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

@@ -38,6 +38,9 @@ impl Replica {
             echo: Instant(0),
             echo_boot_id: BootId(0),
             wall_time: Timestamp(0),
+            steady_time: Timestamp(0),
+            steady_state: self.get_steady_state(),
+            time_reset_count: self.get_time_reset_count(),
             head_op: head.op,
             commit: self.log.get_commit(),
             acknowledged_op: self.get_acknowledged_op(),
@@ -112,8 +115,15 @@ impl Replica {
         for replica in self.iter_other_replicas() {
             if is_for_all || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent) {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
-                let wall_time = machine_time.wall;
-                let heartbeat = Heartbeat { sent_at, echo, echo_boot_id, wall_time, ..description };
+                let (wall_time, steady_time) = (machine_time.wall, self.describe_steady_time());
+                let heartbeat = Heartbeat {
+                    sent_at,
+                    echo,
+                    echo_boot_id,
+                    wall_time,
+                    steady_time,
+                    ..description
+                };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
             }
         }
@@ -130,6 +140,7 @@ impl Replica {
             return;
         }
         self.learn_commit(heartbeat.commit);
+        self.record_time_reset_count(heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.
         self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;
         self.compare_results(sender, heartbeat);

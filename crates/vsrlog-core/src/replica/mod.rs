@@ -18,6 +18,7 @@
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
 //! | `local_reads` | Stale reads, and committed entries for subscribers |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
+//! | `clock`, `steady_clock`, `log_time` | The timestamps of entries |
 //! | `health`, `status`, `view_reason` | Whether the replica is ready, and why its view changed |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
@@ -40,6 +41,7 @@ mod health;
 mod heartbeat;
 mod local_reads;
 mod log;
+mod log_time;
 mod normal;
 mod peers;
 mod placement;
@@ -55,6 +57,7 @@ mod scrubber;
 mod sessions;
 mod state_transfer;
 mod status;
+mod steady_clock;
 mod target;
 mod view_change;
 mod view_reason;
@@ -65,6 +68,7 @@ use std::time::Duration;
 pub use action::{Action, FatalError, TraceEvent};
 pub use clock::Now;
 pub use determinism::Divergence;
+pub use log_time::{ClockStatus, ClockWarning};
 pub use state_transfer::TransferProgress;
 pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 pub use view_reason::ViewChangeReport;
@@ -83,6 +87,7 @@ use self::health::Health;
 use self::heartbeat::HeartbeatSchedule;
 use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
+use self::log_time::LogTime;
 use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
 use self::placement::Placement;
@@ -160,6 +165,7 @@ pub struct Replica {
     acknowledgements: Acknowledgements,
     log: Log,
     clock: Clock,
+    log_time: LogTime,
     peers: Peers,
     election: Election,
     view_reason: ViewReason,
@@ -211,6 +217,7 @@ impl Replica {
             acknowledgements: Acknowledgements::default(),
             log: Log::new(stored, &config),
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
+            log_time: LogTime::default(),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
             election: Election::default(),
             view_reason: ViewReason::default(),
@@ -261,6 +268,7 @@ impl Replica {
             let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
             self.record_interruption(step);
             self.peers.handle_tick(self.get_now());
+            self.adjust_steady_clock();
             self.next_tick_at = machine_time
                 + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));
             self.is_heartbeat_due = true;
@@ -270,7 +278,7 @@ impl Replica {
 
     /// Returns the monotonic time at which [`Replica::handle_time`] is due.
     pub fn get_next_deadline(&self) -> Instant {
-        self.next_tick_at
+        self.clock.convert_to_reading(self.next_tick_at)
     }
 
     /// Handles a message that arrived from an authenticated replica.

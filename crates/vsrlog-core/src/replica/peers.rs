@@ -9,7 +9,7 @@ use super::clock::Clock;
 use super::round_trips::RoundTrips;
 use crate::message::Heartbeat;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, View};
 
 /// Round-trip times are the minimum over one to two of these periods, which excludes queueing and
 /// pauses. The growth of the timeout decays once per period.
@@ -173,21 +173,17 @@ impl Peers {
         self.iter_heard().filter(|&(replica, _)| self.linked.contains(replica))
     }
 
-    /// Iterates over the wall clocks of the heard replicas: each as it should read now, up to what
-    /// it reads if its heartbeat was delayed or this replica was paused.
-    pub(super) fn iter_wall_clocks(
+    /// Returns the time since `replica` sent its last heartbeat: at least the running time since its
+    /// arrival, and more if it was delayed or this replica was paused.
+    pub(super) fn find_heartbeat_age(
         &self,
+        replica: ReplicaId,
         clock: &Clock,
-    ) -> impl Iterator<Item = RangeInclusive<Timestamp>> {
-        self.heard.iter().filter_map(|replica| self.find_peer(replica)).map(|peer| {
-            let add_age = |age: Duration| {
-                let age_ns = u64::try_from(age.as_nanos()).unwrap_or(u64::MAX);
-                Timestamp(peer.heartbeat.wall_time.0.saturating_add(age_ns))
-            };
-            let max_age =
-                peer.max_delay.saturating_add(clock.get_machine_time().monotonic - peer.arrived_at);
-            add_age(clock.get_running_time() - peer.heard_at)..=add_age(max_age)
-        })
+    ) -> Option<RangeInclusive<Duration>> {
+        let peer = self.find_peer(replica)?;
+        let max_age =
+            peer.max_delay.saturating_add(clock.get_machine_time().monotonic - peer.arrived_at);
+        Some(clock.get_running_time() - peer.heard_at..=max_age)
     }
 
     /// Returns the round trips to this replica and the linked voters, in ascending order.

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Divergence, Phase, Replica, TransferProgress};
+use super::{ClockStatus, Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::message::{Role, Standing, ViewChangeReason};
@@ -66,6 +66,8 @@ pub struct ReplicaStatus {
     pub repair_request_count: u64,
     /// The number of requested ranges of entries that it has received since it started.
     pub repair_response_count: u64,
+    /// How its clocks relate to those of the cluster.
+    pub clock: ClockStatus,
     /// Why it is not [ready](Self::is_ready), if it is not.
     pub wait_reason: Option<WaitReason>,
     /// Whether it is a primary that can commit and answer requests. It need not be ready for that.
@@ -205,6 +207,7 @@ impl Replica {
             wait_reason: self.find_wait_reason(),
             is_serving: self.is_serving(),
             view_reason: self.view_reason.get_reason(),
+            clock: self.get_clock_status(),
             certificate: None,
         }
     }

@@ -7,10 +7,12 @@ use std::collections::VecDeque;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
 use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::session::Registration;
 use vsrlog_core::state_machine::MAX_PREVIEW_COUNT;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
+
+/// The largest body that does not depend on `max_request_bytes`: that of a `ViewStart` entry.
+const MAX_CONTROL_BODY_BYTES: usize = 128;
 
 /// Four reads for the replica itself, and three for each peer.
 const MAX_READ_COUNT: usize = 4 + 3 * (MAX_REPLICA_COUNT - 1);
@@ -31,7 +33,7 @@ pub(crate) struct QueueSizes {
 
 impl QueueSizes {
     pub(crate) fn add_action(&mut self, action: &Action, config: &ProtocolConfig) {
-        let max_body_bytes = config.max_request_bytes.max(size_of::<Registration>());
+        let max_body_bytes = config.max_request_bytes.max(MAX_CONTROL_BODY_BYTES);
         let max_range_bytes = config.max_range_bytes.max(ENTRY_HEADER_SIZE + max_body_bytes);
         match action {
             Action::SendToReplica(_, message) => {
@@ -127,6 +129,7 @@ pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
             | EntryKind::Checkpoint
             | EntryKind::Reconfigure
             | EntryKind::EpochStart
+            | EntryKind::TimeStep
     )
 }
 

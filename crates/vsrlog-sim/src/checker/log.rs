@@ -310,5 +310,8 @@ fn check_parent(parent: &EntryHeader, child: &EntryHeader) {
         _ => child.epoch == parent.epoch,
     };
     assert!(is_in_epoch, "entry {view}.{op} has epoch {} after {}", child.epoch, parent.epoch);
-    assert!(child.timestamp >= parent.timestamp, "the timestamp decreases at entry {view}.{op}");
+    assert!(
+        child.timestamp >= parent.timestamp || child.kind == EntryKind::TimeStep,
+        "the timestamp decreases at entry {view}.{op}"
+    );
 }

@@ -12,4 +12,4 @@ mod restart;
 mod sessions;
 #[cfg(test)]
 mod tests;
-mod timestamps;
+pub(crate) mod timestamps;

@@ -69,7 +69,7 @@ impl ProtocolChecker {
             restarts: RestartChecker::new(config.rollback_tolerance),
             reconfiguration: ReconfigurationChecker::new(&config),
             sessions: SessionChecker::new(&config),
-            timestamps: TimestampChecker::new(membership.get_voter_count(), &config),
+            timestamps: TimestampChecker::new(membership, &config),
             replicas: vec![ReplicaRecord::default(); MAX_REPLICA_COUNT],
             log: LogChecker::new(membership),
             checkpoints: CheckpointChecker::default(),
@@ -253,6 +253,7 @@ impl ProtocolChecker {
 
     /// Checks the `actions` that a batch of events has caused, and the `status` after them.
     pub(crate) fn check_step(&mut self, now: Instant, status: &ReplicaStatus, actions: &[Action]) {
+        self.timestamps.record_step(status, actions);
         for action in actions {
             self.replicas[status.id.to_index()].queues.add_action(action, &self.config);
             match action {
@@ -389,7 +390,7 @@ impl ProtocolChecker {
                     membership == self.log.epochs.get_membership(membership.get_epoch());
                 assert!(is_committed, "{} saves {membership:?}", Node::from(status.id));
                 self.reconfiguration.record_membership_issued(status.id);
-                self.timestamps.record_voter_count(membership.get_voter_count());
+                self.timestamps.record_membership(membership);
             }
             WriteOperation::SaveCheckpoint(checkpoint) => {
                 self.checkpoints.check_descriptor(&self.log, status.id, checkpoint);
@@ -434,7 +435,7 @@ impl ProtocolChecker {
                 continue;
             }
             let header = entry.get_header();
-            self.timestamps.check_new_entry(now, header);
+            self.timestamps.check_new_entry(now, entry);
             self.sessions.observe_entry(now, header, self.log.get_committed_log());
             self.reconfiguration.check_entry(status.id, entry, &self.log.epochs);
             if !is_exempt_from_limits(header.kind) {

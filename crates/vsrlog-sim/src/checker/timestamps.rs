@@ -1,72 +1,207 @@
-//! One wrong clock must not move the log's time ahead, because timestamps never come back.
+//! Log time and ages against the true time, under faults of any number of clocks.
+//!
+//! | Rule | Unless |
+//! |---|---|
+//! | No timestamp is ahead of the true time | A quorum has had wrong clocks, among them a fast monotonic one |
+//! | | A majority of the wall clocks has been ahead, and the delay has passed, or no confirmed steady clock was left, or an operator asked for a reset |
+//! | No timestamp is below its parent's | An operator asked for a reset |
+//! | No age exceeds the true age | The grace period may have passed |
 //!
 //! A timestamp may lag while heartbeats are late, so the driver checks the lower bound only after
 //! the faults have stopped.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::ProtocolConfig;
-use vsrlog_core::entry::EntryHeader;
-use vsrlog_core::types::{Instant, ReplicaId, ReplicaSet};
+use vsrlog_core::entry::{Entry, EntryKind};
+use vsrlog_core::message::{Payload, Role, SteadyState};
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_core::state_machine::ApplyContext;
+use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet, Timestamp};
+use vsrlog_core::{Action, ProtocolConfig, ReplicaStatus};
 
 use crate::clock::get_true_wall_time;
 
 /// A replica extrapolates a peer's clock with its own monotonic clock, which may be fast, for up to
 /// this many suspicion timeouts.
 const MAX_EXTRAPOLATION_TIMEOUTS: u64 = 32;
+/// The highest rate of a monotonic clock, as a multiple of the true rate.
+const MAX_MONOTONIC_RATE: u32 = 4;
+/// Steps within the error of a timestamp count as running time. An age may contain this many.
+const MAX_AGE_ERROR_COUNT: u32 = 8;
+
+#[derive(Clone, Copy)]
+pub(crate) enum MonotonicFault {
+    Fast,
+    /// A low rate, or a step back.
+    Slow,
+    /// A step forward, which is harmless unless the wall clock confirms it.
+    Jump,
+}
+
+/// The replicas that have had each fault, and what followed from that.
+#[derive(Default)]
+struct Faults {
+    wall_ahead: ReplicaSet,
+    wall_behind: ReplicaSet,
+    monotonic_fast: ReplicaSet,
+    monotonic_slow: ReplicaSet,
+    monotonic_jump: ReplicaSet,
+    /// When `wall_ahead` became a majority.
+    majority_ahead_at: Option<Instant>,
+    /// Whether, since then, a replica could take its time from the wall clocks alone.
+    has_started_from_wall_clocks: bool,
+}
 
 pub(crate) struct TimestampChecker {
-    /// The smallest number of voters that the cluster has had.
+    /// The smallest values that the cluster has had.
     voter_count: usize,
-    max_clock_offset_ms: u64,
-    extrapolation_error_ms: u64,
-    /// The replicas whose wall clock has ever been off by more than `max_clock_offset_ms`.
-    wrong_clocks: ReplicaSet,
-    has_wrong_monotonic_clock: bool,
+    replication_quorum: usize,
+    config: ProtocolConfig,
+    faults: Faults,
+    is_reset_requested: bool,
+    /// What each replica announced last.
+    steady_states: [(BootId, SteadyState); MAX_REPLICA_COUNT],
+    /// The true time at which each request's entry was created.
+    creation_times: BTreeMap<(OpNumber, Timestamp), Instant>,
+    executions: Vec<(OpNumber, Timestamp)>,
+    pub(crate) last_context: Option<ApplyContext>,
 }
 
 impl TimestampChecker {
-    pub(crate) fn new(voter_count: usize, config: &ProtocolConfig) -> Self {
+    pub(crate) fn new(membership: &Membership, config: &ProtocolConfig) -> Self {
         Self {
-            voter_count,
-            max_clock_offset_ms: config.max_clock_offset_ms,
-            extrapolation_error_ms: MAX_EXTRAPOLATION_TIMEOUTS * config.suspicion_timeout_ms,
-            wrong_clocks: ReplicaSet(0),
-            has_wrong_monotonic_clock: false,
+            voter_count: membership.get_voter_count(),
+            replication_quorum: membership.get_replication_quorum(),
+            config: config.clone(),
+            faults: Faults::default(),
+            is_reset_requested: false,
+            steady_states: Default::default(),
+            creation_times: BTreeMap::new(),
+            executions: Vec::new(),
+            last_context: None,
         }
     }
 
-    pub(crate) fn record_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
-        if offset_ms.unsigned_abs() > self.max_clock_offset_ms {
-            self.wrong_clocks.insert(replica);
+    pub(crate) fn record_membership(&mut self, membership: &Membership) {
+        self.voter_count = self.voter_count.min(membership.get_voter_count());
+        self.replication_quorum = self.replication_quorum.min(membership.get_replication_quorum());
+    }
+
+    /// Records that `replica` has read `wall` at the true time `now`.
+    pub(crate) fn record_wall_clock(&mut self, now: Instant, replica: ReplicaId, wall: Timestamp) {
+        let true_time = get_true_wall_time(now);
+        if wall.0.abs_diff(true_time.0) > self.config.max_clock_offset_ms * 1_000_000 {
+            let Faults { wall_ahead, wall_behind, .. } = &mut self.faults;
+            (if wall > true_time { wall_ahead } else { wall_behind }).insert(replica);
+        }
+        if self.faults.wall_ahead.count_replicas() > self.voter_count / 2 {
+            self.faults.majority_ahead_at.get_or_insert(now);
         }
     }
 
-    pub(crate) fn record_voter_count(&mut self, voter_count: usize) {
-        self.voter_count = self.voter_count.min(voter_count);
+    pub(crate) fn record_monotonic_fault(&mut self, replica: ReplicaId, fault: MonotonicFault) {
+        match fault {
+            MonotonicFault::Fast => self.faults.monotonic_fast.insert(replica),
+            MonotonicFault::Slow => self.faults.monotonic_slow.insert(replica),
+            MonotonicFault::Jump => self.faults.monotonic_jump.insert(replica),
+        }
     }
 
-    pub(crate) fn record_wrong_monotonic_clock(&mut self) {
-        self.has_wrong_monotonic_clock = true;
+    pub(crate) fn record_reset_request(&mut self) {
+        self.is_reset_requested = true;
     }
 
-    /// Returns how far a timestamp may be from the true time, or `None` if a wall clock has
-    /// been wrong and either another clock has been too, or there is no third one to outvote it.
-    pub(crate) fn find_max_error(&self) -> Option<Duration> {
-        let max_wrong_count = usize::from(self.voter_count >= 3 && !self.has_wrong_monotonic_clock);
-        (self.wrong_clocks.count_replicas() <= max_wrong_count).then(|| {
-            Duration::from_millis(2 * self.max_clock_offset_ms + self.extrapolation_error_ms)
-        })
+    pub(crate) fn forget_faults(&mut self) {
+        self.faults = Faults::default();
     }
 
-    pub(crate) fn check_new_entry(&self, now: Instant, header: &EntryHeader) {
-        let lead =
-            Duration::from_nanos(header.timestamp.0.saturating_sub(get_true_wall_time(now).0));
+    /// Call it before the entries among `actions` are checked.
+    pub(crate) fn record_step(&mut self, status: &ReplicaStatus, actions: &[Action]) {
+        let (boot_id, state) = &mut self.steady_states[status.id.to_index()];
+        if std::mem::replace(boot_id, status.boot_id) != status.boot_id {
+            *state = SteadyState::Unset;
+        }
+        let may_start = *state == SteadyState::Provisional
+            || *state == SteadyState::Unset && status.role == Role::Primary;
+        self.faults.has_started_from_wall_clocks |=
+            may_start && self.faults.majority_ahead_at.is_some();
+        for action in actions {
+            if let Action::SendToReplica(_, message) = action
+                && let Payload::Heartbeat(heartbeat) = &message.payload
+                && message.sender == status.id
+            {
+                *state = heartbeat.steady_state;
+            }
+        }
+    }
+
+    /// Returns how far a timestamp may be from the true time without a fault.
+    pub(crate) fn get_max_error(&self) -> Duration {
+        let extrapolation_ms = MAX_EXTRAPOLATION_TIMEOUTS * self.config.suspicion_timeout_ms;
+        Duration::from_millis(2 * self.config.max_clock_offset_ms + extrapolation_ms)
+    }
+
+    /// Returns whether the only fault was of one wall clock, which two others could outvote.
+    pub(crate) fn is_outvoting_certain(&self) -> bool {
+        let faults = &self.faults;
+        let wrong_count = (faults.wall_ahead.0 | faults.wall_behind.0).count_ones();
+        let monotonic = faults.monotonic_fast.0 | faults.monotonic_slow.0 | faults.monotonic_jump.0;
+        monotonic == 0 && wrong_count <= u32::from(self.voter_count >= 3)
+    }
+
+    fn may_be_ahead(&self, now: Instant) -> bool {
+        let faults = &self.faults;
+        let wrong_wall = faults.wall_ahead.0 | faults.wall_behind.0;
+        let fast = faults.monotonic_fast.0 | faults.monotonic_jump.0 & wrong_wall;
+        let quorum = self.replication_quorum.min(self.voter_count / 2 + 1);
+        let delay = Duration::from_millis(self.config.clock_jump_delay_ms);
+        fast != 0 && (fast | wrong_wall).count_ones() as usize >= quorum
+            || faults.majority_ahead_at.is_some_and(|time| {
+                now - time + self.get_max_error() >= delay
+                    || faults.has_started_from_wall_clocks
+                    || self.is_reset_requested
+            })
+    }
+
+    pub(crate) fn check_new_entry(&mut self, now: Instant, entry: &Entry) {
+        let header = entry.get_header();
+        let (view, op, timestamp) = (header.view, header.op, header.timestamp);
+        let lead = Duration::from_nanos(timestamp.0.saturating_sub(get_true_wall_time(now).0));
         assert!(
-            self.find_max_error().is_none_or(|max_error| lead <= max_error),
-            "the timestamp of entry {}.{} is {lead:?} ahead of the correct clocks",
-            header.view,
-            header.op
+            lead <= self.get_max_error() || self.may_be_ahead(now),
+            "the timestamp of entry {view}.{op} is {lead:?} ahead of the correct clocks"
         );
+        assert!(
+            timestamp >= entry.get_max_parent_timestamp() || self.is_reset_requested,
+            "entry {view}.{op} sets log time back without an operator"
+        );
+        if header.kind == EntryKind::Request {
+            self.creation_times.entry((op, timestamp)).or_insert(now);
+        }
+    }
+
+    /// Checks the ages that a request sees of the first, a middle and the previous one.
+    pub(crate) fn check_ages(&mut self, now: Instant, context: &ApplyContext) {
+        if self.executions.last().is_some_and(|&(op, _)| op >= context.op) {
+            return;
+        }
+        self.last_context = Some(*context);
+        self.executions.push((context.op, context.timestamp));
+        let error = self.get_max_error() * MAX_AGE_ERROR_COUNT;
+        let compute_max_age = |since: Instant| (now - since) * MAX_MONOTONIC_RATE + error;
+        if compute_max_age(Instant(0)) >= Duration::from_millis(self.config.clock_jump_grace_ms) {
+            return;
+        }
+        let count = self.executions.len();
+        for (op, timestamp) in [0, count / 2, count.saturating_sub(2)].map(|it| self.executions[it])
+        {
+            let age = context.get_age(op, timestamp);
+            assert!(
+                age <= compute_max_age(self.creation_times[&(op, timestamp)]),
+                "op {op} has an age of {age:?} at op {}, before the end of the grace period",
+                context.op
+            );
+        }
     }
 }

@@ -139,6 +139,9 @@ impl Cluster {
         replica: ReplicaId,
         command: &OperatorCommand,
     ) {
+        if matches!(command, OperatorCommand::ResetTime { .. }) {
+            self.protocol.timestamps.record_reset_request();
+        }
         let body = Body::new(encode_command(command));
         // No call has this id, so the client ignores the response.
         let payload = Payload::OperatorRequest(StatusQuery { query_id: u64::MAX }, body);

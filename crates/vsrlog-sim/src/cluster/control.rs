@@ -1,4 +1,4 @@
-//! The faults of one machine: its process, threads, clocks and disk.
+//! The faults of one machine: its process, threads and disk.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -263,32 +263,6 @@ impl Cluster {
         let mut tasks = std::mem::take(&mut self.get_process(replica).deferred_tasks);
         self.rng.shuffle(&mut tasks);
         tasks.into_iter().for_each(|task| self.schedule_task(replica, Duration::ZERO, task));
-    }
-
-    /// Sets the wall clock of `replica` to the true time plus `offset_ms`.
-    pub fn set_wall_clock_offset(&mut self, replica: ReplicaId, offset_ms: i64) {
-        self.trace(Node::from(replica), format_args!("has a wall clock offset of {offset_ms} ms"));
-        self.hosts[replica.to_index()].clock.wall_offset_ns = offset_ms * 1_000_000;
-        self.protocol.timestamps.record_clock_offset(replica, offset_ms);
-    }
-
-    /// Makes the monotonic clock of `replica` run at `rate_percent` of the true speed.
-    pub fn set_clock_rate(&mut self, replica: ReplicaId, rate_percent: u64) {
-        self.trace(Node::from(replica), format_args!("has a clock rate of {rate_percent}%"));
-        self.hosts[replica.to_index()].clock.set_rate(self.now, rate_percent);
-        self.health.record_wrong_clock();
-        self.protocol.timestamps.record_wrong_monotonic_clock();
-        self.protocol.sessions.record_wrong_monotonic_clock();
-    }
-
-    /// Moves the monotonic clock of `replica` forward by `duration`.
-    pub fn advance_monotonic_clock(&mut self, replica: ReplicaId, duration: Duration) {
-        self.trace(Node::from(replica), format_args!("sees its clock jump by {duration:?}"));
-        let clock = &mut self.hosts[replica.to_index()].clock;
-        clock.set_monotonic_time(self.now, clock.get_monotonic_time(self.now) + duration);
-        self.health.record_wrong_clock();
-        self.protocol.timestamps.record_wrong_monotonic_clock();
-        self.protocol.sessions.record_wrong_monotonic_clock();
     }
 
     /// Returns the disk of `replica`, to copy, damage or inspect it.

@@ -310,6 +310,7 @@ impl Cluster {
 
     pub(super) fn run_protocol_thread(&mut self, id: ReplicaId) {
         let now = self.hosts[id.to_index()].read_clocks(self.now);
+        self.protocol.timestamps.record_wall_clock(self.now, id, now.wall);
         let process = self.hosts[id.to_index()].process.as_mut().expect("the replica is running");
         let replica = &mut process.replica;
         replica.handle_time(now);
@@ -533,6 +534,7 @@ impl Cluster {
         process.executor.handle_command(command, &mut |output| outputs.push(output));
         for execution in process.executions.borrow_mut().drain(..) {
             self.history.record_execution(execution);
+            self.protocol.timestamps.check_ages(self.now, &execution.context);
         }
         let state_machine = process.executor.get_state_machine();
         if state_machine.is_deviant() {

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `host` | The threads around one replica: protocol, writer, readers and executor |
 //! | `checkpoints` | The checkpointer and the chunk worker; damage to chunks; nondeterminism |
-//! | `control` | Crashes, restarts, pauses, stalls, clocks and disks |
+//! | `control`, `clocks` | Crashes, restarts, pauses, stalls, disks and clocks |
 //! | `links` | Cuts, and rules that drop, hold and copy packets |
 //! | `membership` | Membership changes and binary versions |
 //! | `client` | Calls and connections |
@@ -16,6 +16,7 @@
 
 mod checkpoints;
 mod client;
+mod clocks;
 mod control;
 mod host;
 mod injection;

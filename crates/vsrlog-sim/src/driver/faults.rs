@@ -1,4 +1,4 @@
-//! The kinds of faults, and those of processes and clocks. Each fault schedules its own end.
+//! The kinds of faults, and those of processes. Each fault schedules its own end.
 
 use std::time::Duration;
 
@@ -11,8 +11,6 @@ use crate::cluster::{BootFailure, Stage};
 use crate::disk::DiskFaults;
 use crate::network::{ClientId, LinkState, Node, RuleId};
 use crate::random::RngExt;
-
-const YEAR_MS: u64 = 365 * 86_400_000;
 
 macro_rules! define_faults {
     ($($(#[$attribute:meta])* $name:ident = $weight:literal,)*) => {
@@ -45,8 +43,12 @@ define_faults! {
     Pause = 2,
     Stall = 2,
     Slowdown = 1,
-    WallClockJump = 1,
+    /// One, some or all wall clocks step by the same amount, for a while or for ever.
+    WallClockJump = 2,
+    WallClockDrift = 1,
     MonotonicClockError = 1,
+    /// An operator, whose clock may be as wrong as the replica's, resets log time.
+    TimeReset = 1,
     /// One replica loses its inbound links, its outbound links or both.
     Isolation = 3,
     Partition = 4,
@@ -97,7 +99,8 @@ pub(super) enum FaultEnd {
     ResumeStage(ReplicaId, Stage),
     /// Like `ResumeStage`, but the stall does not count as an active fault.
     ResumeReads(ReplicaId),
-    ResetClockRate(ReplicaId),
+    ResetClockRate(Vec<ReplicaId>),
+    CorrectWallClocks(Vec<ReplicaId>),
     RestoreDeterminism(ReplicaId),
     RestoreLinks(Vec<(Node, Node)>),
     RemoveRule(RuleId),
@@ -190,20 +193,10 @@ impl Driver {
                 }
                 self.schedule_end(FaultEnd::ResumeStage(replica, stage));
             }
-            Fault::WallClockJump => {
-                let sign = self.rng.draw_element(&[-1, 0, 1, 1]);
-                let offset_ms = sign * self.rng.draw_scaled(100, YEAR_MS) as i64;
-                let replica = self.parameters.wrong_clock.unwrap_or(replica);
-                self.cluster.set_wall_clock_offset(replica, offset_ms);
-            }
-            Fault::MonotonicClockError if self.rng.bool() => {
-                let duration = self.draw_timeouts(0.1, 1000.0);
-                self.cluster.advance_monotonic_clock(replica, duration);
-            }
-            Fault::MonotonicClockError => {
-                self.cluster.set_clock_rate(replica, self.rng.draw_scaled(10, 400));
-                self.schedule_end(FaultEnd::ResetClockRate(replica));
-            }
+            Fault::WallClockJump => self.step_wall_clocks(replica),
+            Fault::WallClockDrift => self.start_wall_clock_drift(replica),
+            Fault::MonotonicClockError => self.disturb_monotonic_clocks(replica),
+            Fault::TimeReset => self.request_time_reset(replica),
             Fault::Isolation => self.isolate_replica(replica),
             Fault::Partition => self.partition_replicas(replica),
             Fault::Repartition => self.replace_partition(replica),
@@ -244,7 +237,10 @@ impl Driver {
             FaultEnd::Resume(replica) => self.cluster.resume_replica(replica),
             FaultEnd::ResumeStage(replica, stage) => self.cluster.resume_stage(replica, stage),
             FaultEnd::ResumeReads(replica) => self.cluster.resume_stage(replica, Stage::Read),
-            FaultEnd::ResetClockRate(replica) => self.cluster.set_clock_rate(replica, 100),
+            FaultEnd::ResetClockRate(replicas) => {
+                replicas.into_iter().for_each(|replica| self.cluster.set_clock_rate(replica, 100));
+            }
+            FaultEnd::CorrectWallClocks(replicas) => self.correct_wall_clocks(&replicas),
             FaultEnd::RestoreDeterminism(replica) => self.cluster.set_nondeterminism(replica, None),
             FaultEnd::RestoreLinks(links) => {
                 for (source, destination) in links {
@@ -274,18 +270,6 @@ impl Driver {
                 disk.set_faults(DiskFaults::default());
                 disk.get_memory().set_capacity(u64::MAX);
             }
-        }
-    }
-
-    /// Gives each wall clock a small, harmless error. One may be wrong from the start.
-    pub(super) fn skew_wall_clocks(&mut self) {
-        let max_skew_ms = self.cluster.get_options().protocol.max_clock_offset_ms as i64 / 4;
-        for replica in self.cluster.iter_replicas() {
-            self.cluster.set_wall_clock_offset(replica, self.rng.i64(-max_skew_ms..=max_skew_ms));
-        }
-        if self.parameters.faults.contains(&Fault::WallClockJump) && self.rng.bool() {
-            let replica = self.draw_replica();
-            self.start_fault(Fault::WallClockJump, replica);
         }
     }
 

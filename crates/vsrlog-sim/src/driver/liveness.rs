@@ -3,8 +3,6 @@
 //! A cluster that cannot make progress (see `expectation`) must wait, which the safety checkers
 //! verify.
 
-use std::time::Duration;
-
 use vsrlog_core::message::Standing;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Instant, ReplicaId};
@@ -15,7 +13,6 @@ use super::faults::FaultEnd;
 use super::membership_faults::LAST_VERSION;
 use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
 use super::{Driver, Step};
-use crate::clock::get_true_wall_time;
 use crate::cluster::{BootFailure, Cluster};
 use crate::network::{ClientId, LinkState, NetworkOptions};
 use crate::random::RngExt;
@@ -40,7 +37,7 @@ const MAX_EXCUSED_YIELD_COUNT: u64 = 2;
 /// The expectation may have changed: a healed replica stopped because of latent damage or a
 /// divergence, or trimmed entries that were the only substitute for a damaged checkpoint, or the
 /// membership changed.
-struct StaleExpectation;
+pub(super) struct StaleExpectation;
 
 impl Driver {
     pub(super) fn check_liveness(&mut self) {
@@ -240,7 +237,7 @@ impl Driver {
         self.require_outvoting(group, deadline)?;
         if is_everything_healed {
             self.require_scrubbed_disks(group, deadline)?;
-            self.require_current_timestamp(group, deadline, client)?;
+            self.require_current_log_time(group, deadline, client)?;
             self.require_settled_membership(group, deadline)?;
             self.require_stable_view(group, client)?;
             self.require_readiness(group, deadline)?;
@@ -319,7 +316,7 @@ impl Driver {
     }
 
     /// Repeats a call until it is answered. It may fail, for example if its session expires.
-    fn require_answer(
+    pub(super) fn require_answer(
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,
@@ -375,28 +372,7 @@ impl Driver {
         })
     }
 
-    /// Checks that the log's time does not stay behind the correct clocks.
-    fn require_current_timestamp(
-        &mut self,
-        group: &[ReplicaId],
-        deadline: Instant,
-        client: ClientId,
-    ) -> Result<(), StaleExpectation> {
-        let Some(max_error) = self.cluster.get_protocol_checker().timestamps.find_max_error()
-        else {
-            return Ok(());
-        };
-        let start_time = get_true_wall_time(self.cluster.get_time());
-        let call =
-            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
-        let op = self.cluster.find_executed_op(call).expect("the request was answered");
-        let timestamp = self.cluster.get_committed_log()[op.0 as usize - 1].timestamp;
-        let lag = Duration::from_nanos(start_time.0.saturating_sub(timestamp.0));
-        assert!(lag <= max_error, "the timestamp of op {op} is {lag:?} behind the correct clocks");
-        Ok(())
-    }
-
-    fn run_one_timeout(
+    pub(super) fn run_one_timeout(
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,
@@ -406,7 +382,7 @@ impl Driver {
         self.require_condition(group, deadline, goal, |cluster| cluster.get_time() >= end)
     }
 
-    fn require_condition(
+    pub(super) fn require_condition(
         &mut self,
         group: &[ReplicaId],
         deadline: Instant,

@@ -6,6 +6,7 @@
 //! make progress: first with only a quorum healed, and then with everything.
 
 mod checkpoint_faults;
+mod clock_faults;
 mod degradation;
 mod disk_faults;
 mod expectation;

@@ -72,7 +72,7 @@ pub(super) struct Parameters {
     pub(super) primary_bias: f64,
     /// The number of replicas that may be empty at the same time.
     pub(super) max_empty_count: usize,
-    /// The only replica whose wall clock may be wrong, or `None` for all.
+    /// The only replica whose clocks may be wrong, or `None` for all.
     pub(super) wrong_clock: Option<ReplicaId>,
     pub(super) nondeterministic_replica: Option<ReplicaId>,
     pub(super) trust_disk_probability: f64,
@@ -146,7 +146,7 @@ impl Parameters {
             } else {
                 (replica_count - 1) / 2
             },
-            wrong_clock: rng.draw_chance(0.8).then(|| ReplicaId(rng.u8(..replica_count as u8))),
+            wrong_clock: rng.draw_chance(0.4).then(|| ReplicaId(rng.u8(..replica_count as u8))),
             nondeterministic_replica: rng
                 .draw_chance(0.25)
                 .then(|| ReplicaId(rng.u8(..replica_count as u8))),
@@ -254,6 +254,8 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         promotion_delay_ms: timeout_ms * rng.draw_scaled(1, 8),
         session_timeout_ms: timeout_ms * rng.draw_scaled(3, 60),
         max_clock_offset_ms: timeout_ms * rng.draw_scaled(1, 8),
+        clock_jump_delay_ms: timeout_ms * rng.draw_element(&[2, 10, 30, 10_000, 10_000]),
+        clock_jump_grace_ms: timeout_ms * rng.draw_element(&[5, 20, 1_000_000, 1_000_000]),
         rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),
         max_request_bytes: rng.draw_scaled(64, 10_000) as usize,
         light_load_ops_per_s: rng.draw_element(&[0, 50, 2_000]),

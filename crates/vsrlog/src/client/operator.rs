@@ -7,10 +7,11 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::message::Role;
 use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_core::operator::{decode_result, encode_command};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{ReplicaId, Timestamp};
 
 use super::driver::CallKind;
 use super::{Client, ClientError};
+use crate::clock::read_wall_clock;
 
 /// The longest wait for the start of a view, which normally takes a few round trips.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +48,37 @@ impl Client {
                 Err(ClientError::OtherPrimary { expected, actual })
             }
             _ => Ok(actual),
+        }
+    }
+
+    /// Sets log time to the replicas' wall clocks, and returns it once that has committed. Use it after
+    /// wrong clocks have moved log time into the future, or to adopt a correct jump without the delay.
+    ///
+    /// It fails, and changes nothing, unless a majority of the voters' clocks agree with each other
+    /// and with this machine's. It is the only way in which timestamps decrease along the log.
+    pub async fn reset_log_time(&self) -> Result<Timestamp, ClientError> {
+        let deadline = Instant::now() + VIEW_TIMEOUT;
+        loop {
+            let primary = self.find_current_status().await?.primary;
+            let command = OperatorCommand::ResetTime { operator_time: read_wall_clock() };
+            let view = match self.send_operator_command(primary, &command).await {
+                Ok(OperatorReply::ResetTime { view }) => view,
+                Ok(_) => return Err(OperatorError::InvalidEncoding.into()),
+                // A new primary hears the other clocks only after a few heartbeats.
+                Err(ClientError::Operator(
+                    OperatorError::NotPrimary { .. } | OperatorError::ClocksDisagree { .. },
+                )) if Instant::now() < deadline => continue,
+                Err(error) => return Err(error),
+            };
+            let is_done = |it: &ReplicaStatus| {
+                (it.id, it.view, it.role) == (primary, view, Role::Primary)
+                    && !it.clock.is_resetting
+            };
+            match self.poll_status(|it| is_done(it) || it.view > view).await? {
+                Ok(status) if is_done(&status) => return Ok(status.head.timestamp),
+                Ok(_) if Instant::now() < deadline => {}
+                Ok(status) | Err(status) => return Err(describe_outage(&status)),
+            }
         }
     }
 

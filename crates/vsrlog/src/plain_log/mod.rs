@@ -26,7 +26,7 @@ pub use self::state_machine::PlainLog;
 pub struct Retention {
     /// Removes a record once the newer ones have this size, including their framing.
     pub max_bytes: Option<u64>,
-    /// Removes a record once it has this age in log time.
+    /// Removes a record once it has this [age](crate::ApplyContext::get_age) in log time.
     pub max_age: Option<Duration>,
 }
 

@@ -15,7 +15,7 @@ use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, Snapshot,
 };
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message,
@@ -122,7 +122,7 @@ impl PlainLog {
     }
 
     /// Drops the blocks that are trimmed, or that the retention no longer covers.
-    fn remove_old_blocks(&mut self, now_ms: u64) {
+    fn remove_old_blocks(&mut self, context: &ApplyContext) {
         let Summary { trimmed_op, last_op, retention } = self.summary;
         if trimmed_op >= last_op {
             self.open_frames.clear();
@@ -130,7 +130,8 @@ impl PlainLog {
         while let Some(block) = self.blocks.front() {
             let newer_bytes = self.get_size_bytes() - block.size as u64;
             // Timestamps are rounded down, so only a higher age is certain to have been reached.
-            let age_ms = u128::from(now_ms.saturating_sub(block.last_timestamp_ms));
+            let timestamp = Timestamp(block.last_timestamp_ms * NANOSECONDS_PER_MS);
+            let age_ms = context.get_age(block.last_op, timestamp).as_millis();
             let is_removable = block.last_op <= trimmed_op
                 || retention.max_bytes.is_some_and(|max_bytes| newer_bytes >= max_bytes)
                 || retention.max_age.is_some_and(|max_age| age_ms > max_age.as_millis());
@@ -185,7 +186,7 @@ impl StateMachine for PlainLog {
             }
             _ => Response::Malformed,
         };
-        self.remove_old_blocks(context.timestamp.0 / NANOSECONDS_PER_MS);
+        self.remove_old_blocks(context);
         encode_message(&response, &[])
     }
 

@@ -13,6 +13,7 @@
 mod apply_thread;
 mod checkpoint_threads;
 mod chunks;
+mod clock_log;
 mod error;
 mod lifecycle;
 mod local_clients;
@@ -159,7 +160,7 @@ impl Replica {
             boot_id: BootId((crate::random::draw_unique_number() as u64).max(1)),
             trust_disk: options.trust_disk,
         };
-        let clock = Clock::new();
+        let mut clock = Clock::new();
         let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
         let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
         let status =

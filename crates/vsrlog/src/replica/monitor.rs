@@ -11,6 +11,7 @@ use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport};
 use vsrlog_transport::ReplicaEvent;
 
+use super::clock_log::ClockLog;
 use super::lifecycle::{Lifecycle, ThreadGroup};
 use super::shared_status::SharedStatus;
 
@@ -73,6 +74,7 @@ pub(super) fn run_monitor(
     let mut previous = shared_status.get_status();
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut transfer_log_time = Instant::now();
+    let mut clock_log = ClockLog::default();
     while lifecycle.sleep_while_running(POLL_INTERVAL) {
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
@@ -82,6 +84,7 @@ pub(super) fn run_monitor(
         log_changes(&previous, &status);
         log_checkpoint_changes(&previous, &status);
         let now = Instant::now();
+        clock_log.log_changes(&status, now);
         if let Some(TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. }) =
             status.transfer
             && now >= transfer_log_time

@@ -1,0 +1,171 @@
+//! Faults of any number of clocks, and the return of log time to the true time after them.
+
+use std::time::Duration;
+
+use vsrlog_core::operator::OperatorCommand;
+use vsrlog_core::types::{Instant, ReplicaId, Timestamp};
+
+use super::faults::{Fault, FaultEnd};
+use super::liveness::StaleExpectation;
+use super::{Driver, Step};
+use crate::clock::get_true_wall_time;
+use crate::cluster::Cluster;
+use crate::network::ClientId;
+use crate::random::RngExt;
+
+const YEAR_MS: u64 = 365 * 86_400_000;
+/// The longest `clock_jump_delay_ms` that a run waits for, in suspicion timeouts.
+const MAX_AWAITED_DELAY_TIMEOUTS: u64 = 10;
+
+impl Driver {
+    /// Gives each wall clock a small, harmless error. Some may be wrong from the start.
+    pub(super) fn skew_wall_clocks(&mut self) {
+        self.correct_wall_clocks(&self.list_other_replicas(&[]));
+        if self.parameters.faults.contains(&Fault::WallClockJump) && self.rng.bool() {
+            let replica = self.draw_replica();
+            self.start_fault(Fault::WallClockJump, replica);
+        }
+    }
+
+    pub(super) fn correct_wall_clocks(&mut self, replicas: &[ReplicaId]) {
+        let max_skew_ms = self.cluster.get_options().protocol.max_clock_offset_ms as i64 / 4;
+        for &replica in replicas {
+            self.cluster.set_wall_clock_offset(replica, self.rng.i64(-max_skew_ms..=max_skew_ms));
+        }
+    }
+
+    /// Draws the replicas of a clock fault, which include `replica` unless the seed has one wrong clock.
+    fn draw_clock_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
+        if let Some(replica) = self.parameters.wrong_clock {
+            return vec![replica];
+        }
+        let probability = self.rng.draw_element(&[0.0, 0.0, 0.3, 0.6, 1.0]);
+        let mut group = self.list_other_replicas(&[]);
+        group.retain(|&id| id == replica || self.rng.draw_chance(probability));
+        group
+    }
+
+    pub(super) fn step_wall_clocks(&mut self, replica: ReplicaId) {
+        let sign = self.rng.draw_element(&[-1, -1, 0, 1, 1, 1]);
+        let offset_ms = sign * self.rng.draw_scaled(100, 50 * YEAR_MS) as i64;
+        let group = self.draw_clock_group(replica);
+        group.iter().for_each(|&replica| self.cluster.set_wall_clock_offset(replica, offset_ms));
+        if self.rng.draw_chance(0.2) {
+            // The clocks are wrong at boot.
+            self.schedule_step(Duration::ZERO, Step::StartFault(Fault::PowerLoss, replica));
+        }
+        if self.rng.bool() {
+            self.schedule_end(FaultEnd::CorrectWallClocks(group));
+        }
+    }
+
+    pub(super) fn start_wall_clock_drift(&mut self, replica: ReplicaId) {
+        let rate_percent = self.rng.draw_element(&[0, 50, 90, 110, 200, 1_000, 100_000]);
+        let group = self.draw_clock_group(replica);
+        group.iter().for_each(|&replica| self.cluster.set_wall_clock_rate(replica, rate_percent));
+        self.schedule_end(FaultEnd::CorrectWallClocks(group));
+    }
+
+    pub(super) fn disturb_monotonic_clocks(&mut self, replica: ReplicaId) {
+        let (kind, group) = (self.rng.u8(..4), self.draw_clock_group(replica));
+        let (duration, rate_percent) =
+            (self.draw_timeouts(0.1, 1000.0), self.rng.draw_scaled(10, 400));
+        for &replica in &group {
+            match kind {
+                0 => self.cluster.advance_monotonic_clock(replica, duration),
+                1 => self.cluster.rewind_monotonic_clock(replica, duration),
+                _ => self.cluster.set_clock_rate(replica, rate_percent),
+            }
+        }
+        if kind >= 2 {
+            self.schedule_end(FaultEnd::ResetClockRate(group));
+        }
+    }
+
+    pub(super) fn request_time_reset(&mut self, replica: ReplicaId) {
+        let operator_time = match self.rng.bool() {
+            true => get_true_wall_time(self.cluster.get_time()),
+            false => self.cluster.get_wall_time(replica),
+        };
+        self.send_time_reset(operator_time);
+    }
+
+    fn send_time_reset(&mut self, operator_time: Timestamp) {
+        if let Some(primary) = self.cluster.find_primary() {
+            let command = OperatorCommand::ResetTime { operator_time };
+            self.cluster.send_operator_command(ClientId(0), primary, &command);
+        }
+    }
+
+    /// Checks that one wrong wall clock does not hold log time back. After more than that, the clocks are
+    /// corrected: log time must then catch up after the delay, and be correct after a reset.
+    pub(super) fn require_current_log_time(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        client: ClientId,
+    ) -> Result<(), StaleExpectation> {
+        if self.cluster.get_protocol_checker().timestamps.is_outvoting_certain() {
+            return self.require_no_time_lag(group, deadline, client);
+        }
+        self.correct_wall_clocks(&self.list_other_replicas(&[]));
+        let protocol = &self.cluster.get_options().protocol;
+        let delay_timeout_count = protocol.clock_jump_delay_ms / protocol.suspicion_timeout_ms;
+        if delay_timeout_count <= MAX_AWAITED_DELAY_TIMEOUTS {
+            self.record_mark("liveness: AwaitedClockJump");
+            // The correction may come just after an earlier jump has begun its own delay.
+            for _ in 0..2 * delay_timeout_count + 4 {
+                self.run_one_timeout(group, deadline, "the end of the delay")?;
+            }
+            self.require_no_time_lag(group, deadline, client)?;
+        }
+        self.reset_log_time(group, deadline)?;
+        self.record_mark("liveness: ResetLogTime");
+        self.cluster.forget_clock_faults();
+        self.require_no_time_lag(group, deadline, client)
+    }
+
+    /// Repeats the command until a primary that received it after this call has committed it.
+    fn reset_log_time(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+    ) -> Result<(), StaleExpectation> {
+        const GOAL: &str = "a reset of log time";
+        let find_resetting = |cluster: &Cluster| {
+            let statuses = group.iter().map(|&id| cluster.get_status(id));
+            statuses.filter(|it| it.clock.is_resetting).map(|it| (it.id, it.view)).next()
+        };
+        // No heartbeat from before the correction may remain.
+        self.run_one_timeout(group, deadline, GOAL)?;
+        loop {
+            self.require_condition(group, deadline, GOAL, |it| find_resetting(it).is_none())?;
+            self.send_time_reset(get_true_wall_time(self.cluster.get_time()));
+            let end = self.cluster.get_time() + self.cluster.get_suspicion_timeout();
+            let is_answered = |it: &Cluster| find_resetting(it).is_some() || it.get_time() >= end;
+            self.require_condition(group, deadline, GOAL, is_answered)?;
+            let Some((primary, view)) = find_resetting(&self.cluster) else { continue };
+            self.require_condition(group, deadline, GOAL, |it| find_resetting(it).is_none())?;
+            if self.cluster.get_status(primary).view == view {
+                return Ok(());
+            }
+        }
+    }
+
+    fn require_no_time_lag(
+        &mut self,
+        group: &[ReplicaId],
+        deadline: Instant,
+        client: ClientId,
+    ) -> Result<(), StaleExpectation> {
+        let max_error = self.cluster.get_protocol_checker().timestamps.get_max_error();
+        let start_time = get_true_wall_time(self.cluster.get_time());
+        let call =
+            self.require_answer(group, deadline, |cluster| cluster.submit_request(client))?;
+        let op = self.cluster.find_executed_op(call).expect("the request was answered");
+        let timestamp = self.cluster.get_committed_log()[op.0 as usize - 1].timestamp;
+        let lag = Duration::from_nanos(start_time.0.saturating_sub(timestamp.0));
+        assert!(lag <= max_error, "the timestamp of op {op} is {lag:?} behind the correct clocks");
+        Ok(())
+    }
+}

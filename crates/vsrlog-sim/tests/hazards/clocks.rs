@@ -1,0 +1,360 @@
+//! Wrong clocks on one, some or all replicas.
+
+use std::time::Duration;
+
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::operator::OperatorCommand;
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::{ClockWarning, ProtocolConfig, TraceEvent};
+use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, get_true_wall_time};
+
+use crate::script::*;
+
+const DAY_MS: i64 = 86_400_000;
+const YEAR_MS: i64 = 365 * DAY_MS;
+const JUMP_DELAY: Duration = Duration::from_secs(10);
+const GRACE_PERIOD: Duration = Duration::from_secs(30);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_options(replica_count: u8) -> ClusterOptions {
+    let protocol = ProtocolConfig {
+        clock_jump_delay_ms: JUMP_DELAY.as_millis() as u64,
+        clock_jump_grace_ms: GRACE_PERIOD.as_millis() as u64,
+        ..ProtocolConfig::default()
+    };
+    let zones = (0..replica_count).map(|index| index * 3 / replica_count).collect();
+    ClusterOptions { zones, protocol, ..ClusterOptions::default() }
+}
+
+fn start_replicas(replica_count: u8) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_options(create_options(replica_count));
+    cluster.run_for_timeouts(2);
+    (cluster, client)
+}
+
+fn set_offsets(cluster: &mut Cluster, replicas: &[ReplicaId], offset_ms: i64) {
+    replicas.iter().for_each(|&replica| cluster.set_wall_clock_offset(replica, offset_ms));
+}
+
+fn restart_all_replicas(cluster: &mut Cluster) {
+    cluster.iter_replicas().for_each(|replica| cluster.crash_replica(replica));
+    cluster.iter_replicas().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+}
+
+/// Commits a request, and asserts that its timestamp is within 2 s of the true time plus `offset_ms`.
+#[track_caller]
+fn assert_log_time(cluster: &mut Cluster, client: ClientId, offset_ms: i64) -> OpNumber {
+    let op = cluster.commit_request(client).op;
+    let timestamp_ns = cluster.get_committed_entry(op).timestamp.0 as i64;
+    let actual_ms = (timestamp_ns - get_true_wall_time(cluster.get_time()).0 as i64) / 1_000_000;
+    assert!((actual_ms - offset_ms).abs() < 2_000, "log time is {actual_ms} ms ahead\n{cluster}");
+    op
+}
+
+/// Returns whether the primary accepted a reset by an operator whose clock has `offset_ms`.
+fn reset_log_time(cluster: &mut Cluster, client: ClientId, offset_ms: i64) -> bool {
+    let mut operator_time = get_true_wall_time(cluster.get_time());
+    operator_time.0 = operator_time.0.saturating_add_signed(offset_ms * 1_000_000);
+    let primary = cluster.find_primary().unwrap();
+    cluster.send_operator_command(client, primary, &OperatorCommand::ResetTime { operator_time });
+    let is_resetting = |cluster: &Cluster| cluster.get_status(primary).clock.is_resetting;
+    let is_accepted = cluster.run_until(cluster.get_suspicion_timeout(), is_resetting);
+    cluster.wait_until(|cluster| !is_resetting(cluster));
+    is_accepted
+}
+
+fn find_warning(cluster: &Cluster, replica: ReplicaId) -> Option<ClockWarning> {
+    cluster.get_status(replica).clock.find_warning()
+}
+
+#[test]
+fn step_back_of_the_correct_clocks_does_not_leave_a_wrong_one_alone() {
+    for (wrong, offsets_ms) in [(A, [300, -300]), (F, [1_200, 0]), (A, [0, -1_000])] {
+        let (mut cluster, client) = start_replicas(6);
+        for offset_ms in offsets_ms {
+            set_offsets(&mut cluster, &ALL, offset_ms);
+            cluster.set_wall_clock_offset(wrong, YEAR_MS);
+            run_load(&mut cluster, client, SECOND / 5);
+        }
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+    }
+}
+
+#[test]
+fn skew_and_a_crash_do_not_leave_the_wrong_primary_alone() {
+    let (mut cluster, client) = start_replicas(3);
+    for (replica, offset_ms) in [(A, YEAR_MS), (B, 300), (C, -300)] {
+        cluster.set_wall_clock_offset(replica, offset_ms);
+    }
+    run_load(&mut cluster, client, SECOND / 5);
+    cluster.crash_replica(B);
+    run_load(&mut cluster, client, SECOND / 5);
+    cluster.run_for(JUMP_DELAY * 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn wrong_half_of_an_even_partition_commits_at_the_true_time() {
+    let (mut cluster, client) = start_replicas(6);
+    set_offsets(&mut cluster, &[A, E, F], YEAR_MS);
+    cluster.run_for(JUMP_DELAY * 2);
+    assert_log_time(&mut cluster, client, 0);
+    cluster.partition_replicas(&[&[A, E, F], &[B, C, D]]);
+    cluster.run_for(JUMP_DELAY * 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// As many other replicas are down as the cluster survives.
+#[test]
+fn one_wrong_clock_neither_stops_nor_moves_log_time_at_any_size() {
+    let faults: [fn(&mut Cluster, ReplicaId); 8] = [
+        |cluster, id| cluster.set_wall_clock_offset(id, YEAR_MS),
+        |cluster, id| cluster.set_wall_clock_offset(id, -YEAR_MS),
+        |cluster, id| cluster.set_wall_clock_rate(id, 0),
+        |cluster, id| cluster.set_wall_clock_rate(id, 1_000),
+        |cluster, id| cluster.set_clock_rate(id, 50),
+        |cluster, id| cluster.set_clock_rate(id, 200),
+        |cluster, id| cluster.advance_monotonic_clock(id, SECOND * 86_400),
+        |cluster, id| cluster.rewind_monotonic_clock(id, SECOND * 86_400),
+    ];
+    for (replica_count, down_count) in (2..).zip([0, 1, 1, 2, 2, 3, 3, 4]) {
+        for (start_fault, wrong) in faults.into_iter().flat_map(|fault| [(fault, A), (fault, B)]) {
+            let mut options = create_options(replica_count);
+            options.protocol.clock_jump_delay_ms = 2_000;
+            let (mut cluster, client) = start_with_options(options);
+            cluster.run_for_timeouts(2);
+            (1..=down_count).for_each(|it| cluster.crash_replica(ReplicaId(replica_count - it)));
+            start_fault(&mut cluster, wrong);
+            cluster.run_for(SECOND * 6);
+            assert_log_time(&mut cluster, client, 0);
+        }
+    }
+}
+
+#[test]
+fn single_replica_continues_through_a_short_jump_of_either_clock() {
+    let (mut cluster, client) = start_replicas(1);
+    for offset_ms in [YEAR_MS, -YEAR_MS, 0] {
+        cluster.set_wall_clock_offset(A, offset_ms);
+        cluster.run_for(JUMP_DELAY / 2);
+        assert_log_time(&mut cluster, client, 0);
+    }
+    cluster.advance_monotonic_clock(A, SECOND * 86_400);
+    assert_log_time(&mut cluster, client, 0);
+    cluster.rewind_monotonic_clock(A, SECOND * 86_400);
+    cluster.run_for(JUMP_DELAY / 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn one_of_two_replicas_restarts_with_a_wrong_clock() {
+    for (wrong, offset_ms) in [(A, YEAR_MS), (A, -YEAR_MS), (B, YEAR_MS), (B, -YEAR_MS)] {
+        let (mut cluster, client) = start_replicas(2);
+        cluster.run_for(SECOND * 5);
+        cluster.set_wall_clock_offset(wrong, offset_ms);
+        cluster.restart_replica(wrong);
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+        restart_all_replicas(&mut cluster);
+        cluster.run_for(SECOND * 5);
+        assert_log_time(&mut cluster, client, 0);
+    }
+}
+
+#[test]
+fn start_from_a_clock_that_is_behind_is_corrected_without_the_delay() {
+    let mut cluster = Cluster::new(create_options(2));
+    cluster.set_wall_clock_offset(B, -YEAR_MS);
+    let client = cluster.add_client();
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, -YEAR_MS);
+    cluster.set_wall_clock_offset(B, 0);
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn short_jump_of_all_clocks_is_not_adopted_across_restarts_and_view_changes() {
+    for offset_ms in [YEAR_MS, -YEAR_MS] {
+        let (mut cluster, client) = start_replicas(6);
+        set_offsets(&mut cluster, &ALL, offset_ms);
+        for replica in ALL {
+            cluster.restart_replica(replica);
+            cluster.run_for(SECOND / 2);
+            assert_log_time(&mut cluster, client, 0);
+        }
+        assert!(cluster.count_started_views() > 2);
+        assert_ne!(cluster.get_status(F).clock.pending_jump_ms, 0);
+        set_offsets(&mut cluster, &ALL, 0);
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+        assert_eq!(ALL.map(|replica| find_warning(&cluster, replica)), [None; 6]);
+    }
+}
+
+#[test]
+fn one_surviving_replica_holds_back_a_majority_that_boots_with_wrong_clocks() {
+    let (mut cluster, client) = start_replicas(3);
+    set_offsets(&mut cluster, &[A, B], YEAR_MS);
+    [A, B].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [A, B].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(JUMP_DELAY / 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn lasting_jump_is_adopted_after_the_delay_and_a_further_one_after_its_own() {
+    let (mut cluster, client) = start_replicas(3);
+    let old_op = cluster.commit_request(client).op;
+    set_offsets(&mut cluster, &[A, B, C], DAY_MS);
+    cluster.run_for(JUMP_DELAY - SECOND);
+    assert_log_time(&mut cluster, client, 0);
+    assert!(matches!(
+        find_warning(&cluster, B),
+        Some(ClockWarning::PendingJump { offset_ms, remaining_ms: 500..1_500 })
+            if (offset_ms - DAY_MS).abs() < 100
+    ));
+
+    set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
+    cluster.run_for(SECOND * 2);
+    assert_log_time(&mut cluster, client, DAY_MS);
+    cluster.run_for(JUMP_DELAY);
+    assert_log_time(&mut cluster, client, YEAR_MS);
+    assert_eq!(cluster.count_committed_entries(EntryKind::TimeStep), 2);
+    assert!(cluster.get_entry_age(old_op) < JUMP_DELAY * 3);
+}
+
+#[test]
+fn racing_wall_clocks_are_not_followed_in_small_steps() {
+    let (mut cluster, client) = start_replicas(3);
+    [A, B, C].into_iter().for_each(|replica| cluster.set_wall_clock_rate(replica, 1_000));
+    run_load(&mut cluster, client, JUMP_DELAY / 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn pause_of_all_replicas_is_no_jump_and_no_running_time() {
+    let (mut cluster, client) = start_replicas(3);
+    let old_op = cluster.commit_request(client).op;
+    [A, B, C].into_iter().for_each(|replica| cluster.pause_replica(replica));
+    cluster.run_for(GRACE_PERIOD * 4);
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+    assert_eq!(cluster.count_event(TraceEvent::AdoptedClockJump), 0);
+    assert!(cluster.get_entry_age(old_op) < SECOND * 2);
+}
+
+#[test]
+fn idle_time_counts_toward_ages_at_once() {
+    let (mut cluster, client) = start_replicas(3);
+    let old_op = cluster.commit_request(client).op;
+    cluster.run_for(SECOND * 10);
+    cluster.commit_request(client);
+    assert_eq!(cluster.get_entry_age(old_op).as_secs(), 10);
+}
+
+#[test]
+fn jump_at_boot_counts_toward_ages_only_after_the_grace_period_despite_restarts() {
+    let (mut cluster, client) = start_with_options(create_options(3).with_checkpoints());
+    let old_op = cluster.commit_request(client).op;
+    set_offsets(&mut cluster, &[A, B, C], 3 * YEAR_MS);
+    restart_all_replicas(&mut cluster);
+    let new_op = assert_log_time(&mut cluster, client, 3 * YEAR_MS);
+    for running_s in 1..=28 {
+        cluster.run_for(SECOND);
+        cluster.commit_request(client);
+        for op in [old_op, new_op] {
+            assert!(cluster.get_entry_age(op).as_secs().abs_diff(running_s) <= 1);
+        }
+        if running_s % 10 == 0 {
+            // Neither does an outage count as running time.
+            cluster.iter_replicas().for_each(|replica| cluster.crash_replica(replica));
+            cluster.run_for(GRACE_PERIOD * 2);
+            restart_all_replicas(&mut cluster);
+        }
+    }
+    cluster.run_for(SECOND * 3);
+    cluster.commit_request(client);
+    assert_eq!(cluster.get_entry_age(old_op).as_secs() / 86_400, 3 * 365);
+    assert!(cluster.get_entry_age(new_op) < GRACE_PERIOD * 2);
+    cluster.run_for(GRACE_PERIOD);
+    cluster.commit_request(client);
+    assert!(cluster.get_entry_age(new_op) > GRACE_PERIOD * 6);
+}
+
+#[test]
+fn reset_returns_log_time_and_ages_from_the_future() {
+    let (mut cluster, client) = start_replicas(6);
+    let old_op = cluster.commit_request(client).op;
+    set_offsets(&mut cluster, &ALL, YEAR_MS);
+    restart_all_replicas(&mut cluster);
+    let future_op = assert_log_time(&mut cluster, client, YEAR_MS);
+    assert!(!reset_log_time(&mut cluster, client, 0), "the operator's clock differs");
+    set_offsets(&mut cluster, &[A, B, C], 0);
+    cluster.run_for(SECOND);
+    assert!(!reset_log_time(&mut cluster, client, 0), "no majority agrees");
+    set_offsets(&mut cluster, &[D], 0);
+    cluster.run_for(SECOND);
+    assert!(matches!(find_warning(&cluster, A), Some(ClockWarning::LogTimeAhead { .. })));
+
+    assert!(reset_log_time(&mut cluster, client, 0));
+    // The next primary must not return to its earlier steady clock.
+    cluster.crash_replica(cluster.find_primary().unwrap());
+    assert_log_time(&mut cluster, client, 0);
+    restart_all_replicas(&mut cluster);
+    cluster.run_for(GRACE_PERIOD * 2);
+    assert_log_time(&mut cluster, client, 0);
+    assert!((60..70).contains(&cluster.get_entry_age(old_op).as_secs()));
+    assert!((59..70).contains(&cluster.get_entry_age(future_op).as_secs()));
+    assert_eq!(find_warning(&cluster, A), None);
+    assert!(matches!(
+        find_warning(&cluster, F),
+        Some(ClockWarning::WallClockOffset { offset_ms }) if (offset_ms - YEAR_MS).abs() < 100
+    ));
+}
+
+#[test]
+fn grace_period_stands_still_while_log_time_is_ahead_of_the_clocks() {
+    let (mut cluster, client) = start_replicas(3);
+    let old_op = cluster.commit_request(client).op;
+    for offset_ms in [YEAR_MS, 0] {
+        set_offsets(&mut cluster, &[A, B, C], offset_ms);
+        restart_all_replicas(&mut cluster);
+        cluster.commit_request(client);
+    }
+    cluster.run_for(GRACE_PERIOD * 3);
+    cluster.commit_request(client);
+    assert!(cluster.get_entry_age(old_op) < SECOND);
+}
+
+#[test]
+fn reset_adopts_a_pending_jump_and_needs_an_operator() {
+    let (mut cluster, operator) = start_replicas(3);
+    let client = cluster.add_client();
+    let old_op = cluster.commit_request(client).op;
+    set_offsets(&mut cluster, &[A, B, C], DAY_MS);
+    cluster.run_for(SECOND);
+    assert!(!reset_log_time(&mut cluster, client, DAY_MS));
+    assert_log_time(&mut cluster, client, 0);
+    assert!(reset_log_time(&mut cluster, operator, DAY_MS));
+    assert_log_time(&mut cluster, client, DAY_MS);
+    assert!(cluster.get_entry_age(old_op) < JUMP_DELAY);
+}
+
+#[test]
+fn reset_to_a_wrong_past_time_does_not_age_earlier_entries() {
+    let (mut cluster, client) = start_replicas(3);
+    let old_op = cluster.commit_request(client).op;
+    for offset_ms in [-YEAR_MS, 0] {
+        set_offsets(&mut cluster, &[A, B, C], offset_ms);
+        cluster.run_for(SECOND);
+        assert!(reset_log_time(&mut cluster, client, offset_ms));
+        assert_log_time(&mut cluster, client, offset_ms);
+    }
+    cluster.run_for(GRACE_PERIOD * 2);
+    cluster.commit_request(client);
+    assert!(cluster.get_entry_age(old_op) < GRACE_PERIOD * 3);
+}
