@@ -256,6 +256,13 @@ fn answers_survive_a_burst_of_load_on_capped_links() {
 }
 
 #[test]
+fn answers_survive_a_drop_of_the_mtu() {
+    assert!(
+        get_count(&run_scaled_scenario("mtu_drop", 4, 1), "/emulator/packets/dropped_by_mtu") > 0
+    );
+}
+
+#[test]
 fn three_replicas_survive_the_loss_of_a_zone() {
     let report = run_with_arguments("zone_loss", 4, 1, &["--max-replicas=3"]);
     assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 1);

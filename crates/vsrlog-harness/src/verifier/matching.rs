@@ -13,8 +13,6 @@ use super::VerificationError;
 use super::content::{decode_batch, describe_batch};
 use crate::records::{Acknowledgement, Batch, ClientHistory, Outcome, RequestId, Write};
 
-const NO_REQUEST: RequestId = RequestId { client: u32::MAX, index: u32::MAX };
-
 /// The histories of all clients, and the function that generates their batches.
 pub(super) struct History<'a, D> {
     pub(super) clients: &'a [ClientHistory<D>],
@@ -69,10 +67,9 @@ struct Candidates {
 
 pub(super) struct Matcher<'a, D> {
     history: &'a History<'a, D>,
-    /// The write that was acknowledged with each op up to the head, or [`NO_REQUEST`].
-    acknowledged: Vec<RequestId>,
-    /// The write that was acknowledged with the lowest op beyond the head.
-    first_beyond_head: Option<(u64, RequestId)>,
+    /// The acknowledged writes that are not matched yet, highest op first. Op numbers jump at a restore.
+    acknowledged: Vec<(u64, RequestId)>,
+    head_op: u64,
     last_timestamp_ns: u64,
     unknown_by_content_hash: HashMap<u64, Candidates>,
 }
@@ -88,15 +85,20 @@ impl<'a, D> Matcher<'a, D> {
     ) -> Result<Self, VerificationError> {
         let mut matcher = Self {
             history,
-            acknowledged: vec![NO_REQUEST; head_op as usize + 1],
-            first_beyond_head: None,
+            acknowledged: Vec::new(),
+            head_op,
             last_timestamp_ns: 0,
             unknown_by_content_hash: HashMap::default(),
         };
         for (client, client_history) in (0..).zip(history.clients) {
             for (index, write) in (0..).zip(&client_history.writes) {
-                matcher.add_write(RequestId { client, index }, write.outcome)?;
+                matcher.add_write(RequestId { client, index }, write.outcome);
             }
+        }
+        matcher.acknowledged.sort_unstable_by_key(|&write| Reverse(write));
+        let mut pairs = matcher.acknowledged.array_windows().rev();
+        if let Some(&[(op, second), (_, first)]) = pairs.find(|[a, b]| a.0 == b.0) {
+            return Err(VerificationError::OpAcknowledgedTwice { op, first, second });
         }
         for Candidates { unmatched, is_ambiguous } in matcher.unknown_by_content_hash.values_mut() {
             // Matching the earliest first satisfies the real-time order if any assignment does.
@@ -107,20 +109,10 @@ impl<'a, D> Matcher<'a, D> {
         Ok(matcher)
     }
 
-    fn add_write(&mut self, request: RequestId, outcome: Outcome) -> Result<(), VerificationError> {
+    fn add_write(&mut self, request: RequestId, outcome: Outcome) {
         match outcome {
-            Outcome::Acknowledged { acknowledgement: Acknowledgement { op, .. }, .. } => {
-                match self.acknowledged.get_mut(op as usize) {
-                    Some(slot @ &mut NO_REQUEST) => *slot = request,
-                    Some(&mut first) => {
-                        let second = request;
-                        return Err(VerificationError::OpAcknowledgedTwice { op, first, second });
-                    }
-                    None => {
-                        let candidates = self.first_beyond_head.into_iter().chain([(op, request)]);
-                        self.first_beyond_head = candidates.min();
-                    }
-                }
+            Outcome::Acknowledged { acknowledgement, .. } => {
+                self.acknowledged.push((acknowledgement.op, request));
             }
             Outcome::Unknown => {
                 let hash = hash_batch(&self.history.generate_batch(request));
@@ -128,7 +120,6 @@ impl<'a, D> Matcher<'a, D> {
             }
             Outcome::NotExecuted => {}
         }
-        Ok(())
     }
 
     /// Yields the executed writes in op order. `entries` are those from `trimmed_op` to the head.
@@ -137,15 +128,16 @@ impl<'a, D> Matcher<'a, D> {
         trimmed_op: u64,
         mut entries: impl Iterator<Item = Result<Entry, VerificationError>>,
     ) -> impl Iterator<Item = Result<MatchedWrite<'a>, VerificationError>> {
-        let head_op = self.acknowledged.len() as u64 - 1;
-        let beyond_head = self.first_beyond_head.map(|(op, sender)| self.describe_loss(op, sender));
-        let match_op = move |op| {
-            if op <= trimmed_op {
-                return self.match_trimmed_op(op);
+        let mut retained_ops = trimmed_op + 1..=self.head_op;
+        let match_next = move || match self.acknowledged.pop_if(|write| write.0 <= trimmed_op) {
+            Some((op, request)) => Some(self.match_trimmed_op(op, request).map(Some)),
+            None if retained_ops.next().is_some() => {
+                let entry = entries.next().expect("entries reach the head");
+                Some(entry.and_then(|entry| self.match_entry(&entry)))
             }
-            self.match_entry(&entries.next().expect("entries reach the head")?)
+            None => self.acknowledged.pop().map(|(op, sender)| Err(self.describe_loss(op, sender))),
         };
-        (1..=head_op).map(match_op).filter_map(Result::transpose).chain(beyond_head.map(Err))
+        std::iter::from_fn(match_next).filter_map(Result::transpose)
     }
 
     /// Returns a write with an unknown outcome that has not been found in the log.
@@ -153,11 +145,14 @@ impl<'a, D> Matcher<'a, D> {
         self.unknown_by_content_hash.values().flat_map(|group| &group.unmatched).min().copied()
     }
 
-    fn match_trimmed_op(&mut self, op: u64) -> Result<Option<MatchedWrite<'a>>, VerificationError> {
-        let Some(request) = self.find_acknowledged(op) else { return Ok(None) };
+    fn match_trimmed_op(
+        &mut self,
+        op: u64,
+        request: RequestId,
+    ) -> Result<MatchedWrite<'a>, VerificationError> {
         let write = self.create_write(op, request);
         self.check_timestamp(op, write.timestamp_ns)?;
-        Ok(Some(MatchedWrite { write, logged: None }))
+        Ok(MatchedWrite { write, logged: None })
     }
 
     /// Returns `None` if `entry` is not a request.
@@ -206,21 +201,22 @@ impl<'a, D> Matcher<'a, D> {
         Ok(())
     }
 
-    fn find_acknowledged(&self, op: u64) -> Option<RequestId> {
-        Some(self.acknowledged[op as usize]).filter(|&request| request != NO_REQUEST)
+    /// Calls must have ascending ops.
+    fn take_acknowledged(&mut self, op: u64) -> Option<RequestId> {
+        self.acknowledged.pop_if(|write| write.0 == op).map(|(_, request)| request)
     }
 
     /// Returns the write that sent `batch`, and whether that choice is ambiguous.
     fn find_sender(&mut self, op: u64, batch: &Batch) -> Option<(RequestId, bool)> {
-        if let Some(request) = self.find_acknowledged(op) {
+        if let Some(request) = self.take_acknowledged(op) {
             return Some((request, false));
         }
         let candidates = self.unknown_by_content_hash.get_mut(&hash_batch(batch))?;
         Some((candidates.unmatched.pop()?, candidates.is_ambiguous))
     }
 
-    fn check_not_acknowledged(&self, op: u64) -> Result<(), VerificationError> {
-        self.find_acknowledged(op).map_or(Ok(()), |request| Err(self.describe_loss(op, request)))
+    fn check_not_acknowledged(&mut self, op: u64) -> Result<(), VerificationError> {
+        self.take_acknowledged(op).map_or(Ok(()), |request| Err(self.describe_loss(op, request)))
     }
 
     fn describe_loss(&self, op: u64, request: RequestId) -> VerificationError {

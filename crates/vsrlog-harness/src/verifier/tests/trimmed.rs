@@ -132,3 +132,14 @@ fn unknown_outcome_is_verified_unless_it_executed_at_a_trimmed_op() {
     assert_eq!(report.unacknowledged_request_count, 1);
     assert_rejected!(verify_with_run(|run| run.trimmed_op = 7), UnknownOutcome { .. });
 }
+
+#[test]
+fn accepts_op_numbers_that_jump_at_a_restore() {
+    const RESTORED_OP: u64 = 1 << 50;
+    let mut run = create_trimmed_run();
+    let mut replicas = run.create_replicas();
+    replicas.iter_mut().for_each(|replica| replica.head_op = RESTORED_OP);
+    (run.get_reply(5).0.op, run.trimmed_op) = (RESTORED_OP, RESTORED_OP);
+    let report = run.verify_against(Vec::<Result<Entry, Infallible>>::new(), &replicas).unwrap();
+    assert_eq!((report.head_op, report.acknowledged_request_count), (RESTORED_OP, 6));
+}
