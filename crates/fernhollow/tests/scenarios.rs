@@ -270,6 +270,12 @@ fn three_replicas_survive_the_loss_of_a_zone() {
 }
 
 #[test]
+fn export_beside_the_load_is_compared_and_timed() {
+    let report = run_scaled_scenario("mission_export", 3, 0);
+    assert!(report["export_transfers_per_s"].is_f64());
+}
+
+#[test]
 fn id_history_is_loaded_and_verified() {
     let report = run_scaled_scenario("soak", 2, 0);
     let rows = report["timeline"].as_array().unwrap();

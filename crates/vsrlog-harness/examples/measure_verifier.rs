@@ -88,8 +88,14 @@ fn main() -> Result<()> {
     println!("generated in {:.1?}", start.elapsed());
     let start = Instant::now();
     let log = std::iter::empty::<Result<Entry, Infallible>>();
-    let report =
-        verify_run(&clients, |&op| workload.generate_batch(op), op_count, log, &[replica])?;
+    let report = verify_run(
+        &clients,
+        |&op| workload.generate_batch(op),
+        |_| false,
+        op_count,
+        log,
+        &[replica],
+    )?;
     println!("verified in {:.1?}: {:?}", start.elapsed(), report.summary);
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).context("no VmHWM")?);

@@ -1,9 +1,12 @@
 //! The interface through which the runner uses the ledger. The harness does not depend on the
 //! ledger's crate, so that its verifier cannot share logic with what it checks.
 
+use std::ops::RangeInclusive;
+
+use tokio::sync::mpsc;
 use vsrlog::ReplicaId;
 
-use crate::records::{AccountLookup, AccountState, Batch, Summary, TransferState};
+use crate::records::{AccountLookup, AccountState, Batch, Decision, Summary, TransferState};
 
 /// The reply to a write.
 #[derive(Clone, Debug)]
@@ -64,6 +67,23 @@ pub trait Driver: Send + Sync + 'static {
         replica: Option<ReplicaId>,
         ids: &[u128],
     ) -> impl Future<Output = Result<LookupReply, DriverError>> + Send;
+
+    /// Reads accounts from `replica`, with their totals exactly after `op`.
+    fn lookup_past_accounts(
+        &self,
+        replica: ReplicaId,
+        op: u64,
+        ids: &[u128],
+    ) -> impl Future<Output = Result<LookupReply, DriverError>> + Send;
+
+    /// Exports the transfers of `ops` from `replica`, or else from the replica that the client chooses.
+    /// Sends them to `rows` in order, until that is closed. The last of `ops` holds a write.
+    fn export_transfers(
+        &self,
+        replica: Option<ReplicaId>,
+        ops: RangeInclusive<u64>,
+        rows: mpsc::Sender<Vec<Decision>>,
+    ) -> impl Future<Output = Result<(), DriverError>> + Send;
 
     /// Reads what `replica` remembers of the transfer `ids`, one item per id.
     fn lookup_transfers(

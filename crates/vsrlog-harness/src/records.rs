@@ -150,6 +150,21 @@ pub struct AccountLookup {
     pub state: Option<AccountState>,
 }
 
+/// A transfer with its first result: one row of an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// The op in which the id was first decided.
+    pub op: u64,
+    /// The transfer's index in that request.
+    pub item_index: u32,
+    /// The log timestamp of that op.
+    pub timestamp_ns: u64,
+    /// The transfer as it was submitted.
+    pub transfer: Transfer,
+    /// The first result.
+    pub result_code: u8,
+}
+
 /// The answer to one item of a `lookup_transfers` request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferState {
@@ -310,6 +325,17 @@ impl<D> ClientHistory<D> {
     /// Records a completed read, in any order.
     pub fn record_read(&mut self, read: Read) {
         self.reads.push(read);
+    }
+
+    /// Returns the reply to the write at `index` and its result codes, if the client got one.
+    pub(crate) fn get_reply(&self, index: usize) -> Option<(Acknowledgement, &[u8])> {
+        match self.writes[index].outcome {
+            Outcome::Acknowledged { acknowledgement, results_start, result_count } => Some((
+                acknowledgement,
+                &self.result_codes[results_start..][..result_count as usize],
+            )),
+            Outcome::Unknown | Outcome::NotExecuted => None,
+        }
     }
 
     /// Returns a history of only those writes that were acknowledged at ops up to `last_op`.

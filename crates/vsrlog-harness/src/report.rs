@@ -47,6 +47,12 @@ pub struct Figures {
     pub checkpoint_transfers: Option<u64>,
     /// Repeated transfer ids that a cluster restored from the backup recognized.
     pub repeated_ids_after_restore: Option<u64>,
+    /// The longest time from the end of the load before a `restore` until the new cluster served.
+    pub restore_s: Option<f64>,
+    /// The rows of the whole export, which every replica returned as the clients were told.
+    pub exported_transfers: Option<u64>,
+    /// The rows that the `exporters` received per second of the measured time.
+    pub export_transfers_per_s: Option<f64>,
     /// The peak resident memory of any replica.
     pub rss_gib: Option<f64>,
     /// The peak size of any data directory.

@@ -34,7 +34,7 @@ use crate::emulator::Node;
 use crate::injector::{Effect, Injector, STALL, data_directory};
 use crate::launcher::ReplicaProcesses;
 use crate::monitor::{Monitor, POLL_INTERVAL};
-use crate::scenario::{DiskChange, Fault, FaultKind, REPLICA_COUNT, Scenario, Target};
+use crate::scenario::{DiskChange, Fault, FaultKind, Phase, REPLICA_COUNT, Scenario, Target};
 
 const CORRUPTED_BLOCK_COUNT: usize = 100;
 /// After this long, `kill_with_backlog` kills the primary with whatever backlog there is.
@@ -88,6 +88,7 @@ pub(crate) struct Backlog {
 /// All that faults act on.
 pub(crate) struct Scheduler {
     pub(crate) scenario: Arc<Scenario>,
+    pub(crate) phase: Phase,
     pub(crate) injector: Arc<Injector>,
     pub(crate) processes: Arc<ReplicaProcesses>,
     pub(crate) monitor: Arc<Monitor>,
@@ -118,19 +119,17 @@ struct Occurrence<'a> {
 }
 
 impl Scheduler {
-    /// Runs all faults, and returns their records in order of time when all are undone.
+    /// Runs all faults of the phase, and returns their records in order of time when all are undone.
     pub(crate) async fn run_faults(self) -> anyhow::Result<Vec<FaultRecord>> {
         let scheduler = Arc::new(self);
         let mut tasks = JoinSet::new();
-        for fault in &scheduler.scenario.faults {
-            for at_s in fault.get_start_times_s() {
-                let (scheduler, fault, id) = (Arc::clone(&scheduler), fault.clone(), tasks.len());
-                tasks.spawn(async move {
-                    let result = scheduler.run_fault(id, &fault, at_s).await;
-                    scheduler.unfinished_count.fetch_sub(fault.has_end().into(), Ordering::Relaxed);
-                    result.with_context(|| format!("the {} fault at {at_s} s failed", fault.kind))
-                });
-            }
+        for (fault, at_s) in scheduler.scenario.iter_occurrences(scheduler.phase) {
+            let (scheduler, fault, id) = (Arc::clone(&scheduler), fault.clone(), tasks.len());
+            tasks.spawn(async move {
+                let result = scheduler.run_fault(id, &fault, at_s).await;
+                scheduler.unfinished_count.fetch_sub(fault.has_end().into(), Ordering::Relaxed);
+                result.with_context(|| format!("the {} fault at {at_s} s failed", fault.kind))
+            });
         }
         let mut records = Vec::new();
         while let Some(result) = tasks.join_next().await {
@@ -199,6 +198,7 @@ impl Scheduler {
             FaultKind::Upgrade => occurrence.upgrade_replicas().await.map(|()| false)?,
             FaultKind::Replace => occurrence.replace_replicas().await.map(|()| false)?,
             FaultKind::Backup => occurrence.back_up_replica().await.map(|()| false)?,
+            FaultKind::Restore => unreachable!("a restore is between two phases"),
             // The load's schedule already contains it.
             FaultKind::Load => occurrence.wait_for_end().await,
         };
@@ -206,8 +206,7 @@ impl Scheduler {
     }
 
     async fn sleep_until_s(&self, seconds_after_warmup: f64) {
-        let offset = Duration::from_secs_f64(self.scenario.warmup_s + seconds_after_warmup);
-        sleep_until((self.origin + offset).into()).await;
+        sleep_until((self.origin + self.scenario.get_offset(seconds_after_warmup)).into()).await;
     }
 
     /// Returns the output of `future`, or `None` if the load ends first.
@@ -264,7 +263,7 @@ impl Occurrence<'_> {
     }
 
     fn check_load_is_running(&mut self) {
-        if self.scheduler.origin.elapsed() > self.scheduler.scenario.get_load_duration() {
+        if self.scheduler.origin.elapsed() > self.scheduler.phase.end {
             self.record.deviation = Some("it ended after the load".to_owned());
         }
     }

@@ -31,7 +31,7 @@ pub(crate) use self::threads::ClientThreads;
 use self::threads::PreciseTimer;
 pub(crate) use self::workload::{BatchDescription, Workload};
 use crate::driver::{Driver, DriverError};
-use crate::scenario::{MAX_BATCH_SIZE, Scenario};
+use crate::scenario::{MAX_BATCH_SIZE, Phase, Scenario};
 
 /// How long before its send time a batch is generated.
 pub(crate) const LOOKAHEAD: Duration = Duration::from_millis(250);
@@ -58,7 +58,6 @@ const REQUESTS_PER_S_PER_PREFAULTED_MIB: f64 = 500.0;
 const MAX_PREFAULTED_MIB: usize = 512;
 
 const PRELOAD_BATCHES_IN_FLIGHT: usize = 32;
-const ID_HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
 
 const READ_INTERVAL: Duration = Duration::from_millis(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -93,13 +92,20 @@ pub(crate) fn list_preload_batches(scenario: &Scenario) -> impl Iterator<Item = 
     let accounts = split_into_batches(scenario.load.accounts)
         .map(|(first_index, count)| BatchDescription::Accounts { first_index, count });
     let id_count = scenario.load.id_history;
-    let oldest_ms = (get_unix_time().as_millis() as u64).saturating_sub(ID_HISTORY_SPAN_MS);
+    let age_ms = u64::from(scenario.load.id_history_age_s) * 1000;
+    let oldest_ms = (get_unix_time().as_millis() as u64).saturating_sub(age_ms);
     let mut rng = SmallRng::seed_from_u64(!scenario.seed);
     accounts.chain(split_into_batches(id_count).map(move |(start, count)| {
-        let [first_time_ms, end_ms] = [start, start + u64::from(count)]
-            .map(|index| oldest_ms + index * ID_HISTORY_SPAN_MS / id_count);
+        let [first_time_ms, end_ms] =
+            [start, start + u64::from(count)].map(|index| oldest_ms + index * age_ms / id_count);
         let (span_ms, count) = ((end_ms - first_time_ms) as u32, count as u16);
-        BatchDescription::OldTransfers { seed: rng.random(), first_time_ms, span_ms, count }
+        BatchDescription::OldTransfers {
+            seed: rng.random(),
+            first_time_ms,
+            span_ms,
+            count,
+            is_altered: false,
+        }
     }))
 }
 
@@ -123,13 +129,36 @@ pub(crate) async fn submit_batches<D: Driver>(
     Ok(())
 }
 
-/// A scenario's open-loop load.
+/// Maps scenario time to the clocks. Scenario time stands still between two phases.
+#[derive(Clone, Default)]
+pub(crate) struct TimeBase {
+    /// The start of each phase so far, and the Unix time that scenario time 0 has in it.
+    unix_origins: Vec<(Duration, Duration)>,
+}
+
+impl TimeBase {
+    /// Starts `phase` after [`LOOKAHEAD`], and returns the instant that scenario time 0 has in it.
+    pub(crate) fn start_phase(&mut self, phase: Phase) -> Instant {
+        self.unix_origins.push((phase.start, get_unix_time() + LOOKAHEAD - phase.start));
+        Instant::now() + LOOKAHEAD - phase.start
+    }
+
+    /// The result for a past phase never changes, so a duplicate has the ids of its original.
+    fn to_unix_time(&self, time: Duration) -> Duration {
+        let phase = self.unix_origins.iter().rfind(|(start, _)| *start <= time);
+        phase.expect("the first phase starts at 0").1 + time
+    }
+}
+
+/// One phase of a scenario's open-loop load.
 pub(crate) struct OpenLoop<D> {
     pub(crate) scenario: Arc<Scenario>,
     pub(crate) workload: Arc<Workload>,
     pub(crate) clients: Vec<RecordedClient<D>>,
     pub(crate) replica_count: usize,
-    /// The start of the warm-up. It should be at least [`LOOKAHEAD`] in the future.
+    pub(crate) phase: Phase,
+    pub(crate) time_base: TimeBase,
+    /// What [`TimeBase::start_phase`] returned.
     pub(crate) origin: Instant,
     pub(crate) threads: Arc<ClientThreads>,
 }
@@ -186,16 +215,17 @@ impl<D: Driver> OpenLoop<D> {
     }
 
     fn generate_batches(&self, schedule: Schedule, queues: &[SyncSender<PreparedBatch<D>>]) {
-        let unix_origin = get_unix_time() + self.origin.saturating_duration_since(Instant::now());
-        for arrival in schedule {
+        let arrivals = schedule.skip_while(|arrival| arrival.intended < self.phase.start);
+        for arrival in arrivals.take_while(|arrival| arrival.intended < self.phase.end) {
             let lead = (self.origin + arrival.intended).saturating_duration_since(Instant::now());
             if lead > LOOKAHEAD {
                 std::thread::sleep((lead - LOOKAHEAD).max(MIN_GENERATOR_SLEEP));
             }
             let description = BatchDescription::Transfers {
                 seed: arrival.seed,
-                id_time_ms: (unix_origin + arrival.created).as_millis() as u64,
+                id_time_ms: self.time_base.to_unix_time(arrival.created).as_millis() as u64,
                 count: arrival.transfer_count,
+                is_altered: false,
             };
             let request = D::prepare_request(&self.workload.generate_batch(&description));
             let queue = &queues[self.threads.get_thread_index(arrival.client as usize)];
@@ -255,9 +285,10 @@ impl<D: Driver> OpenLoop<D> {
     /// Half of the reads go to a random replica, whatever its state, and half to the primary.
     async fn send_reads(self: &Arc<Self>) {
         let mut rng = SmallRng::seed_from_u64(self.scenario.seed.rotate_left(16) ^ u64::MAX << 8);
-        let mut ticks = tokio::time::interval_at(self.origin.into(), READ_INTERVAL);
+        let mut ticks =
+            tokio::time::interval_at((self.origin + self.phase.start).into(), READ_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
-        while ticks.tick().await.into_std() < self.origin + self.scenario.get_load_duration() {
+        while ticks.tick().await.into_std() < self.origin + self.phase.end {
             let client = rng.random_range(0..self.clients.len());
             let replica = ReplicaId(rng.random_range(0..self.replica_count as u8));
             let replica = rng.random_bool(0.5).then_some(replica);

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use tokio::sync::oneshot;
 use vsrlog::ReplicaId;
 
 use super::workload::BatchDescription;
@@ -47,6 +48,7 @@ enum Event {
         op: u64,
         lookups: Vec<AccountLookup>,
     },
+    CopyHistory(oneshot::Sender<ClientHistory<BatchDescription>>),
     Finish,
 }
 
@@ -171,6 +173,7 @@ impl Recording {
                 let (sent_at_ns, replied_at_ns) = (to_ns(sent), to_ns(completed));
                 history.record_read(Read { sent_at_ns, replied_at_ns, op, lookups });
             }
+            Event::CopyHistory(sender) => _ = sender.send(history.clone()),
             Event::Finish => {}
         }
     }
@@ -207,6 +210,13 @@ impl<D: Driver> RecordedClient<D> {
             let _ = events.send((client, Event::Completed { index, scheduled, result, completed }));
             outcome
         }
+    }
+
+    /// Returns the calls of this client that have completed so far.
+    pub(crate) async fn copy_history(&self) -> ClientHistory<BatchDescription> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.events.send((self.index, Event::CopyHistory(sender)));
+        receiver.await.expect("the recorder runs")
     }
 
     /// Reads the accounts `ids`. A failed read promises nothing, so it is not recorded.

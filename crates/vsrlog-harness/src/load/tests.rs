@@ -1,8 +1,10 @@
-use tokio::sync::watch;
+use std::ops::RangeInclusive;
+
+use tokio::sync::{mpsc, watch};
 
 use super::*;
 use crate::driver::{LookupReply, WriteReply};
-use crate::records::{Batch, Summary, TransferState};
+use crate::records::{Batch, Decision, Summary, TransferState};
 
 /// Withholds every reply until `is_released` is set.
 struct StalledDriver {
@@ -39,6 +41,24 @@ impl Driver for StalledDriver {
         Err(create_read_error())
     }
 
+    async fn lookup_past_accounts(
+        &self,
+        _: ReplicaId,
+        _: u64,
+        _: &[u128],
+    ) -> Result<LookupReply, DriverError> {
+        Err(create_read_error())
+    }
+
+    async fn export_transfers(
+        &self,
+        _: Option<ReplicaId>,
+        _: RangeInclusive<u64>,
+        _: mpsc::Sender<Vec<Decision>>,
+    ) -> Result<(), DriverError> {
+        Err(create_read_error())
+    }
+
     async fn lookup_transfers(
         &self,
         _: ReplicaId,
@@ -59,12 +79,15 @@ async fn whole_schedule_is_sent_and_timed_although_nothing_replies() {
     let (release, is_released) = watch::channel(false);
     let recorder = Recorder::start_thread(3);
     let create_driver = || StalledDriver { is_released: is_released.clone() };
+    let (phase, mut time_base) = (scenario.list_phases()[0], TimeBase::default());
     let load = Arc::new(OpenLoop {
         scenario: Arc::clone(&scenario),
         workload: Arc::new(Workload::new(&scenario)),
         clients: (0..3).map(|index| recorder.wrap_driver(index, create_driver())).collect(),
         replica_count: 1,
-        origin: Instant::now(),
+        phase,
+        origin: time_base.start_phase(phase),
+        time_base,
         threads: Arc::new(ClientThreads::start_threads(2).unwrap()),
     });
     let request_count = load.send_requests().await;
@@ -109,4 +132,17 @@ fn id_history_ascends_evenly_over_the_last_20_hours() {
     assert_eq!(times_ms.len(), 20_000);
     assert!(times_ms.windows(2).all(|pair| pair[1] == pair[0] + 3600));
     assert!(u128::from(times_ms[19_999]) < get_unix_time().as_millis());
+}
+
+#[test]
+fn id_times_of_a_past_phase_do_not_change() {
+    let scenario =
+        Scenario::parse("warmup_s = 0\nfaults = [{ at_s = 0.001, kind = 'restore' }]").unwrap();
+    let (phases, mut time_base) = (scenario.list_phases(), TimeBase::default());
+    time_base.start_phase(phases[0]);
+    let first_time = time_base.to_unix_time(Duration::ZERO);
+    std::thread::sleep(Duration::from_millis(20));
+    time_base.start_phase(phases[1]);
+    assert_eq!(time_base.to_unix_time(Duration::ZERO), first_time);
+    assert!(time_base.to_unix_time(phases[1].start) >= first_time + Duration::from_millis(20));
 }

@@ -19,9 +19,30 @@ pub(crate) enum BatchDescription {
     /// The accounts with consecutive indexes.
     Accounts { first_index: u64, count: u32 },
     /// Random transfers whose ids have the time `id_time_ms`, less their `id_delay_ms`.
-    Transfers { seed: u64, id_time_ms: u64, count: u32 },
+    Transfers { seed: u64, id_time_ms: u64, count: u32, is_altered: bool },
     /// Random transfers whose id times ascend evenly over `span_ms` from `first_time_ms`.
-    OldTransfers { seed: u64, first_time_ms: u64, span_ms: u32, count: u16 },
+    OldTransfers { seed: u64, first_time_ms: u64, span_ms: u32, count: u16, is_altered: bool },
+}
+
+impl BatchDescription {
+    /// Returns what determines the transfer ids. Batches with different seeds share no id: two ids of one
+    /// millisecond are equal with a probability of 2^-74.
+    pub(crate) fn get_seed(&self) -> Option<u64> {
+        match *self {
+            Self::Accounts { .. } => None,
+            Self::Transfers { seed, .. } | Self::OldTransfers { seed, .. } => Some(seed),
+        }
+    }
+
+    /// Returns a batch with the same ids, in which every second transfer has another amount.
+    pub(crate) fn alter_amounts(mut self) -> Self {
+        if let Self::Transfers { is_altered, .. } | Self::OldTransfers { is_altered, .. } =
+            &mut self
+        {
+            *is_altered = true;
+        }
+        self
+    }
 }
 
 #[derive(Debug)]
@@ -64,24 +85,28 @@ impl Workload {
     }
 
     pub(crate) fn generate_batch(&self, description: &BatchDescription) -> Batch {
-        match *description {
+        let (mut transfers, is_altered): (Vec<_>, _) = match *description {
             BatchDescription::Accounts { first_index, count } => {
                 let indexes = first_index..first_index + u64::from(count);
-                Batch::Accounts(indexes.map(|index| self.get_account(index)).collect())
+                return Batch::Accounts(indexes.map(|index| self.get_account(index)).collect());
             }
-            BatchDescription::Transfers { seed, id_time_ms, count } => {
+            BatchDescription::Transfers { seed, id_time_ms, count, is_altered } => {
                 let rng = &mut SmallRng::seed_from_u64(seed);
                 let draw_transfer =
                     |_| self.draw_transfer(id_time_ms - self.draw_id_delay_ms(rng), rng);
-                Batch::Transfers((0..count).map(draw_transfer).collect())
+                ((0..count).map(draw_transfer).collect(), is_altered)
             }
-            BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count } => {
+            BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count, is_altered } => {
                 let (rng, count) = (&mut SmallRng::seed_from_u64(seed), u64::from(count));
                 let offsets_ms = (0..count).map(|index| index * u64::from(span_ms) / count);
                 let transfers = offsets_ms.map(|ms| self.draw_transfer(first_time_ms + ms, rng));
-                Batch::Transfers(transfers.collect())
+                (transfers.collect(), is_altered)
             }
+        };
+        if is_altered {
+            transfers.iter_mut().step_by(2).for_each(|transfer| transfer.amount += 1);
         }
+        Batch::Transfers(transfers)
     }
 
     /// Returns the ids of up to `count` of the most popular accounts, and of as many others.
@@ -91,7 +116,7 @@ impl Workload {
         ranks.map(|rank| self.get_id_of_rank(rank)).collect()
     }
 
-    pub(super) fn draw_account_id(&self, rng: &mut SmallRng) -> u128 {
+    pub(crate) fn draw_account_id(&self, rng: &mut SmallRng) -> u128 {
         self.get_id_of_rank(self.draw_rank(rng))
     }
 
@@ -156,7 +181,8 @@ mod tests {
     }
 
     fn generate_transfers(workload: &Workload, count: u32) -> Vec<Transfer> {
-        let description = BatchDescription::Transfers { seed: 1, id_time_ms: 77, count };
+        let description =
+            BatchDescription::Transfers { seed: 1, id_time_ms: 77, count, is_altered: false };
         let batch = workload.generate_batch(&description);
         assert!(batch == workload.generate_batch(&description));
         let Batch::Transfers(transfers) = batch else { panic!("expected transfers") };

@@ -11,7 +11,7 @@ use crate::driver::Driver;
 use crate::load::{
     BatchDescription, RecordedClient, Recorder, list_preload_batches, submit_batches,
 };
-use crate::scenario::{MAX_BATCH_SIZE, ZONE_COUNT};
+use crate::scenario::{MAX_BATCH_SIZE, Phase, ZONE_COUNT};
 
 /// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
 const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
@@ -27,14 +27,16 @@ pub(super) fn create_connector(config: &Config) -> anyhow::Result<Connector> {
 }
 
 impl<D: Driver> Run<D> {
+    /// Returns the configuration of the clients in `zone`.
+    pub(super) fn get_client_config(&self, zone: usize) -> &Config {
+        self.local.as_ref().map_or(&self.config, |cluster| &cluster.client_configs[zone])
+    }
+
     /// Returns a connector for each client thread and zone. Each opens a socket when first used.
     pub(super) fn create_connectors(&self) -> anyhow::Result<Vec<Vec<Connector>>> {
-        let get_config = |zone: usize| match &self.local {
-            Some(cluster) => &cluster.client_configs[zone],
-            None => &self.config,
-        };
+        let create_for_zone = |zone| create_connector(self.get_client_config(zone));
         (0..self.client_threads.count_threads())
-            .map(|_| (0..ZONE_COUNT).map(get_config).map(create_connector).collect())
+            .map(|_| (0..ZONE_COUNT).map(create_for_zone).collect())
             .collect()
     }
 
@@ -42,21 +44,29 @@ impl<D: Driver> Run<D> {
         &self,
         connectors: &[Vec<Connector>],
         recorder: &Recorder,
+        phase: Phase,
         index: usize,
     ) -> anyhow::Result<RecordedClient<D>> {
         let zone = self.scenario.load.get_client_zone(index);
         let connector = &connectors[self.client_threads.get_thread_index(index)][zone];
         let _guard = self.client_threads.get_runtime(index).enter();
-        Ok(recorder.wrap_driver(index, (self.create_driver)(connector.connect_in_background()?)))
+        let history_index = phase.index * (self.scenario.load.clients + 1) + index;
+        Ok(recorder
+            .wrap_driver(history_index, (self.create_driver)(connector.connect_in_background()?)))
     }
 
-    /// Creates the accounts and the id history, and returns the client that did.
+    /// Returns a further client, which in the first phase has created the accounts and the id history.
     pub(super) async fn preload_ledger(
         &self,
         connectors: &[Vec<Connector>],
         recorder: &Recorder,
+        phase: Phase,
     ) -> anyhow::Result<RecordedClient<D>> {
         let load = &self.scenario.load;
+        let client = self.create_client(connectors, recorder, phase, load.clients)?;
+        if phase.index > 0 {
+            return Ok(client);
+        }
         let history =
             (load.id_history > 0).then(|| format!(" and {} transfer ids", load.id_history));
         let step = format!("loading {} accounts{}", load.accounts, history.unwrap_or_default());
@@ -66,7 +76,6 @@ impl<D: Driver> Run<D> {
             self.progress.show_status(index as f64 / batch_count, &step);
             batch
         });
-        let client = self.create_client(connectors, recorder, load.clients)?;
         submit_batches(&client, &self.workload, batches)
             .await
             .context("cannot load the accounts")?;
@@ -78,6 +87,7 @@ impl<D: Driver> Run<D> {
         &self,
         connectors: &[Vec<Connector>],
         recorder: &Recorder,
+        phase: Phase,
     ) -> anyhow::Result<Vec<RecordedClient<D>>> {
         let load = &self.scenario.load;
         self.progress.print_line(&format!("connecting {} clients", load.clients));
@@ -86,7 +96,7 @@ impl<D: Driver> Run<D> {
         while clients.len() < load.clients {
             let index = clients.len() + tasks.len();
             if index < load.clients && tasks.len() < MAX_CONNECTING_CLIENT_COUNT {
-                let client = self.create_client(connectors, recorder, index)?;
+                let client = self.create_client(connectors, recorder, phase, index)?;
                 let workload = Arc::clone(&self.workload);
                 tasks.spawn(async move {
                     // A session is registered by its first request. This one changes nothing.

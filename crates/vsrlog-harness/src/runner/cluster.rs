@@ -3,6 +3,7 @@
 //! Each replica and each zone of clients has its own configuration, in which the other replicas'
 //! addresses are its own routes through the emulator.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,6 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
+use vsrlog::backup::{Repository, restore_backup};
 use vsrlog::{
     Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster,
 };
@@ -20,8 +22,11 @@ use crate::faults::build_initial_rules;
 use crate::injector::Injector;
 use crate::launcher::{
     ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
+    is_in_memory,
 };
-use crate::scenario::{DiskChange, FaultKind, Scenario, ZONE_COUNT};
+use crate::scenario::{DiskChange, FaultKind, Phase, Scenario, ZONE_COUNT};
+
+const CLUSTER_DIRECTORY_NAME: &str = "cluster";
 
 /// The command lines of an application's processes.
 pub trait Commands {
@@ -43,42 +48,88 @@ pub(super) struct Cluster {
     /// The configuration of the clients of each zone.
     pub(super) client_configs: Vec<Config>,
     pub(super) backup_directory: PathBuf,
-    /// Present if the scenario takes a backup.
+    /// Present if the phase takes a backup.
     restoration: Mutex<Option<Restoration>>,
     peak_disk_bytes: AtomicU64,
     _emulator_group: ProcessGroup,
-    _directory: TemporaryDirectory,
+    directory: Arc<TemporaryDirectory>,
+}
+
+/// The data directories of a cluster that has not started, inside `root`.
+pub(super) struct Directories {
+    root: Arc<TemporaryDirectory>,
+    config: Config,
+}
+
+/// Returns a free address and a zone for each of `replica_count` replicas.
+fn allocate_locations(
+    scenario: &Scenario,
+    replica_count: usize,
+) -> io::Result<Vec<ReplicaLocation>> {
+    let zones = scenario.get_topology().list_replica_zones().into_iter().cycle();
+    let allocate = |zone| Ok(ReplicaLocation::new(vsrlog::testing::find_free_address()?, zone));
+    zones.take(replica_count).map(allocate).collect()
 }
 
 impl Cluster {
+    /// Starts the cluster of the first phase, in a new directory under `parent_directory`.
     pub(super) fn start(
         scenario: &Scenario,
         commands: &dyn Commands,
         parent_directory: &Path,
     ) -> anyhow::Result<Self> {
         let (protocol, storage) = parse_tuning(&scenario.cluster)?;
-        let directory = TemporaryDirectory::create(parent_directory).with_context(|| {
+        let root = TemporaryDirectory::create(parent_directory).with_context(|| {
             format!("cannot create a directory in {}", parent_directory.display())
         })?;
         let (memory_bytes, disk_bytes) = estimate_resources(scenario, &protocol, &storage);
-        check_free_resources(parent_directory, memory_bytes, disk_bytes)?;
+        let cached_bytes = if is_in_memory(parent_directory) { disk_bytes } else { 0 };
+        check_free_resources(parent_directory, memory_bytes + cached_bytes, disk_bytes)?;
 
-        let zones = scenario.get_topology().list_replica_zones();
         let has_spares = scenario.has_fault(FaultKind::Replace);
-        let replica_count = scenario.replicas * if has_spares { 2 } else { 1 };
-        let addresses = (0..replica_count).map(|_| vsrlog::testing::find_free_address());
-        let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
-        let locations = addresses.iter().zip(zones.clone().into_iter().cycle());
-        let mut locations = locations.map(|(address, zone)| ReplicaLocation::new(address, zone));
-        let first_locations: Vec<_> = locations.by_ref().take(scenario.replicas).collect();
-        let mut config = create_cluster(directory.get_path(), &first_locations)?;
-        let membership = Membership::new(Epoch(0), zones.clone())?;
-        for location in locations {
-            config.add_replica(location, &membership, directory.get_path())?;
+        let mut locations =
+            allocate_locations(scenario, scenario.replicas * if has_spares { 2 } else { 1 })?;
+        let spares = locations.split_off(scenario.replicas);
+        let directory = root.get_path().join(CLUSTER_DIRECTORY_NAME);
+        let mut config = create_cluster(&directory, &locations)?;
+        let membership = Membership::new(Epoch(0), scenario.get_topology().list_replica_zones())?;
+        for location in spares {
+            config.add_replica(location, &membership, &directory)?;
         }
         (config.protocol, config.storage) = (protocol, storage);
         config.validate().context("`cluster` has an invalid value")?;
+        let directories = Directories { root: Arc::new(root), config };
+        Self::start_processes(scenario, scenario.list_phases()[0], commands, directories)
+    }
 
+    /// Stops the cluster and deletes everything but its backup. Then restores that, and deletes it too.
+    pub(super) fn restore_directories(self, scenario: &Scenario) -> anyhow::Result<Directories> {
+        let (root, backup_directory) = (Arc::clone(&self.directory), self.backup_directory.clone());
+        drop(self);
+        for entry in std::fs::read_dir(root.get_path())? {
+            let path = entry?.path();
+            if path != backup_directory {
+                std::fs::remove_dir_all(path)?;
+            }
+        }
+        let locations = allocate_locations(scenario, scenario.replicas)?;
+        let directory = root.get_path().join(CLUSTER_DIRECTORY_NAME);
+        let (config, _) =
+            restore_backup(&Repository::open(&backup_directory)?, None, directory, &locations)?;
+        std::fs::remove_dir_all(backup_directory)?;
+        Ok(Directories { root, config })
+    }
+
+    pub(super) fn start_processes(
+        scenario: &Scenario,
+        phase: Phase,
+        commands: &dyn Commands,
+        Directories { root, config }: Directories,
+    ) -> anyhow::Result<Self> {
+        let directory = root.get_path().join(CLUSTER_DIRECTORY_NAME);
+        let replica_count = config.replicas.len();
+        let addresses = config.replicas.iter().map(|replica| replica.address.parse());
+        let addresses = addresses.collect::<Result<_, _>>()?;
         let emulator_group = ProcessGroup::create()?;
         let mut emulator_command = commands.create_emulator_command();
         emulator_group.add_command(&mut emulator_command);
@@ -88,18 +139,19 @@ impl Cluster {
         let create_config = |node: Node| emulator.route_config(&config, node);
         let mut replica_commands = Vec::new();
         for replica in 0..replica_count {
-            let path = directory.get_path().join(format!("replica-{replica}.toml"));
+            let path = directory.join(format!("replica-{replica}.toml"));
             create_config(Node::Replica(replica)).save(&path)?;
             replica_commands.push(commands.create_replica_command(&path, replica));
         }
         let client_configs =
             (0..ZONE_COUNT).map(|zone| create_config(Node::Clients(zone))).collect();
-        let processes =
-            Arc::new(ReplicaProcesses::start_all(replica_commands, directory.get_path())?);
+        let processes = Arc::new(ReplicaProcesses::start_all(replica_commands, &directory)?);
         let injector = Injector::new(Arc::clone(&processes), Some((emulator, rules)));
         let [backup_directory, restored_directory] =
-            ["backup", "restored"].map(|name| directory.get_path().join(name));
-        let restoration = scenario.has_fault(FaultKind::Backup).then(|| Restoration {
+            ["backup", "restored"].map(|name| root.get_path().join(name));
+        let has_backup =
+            scenario.iter_occurrences(phase).any(|(fault, _)| fault.kind == FaultKind::Backup);
+        let restoration = has_backup.then(|| Restoration {
             backup_directory: backup_directory.clone(),
             command: commands.create_replica_command(&restored_directory, 0),
             directory: restored_directory,
@@ -113,7 +165,7 @@ impl Cluster {
             client_configs,
             peak_disk_bytes: AtomicU64::new(0),
             _emulator_group: emulator_group,
-            _directory: directory,
+            directory: root,
         })
     }
 

@@ -35,6 +35,7 @@ pub(super) async fn extend_load<D: Driver>(
             seed: rand::random(),
             id_time_ms,
             count: TRANSFERS_PER_BATCH,
+            is_altered: false,
         });
         let result = submit_batches(client, workload, batches).await;
         result.with_context(|| format!("a request failed during the wait for {condition}"))?;

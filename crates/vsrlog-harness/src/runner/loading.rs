@@ -18,7 +18,7 @@ use crate::load::{OpenLoop, RecordedClient, Recorder};
 use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::processors::ProcessorSample;
 use crate::report::Report;
-use crate::scenario::Scenario;
+use crate::scenario::Phase;
 
 /// How long faults without an end stay active after the load, while requests await replies.
 const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,18 +36,21 @@ impl<D: Driver> Run<D> {
         report: &mut Report,
     ) -> anyhow::Result<(Vec<FaultRecord>, Duration)> {
         monitor.start_sampling(load.origin);
-        let Scenario { warmup_s, duration_s, .. } = *self.scenario;
+        let Phase { start, end, .. } = load.phase;
+        let warmup_s = self.scenario.get_warmup().saturating_sub(start).as_secs_f64();
+        let duration_s = (end - start).as_secs_f64() - warmup_s;
         let rate = self.scenario.load.transfers_per_s;
         self.progress.print_line(&format!(
             "offering {rate} transfers/s: {warmup_s:.1} s of warm-up, then {duration_s:.1} s"
         ));
         let (end_faults, is_over) = watch::channel(false);
         let progress = Arc::clone(&self.progress);
-        let ending_faults = self.scenario.faults.iter().filter(|fault| fault.has_end());
-        let unfinished_count = ending_faults.flat_map(|fault| fault.get_start_times_s()).count();
+        let occurrences = self.scenario.iter_occurrences(load.phase);
+        let unfinished_count = occurrences.filter(|(fault, _)| fault.has_end()).count();
         let unfinished_count = Arc::new(AtomicUsize::new(unfinished_count));
         let scheduler = self.local.as_ref().map(|cluster| Scheduler {
             scenario: Arc::clone(&self.scenario),
+            phase: load.phase,
             injector: Arc::clone(&cluster.injector),
             processes: Arc::clone(&cluster.processes),
             monitor: Arc::clone(monitor),
@@ -67,7 +70,8 @@ impl<D: Driver> Run<D> {
             scheduler.run_faults().await
         };
         let send_and_drain = async {
-            let request_count = load.send_requests().await;
+            let earlier_count = recorder.get_progress().completed_requests;
+            let request_count = earlier_count + load.send_requests().await;
             let extension_start = Instant::now();
             let find_condition = || self.find_unmet_condition(&unfinished_count, monitor);
             extend_load(loader, &self.workload, monitor, find_condition).await?;
@@ -84,7 +88,7 @@ impl<D: Driver> Run<D> {
                 anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
             })
         };
-        let measure = self.measure_harness(load.origin, report);
+        let measure = self.measure_harness(load, report);
         let run = async { tokio::try_join!(run_faults, measure, send_and_drain) };
         tokio::select! {
             result = run => result.map(|(faults, (), extension)| (faults, extension)),
@@ -108,9 +112,9 @@ impl<D: Driver> Run<D> {
     }
 
     /// Reports the emulator's counters and the use of processors during the measured time.
-    async fn measure_harness(&self, origin: Instant, report: &mut Report) -> anyhow::Result<()> {
+    async fn measure_harness(&self, load: &OpenLoop<D>, report: &mut Report) -> anyhow::Result<()> {
         let sample_at = async |offset: Duration| {
-            sleep_until((origin + offset).into()).await;
+            sleep_until((load.origin + offset).into()).await;
             let (replica_times, counters) = match &self.local {
                 Some(cluster) => (
                     cluster.processes.list_processor_times(),
@@ -120,8 +124,8 @@ impl<D: Driver> Run<D> {
             };
             anyhow::Ok((ProcessorSample::read_counters(replica_times), counters))
         };
-        let (start, _) = sample_at(self.scenario.get_warmup()).await?;
-        let (end, counters) = sample_at(self.scenario.get_load_duration()).await?;
+        let (start, _) = sample_at(self.scenario.get_warmup().max(load.phase.start)).await?;
+        let (end, counters) = sample_at(load.phase.end).await?;
         report.processors = end.compute_usage_since(&start, counters.used_cores);
         report.emulator = counters;
         Ok(())
@@ -134,7 +138,7 @@ impl<D: Driver> Run<D> {
         recorder: &Recorder,
         monitor: &Monitor,
     ) -> std::convert::Infallible {
-        let mut previous = (Instant::now(), 0);
+        let mut previous = (Instant::now(), recorder.get_progress().acknowledged_transfers);
         loop {
             sleep(STATUS_INTERVAL).await;
             self.local.as_ref().map(Cluster::update_peak_disk_bytes);

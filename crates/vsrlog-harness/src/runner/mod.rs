@@ -10,28 +10,26 @@ mod cluster;
 mod existing;
 mod extension;
 mod figures;
+mod history;
 mod loading;
+mod phases;
 mod progress;
 mod restoration;
 mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Context;
 use tokio::runtime::Builder;
 use vsrlog::{Client, Config};
 
-use self::clients::create_connector;
 use self::cluster::Cluster;
 pub use self::cluster::Commands;
 use self::progress::Progress;
-use self::verification::{Verification, read_final_states};
 use crate::driver::Driver;
-use crate::launcher::{GIB, is_in_memory, watch_termination_signals};
-use crate::load::{ClientThreads, LOOKAHEAD, OpenLoop, Recorder, Workload};
-use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
+use crate::launcher::{is_in_memory, watch_termination_signals};
+use crate::load::{ClientThreads, Workload};
 use crate::report::Report;
 use crate::scenario::{Scale, Scenario, ZONE_COUNT};
 
@@ -68,6 +66,9 @@ pub struct RunOptions {
     /// end with trimmed logs; implies --complete-faults
     #[arg(long)]
     pub wait_for_trimming: bool,
+    /// Set the scenario's `verify_history`
+    #[arg(long)]
+    pub verify_history: bool,
     /// The pause between two status queries to a replica, if not the default of 10 ms.
     #[arg(skip)]
     pub status_interval: Option<Duration>,
@@ -92,14 +93,15 @@ pub fn run_scenario<D: Driver>(
     commands: &dyn Commands,
     create_driver: fn(Client) -> D,
 ) -> anyhow::Result<Report> {
-    let scaled = Arc::new(options.scale.apply_to(scenario)?);
+    let mut scaled = options.scale.apply_to(scenario)?;
     let mut report = Report {
         scenario: name.to_owned(),
-        scaled: (*scaled != *scenario).then(|| options.scale.clone()),
+        scaled: (scaled != *scenario).then(|| options.scale.clone()),
         existing_cluster: options.config.is_some(),
         answers_only: options.answers_only,
         ..Report::default()
     };
+    scaled.verify_history |= options.verify_history;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let requests_per_s = scaled.load.transfers_per_s / scaled.load.get_mean_batch_size();
     let is_heavy =
@@ -126,9 +128,9 @@ pub fn run_scenario<D: Driver>(
             (cluster.direct_config.clone(), Some(cluster))
         }
     };
-    let run = Run {
+    let mut run = Run {
         workload: Arc::new(Workload::new(&scaled)),
-        scenario: scaled,
+        scenario: Arc::new(scaled),
         options: options.clone(),
         config,
         local,
@@ -136,12 +138,10 @@ pub fn run_scenario<D: Driver>(
         create_driver,
         progress,
     };
-    let wait_for_exit = async { Some(run.local.as_ref()?.processes.wait_for_exit().await) };
     let result = control_runtime.block_on(async {
         tokio::select! {
-            result = run.run_steps(&mut report) => Some(result),
+            result = run.run_phases(commands, &mut report) => Some(result),
             () = signal => None,
-            Some(exit) = wait_for_exit => Some(Err(exit.into())),
         }
     });
     run.progress.clear_status();
@@ -176,88 +176,4 @@ struct Run<D> {
     client_threads: Arc<ClientThreads>,
     create_driver: fn(Client) -> D,
     progress: Arc<Progress>,
-}
-
-impl<D: Driver> Run<D> {
-    /// Fills in as much of `report` as it can before an error.
-    async fn run_steps(&self, report: &mut Report) -> anyhow::Result<()> {
-        let replica_count = self.config.replicas.len();
-        self.progress.print_line("waiting until all replicas serve");
-        let direct_client = create_connector(&self.config)?.connect().await?;
-        let interval = self.options.status_interval.unwrap_or(POLL_INTERVAL);
-        let (monitor, _polling_tasks) =
-            Monitor::start_polling(&direct_client, replica_count, interval);
-        let is_ready = || monitor.get_all_latest().filter(|all| all.iter().all(is_serving));
-        monitor.wait_until("the first view", is_ready).await?;
-        let driver = (self.create_driver)(direct_client);
-        existing::check_ledger_is_empty(&driver).await?;
-
-        // The last history is that of the client that loads the accounts.
-        let recorder = Recorder::start_thread(self.scenario.load.clients + 1);
-        let connectors = self.create_connectors()?;
-        // Dropping a client appends to the log, so all are kept until the replicas have stopped.
-        let loader = self.preload_ledger(&connectors, &recorder).await?;
-        let clients = self.connect_clients(&connectors, &recorder).await?;
-        // The replicas outside the replication quorum may still be working on the preload.
-        let preloaded_op = monitor.get_highest_commit();
-        let is_preloaded =
-            || is_ready().filter(|all| all.iter().all(|s| s.applied_op.0 >= preloaded_op));
-        monitor.wait_until("all replicas to apply the accounts", is_preloaded).await?;
-
-        crate::load::prefault_heap(&self.scenario);
-        let load = Arc::new(OpenLoop {
-            scenario: Arc::clone(&self.scenario),
-            workload: Arc::clone(&self.workload),
-            clients,
-            replica_count,
-            origin: Instant::now() + LOOKAHEAD,
-            threads: Arc::clone(&self.client_threads),
-        });
-        let (mut faults, extension) =
-            self.apply_load(&load, &loader, &recorder, &monitor, report).await?;
-        let mut recording = recorder.finish_recording();
-        report.generator_lateness = recording.lateness.get_percentiles();
-
-        self.progress.print_line("waiting until all replicas have applied the same log");
-        let states =
-            read_final_states(&monitor, &driver, &self.workload, &recording.histories).await;
-        // A catch-up needs a sample after the first one of a boot.
-        monitor.refresh_statuses().await;
-        let samples = monitor.take_samples();
-        let count_voters =
-            |all: Vec<vsrlog::ReplicaStatus>| all[0].membership.get_voter_count() as u64;
-        report.figures.final_voters = monitor.get_all_latest().map(count_voters);
-        if let Some(cluster) = &self.local {
-            report.figures.rss_gib = Some(cluster.processes.get_peak_rss_bytes() as f64 / GIB);
-            report.figures.disk_gib = Some(cluster.update_peak_disk_bytes() as f64 / GIB);
-            cluster.processes.shut_down();
-        } else {
-            faults = existing::list_restarts(&samples);
-        }
-        let timings = std::mem::take(&mut recording.timings);
-        figures::fill_report(report, &self.scenario, timings, &samples, &faults, extension);
-        if let Some(error) = recording.first_error {
-            let count = report.figures.failed_requests;
-            report.failures.push(format!("{count} requests got no reply; the first: {error}"));
-        }
-        self.local.iter().try_for_each(|cluster| cluster.processes.check_for_exit())?;
-
-        if let Some(restoration) = self.local.as_ref().and_then(Cluster::take_restoration) {
-            let count = self.verify_backup(restoration, &recording.histories).await;
-            report.figures.repeated_ids_after_restore =
-                Some(count.context("cannot verify the backup")?);
-        }
-        self.progress.print_line("verifying every answer against a reference ledger");
-        let verification = Verification {
-            workload: Arc::clone(&self.workload),
-            histories: recording.histories,
-            states: states?,
-            faults,
-            data_directories: self.local.iter().flat_map(Cluster::list_data_directories).collect(),
-            progress: Arc::clone(&self.progress),
-        };
-        let task = tokio::task::spawn_blocking(|| verification.verify_answers());
-        task.await??.fill_report(report);
-        Ok(())
-    }
 }

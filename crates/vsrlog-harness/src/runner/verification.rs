@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Context;
+use foldhash::HashSet;
 use vsrlog::{LogHead, OpNumber, ReplicaStatus};
 use vsrlog_core::history::ViewHistory;
 use vsrlog_storage::{FileDisk, LogIterator};
@@ -39,13 +40,16 @@ fn sample_transfer_ids(
     writes.step_by(step).enumerate().filter_map(sample_id).collect()
 }
 
-/// Returns the state of each replica once all have synced and applied the same log.
-pub(super) async fn read_final_states<D: Driver>(
-    monitor: &Monitor,
-    driver: &D,
-    workload: &Workload,
-    histories: &[ClientHistory<BatchDescription>],
-) -> anyhow::Result<Vec<ReplicaState>> {
+/// Returns the seeds of the batches that were submitted more than once.
+fn list_repeated_seeds(histories: &[ClientHistory<BatchDescription>]) -> HashSet<u64> {
+    let writes = histories.iter().flat_map(|history| &history.writes);
+    let mut seeds: Vec<_> = writes.filter_map(|write| write.description.get_seed()).collect();
+    seeds.sort_unstable();
+    seeds.array_windows().filter(|[a, b]| a == b).map(|[seed, _]| *seed).collect()
+}
+
+/// Returns the status of each member once all have synced and applied the same log.
+pub(super) async fn wait_until_settled(monitor: &Monitor) -> anyhow::Result<Vec<ReplicaStatus>> {
     let is_settled = |status: &ReplicaStatus, head: LogHead| {
         let positions = [status.head.op, status.synced_op, status.applied_op];
         is_serving(status) && status.view == head.view && positions == [head.op; 3]
@@ -57,7 +61,17 @@ pub(super) async fn read_final_states<D: Driver>(
     };
     // A status from before the last reply, or before the end of the last fault, proves nothing.
     monitor.refresh_statuses().await;
-    let statuses = monitor.wait_until("all replicas to apply the same log", find_statuses).await?;
+    monitor.wait_until("all replicas to apply the same log", find_statuses).await
+}
+
+/// Returns the state of each replica once all have synced and applied the same log.
+pub(super) async fn read_final_states<D: Driver>(
+    monitor: &Monitor,
+    driver: &D,
+    workload: &Workload,
+    histories: &[ClientHistory<BatchDescription>],
+) -> anyhow::Result<Vec<ReplicaState>> {
+    let statuses = wait_until_settled(monitor).await?;
     let ids = workload.sample_account_ids(SAMPLED_ACCOUNT_COUNT);
     let transfer_ids = sample_transfer_ids(workload, histories);
     let mut states = Vec::new();
@@ -153,8 +167,13 @@ impl Verification {
             }
             self.workload.generate_batch(description)
         };
-        let verified = verify_run(&self.histories, generate_batch, trimmed_op, log, &self.states)
-            .context("verification failed")?;
+        let repeated_seeds = list_repeated_seeds(&self.histories);
+        let may_repeat = |batch: &BatchDescription| {
+            batch.get_seed().is_some_and(|seed| repeated_seeds.contains(&seed))
+        };
+        let verified =
+            verify_run(&self.histories, generate_batch, may_repeat, trimmed_op, log, &self.states)
+                .context("verification failed")?;
         let coverage = Coverage {
             head_op: verified.head_op,
             trimmed_op,

@@ -34,6 +34,8 @@ pub enum FaultKind {
     Replace,
     /// Adds the data directory of a running replica to a backup, which is restored after the run.
     Backup,
+    /// Completes a backup, destroys the cluster, and continues the load on one restored from it.
+    Restore,
 }
 
 /// A set of nodes, resolved when the fault starts.
@@ -130,7 +132,7 @@ impl FaultKind {
             Self::SlowDisk => (&["target", "delay_ms"], &[]),
             Self::Mtu => (&["target", "bytes"], &[]),
             Self::Load => (&["factor"], &[]),
-            Self::Upgrade | Self::Replace => (&[], &[]),
+            Self::Upgrade | Self::Replace | Self::Restore => (&[], &[]),
         }
     }
 
@@ -140,7 +142,7 @@ impl FaultKind {
             Self::Backup => matches!(target, Target::Primary | Target::Backup),
             Self::Kill | Self::Pause | Self::SlowDisk => target != Target::Clients,
             Self::Drop | Self::Flap | Self::Corrupt | Self::Mtu | Self::Load => true,
-            Self::Upgrade | Self::Replace => false,
+            Self::Upgrade | Self::Replace | Self::Restore => false,
         }
     }
 }
@@ -232,8 +234,8 @@ impl Fault {
         if self.kind.is_rolling() && (self.for_s.is_some() || self.count.is_some()) {
             return reject_key(&key("for_s"), format!("and `count` do not apply to {}", self.kind));
         }
-        if self.kind == FaultKind::Backup && self.for_s.is_some() {
-            return reject_key(&key("for_s"), "does not apply to backup");
+        if matches!(self.kind, FaultKind::Backup | FaultKind::Restore) && self.for_s.is_some() {
+            return reject_key(&key("for_s"), format!("does not apply to {}", self.kind));
         }
         if self.every_s.is_some() != self.count.is_some() {
             return reject_key(&key("every_s"), "and `count` must be given together");

@@ -5,6 +5,7 @@
 //! receives a [`Scenario`] can therefore convert its numbers without further checks.
 
 mod fault;
+mod phase;
 mod scale;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::fault::{DiskChange, Fault, FaultKind, Target};
+pub(crate) use self::phase::Phase;
 pub use self::scale::Scale;
 use crate::faults::Topology;
 use crate::report::Figures;
@@ -69,6 +71,8 @@ pub struct Scenario {
     pub duration_s: f64,
     /// The number of replicas: one or two in each zone.
     pub replicas: usize,
+    /// Whether the exports, past balances and retries of every replica are checked after the load.
+    pub verify_history: bool,
     /// The emulated network.
     pub network: Network,
     /// Overrides of the replicas' default configuration.
@@ -88,6 +92,7 @@ impl Default for Scenario {
             warmup_s: 5.0,
             duration_s: 60.0,
             replicas: REPLICA_COUNT,
+            verify_history: false,
             network: Network::default(),
             cluster: toml::Table::new(),
             load: Load::default(),
@@ -152,6 +157,10 @@ pub struct Load {
     pub id_delay_ms: [u64; 2],
     /// The number of transfers that are loaded before the run.
     pub id_history: u64,
+    /// The age of the oldest of those ids.
+    pub id_history_age_s: u32,
+    /// The number of clients that export the `id_history` repeatedly during the load, at full speed.
+    pub exporters: usize,
 }
 
 impl Default for Load {
@@ -167,6 +176,8 @@ impl Default for Load {
             duplicate_fraction: 0.001,
             id_delay_ms: [0, 0],
             id_history: 0,
+            id_history_age_s: 72_000,
+            exporters: 0,
         }
     }
 }
@@ -271,6 +282,9 @@ impl Scenario {
                 return reject_key(&format!("faults[{index}]"), "must be the only fault");
             }
         }
+        if self.load.exporters > 0 && self.has_fault(FaultKind::Restore) {
+            return reject_key("load.exporters", "cannot be combined with a restore");
+        }
         let known_keys = Figures::default().to_map();
         for (name, bounds) in &self.expect {
             let key = format!("expect.{name}");
@@ -341,6 +355,11 @@ impl Load {
         let [min_delay_ms, max_delay_ms] = self.id_delay_ms;
         check_range("load.id_delay_ms[0]", min_delay_ms, 0..=MAX_ID_DELAY_MS)?;
         check_range("load.id_delay_ms[1]", max_delay_ms, min_delay_ms..=MAX_ID_DELAY_MS)?;
+        check_range("load.exporters", self.exporters, 0..=64)?;
+        if self.exporters > 0 && self.id_history == 0 {
+            return reject_key("load.exporters", "needs an `id_history` to export");
+        }
+        check_range("load.id_history_age_s", self.id_history_age_s, 0..=86_400)?;
         check_range("load.id_history", self.id_history, 0..=100_000_000_000)
     }
 }

@@ -51,6 +51,7 @@ impl Scale {
         load.accounts = load.accounts.min(self.max_accounts.unwrap_or(u64::MAX));
         load.id_history = (u128::from(load.id_history) * u128::from(load.accounts)
             / u128::from(scenario.load.accounts)) as u64;
+        load.id_history = load.id_history.max(scenario.load.id_history.min(1));
         load.transfers_per_s = load.transfers_per_s.min(self.max_transfers_per_s.unwrap_or(1e9));
         load.clients = load.clients.min(self.max_clients.unwrap_or(usize::MAX));
 

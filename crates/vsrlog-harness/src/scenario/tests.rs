@@ -28,6 +28,7 @@ fn empty_file_has_the_documented_defaults() {
         warmup_s = 5
         duration_s = 60
         replicas = 6
+        verify_history = false
         [network]
         zone_rtt_ms = [2.0, 2.0, 2.0]
         jitter_ms = 0.2
@@ -43,7 +44,9 @@ fn empty_file_has_the_documented_defaults() {
         limited_account_fraction = 0.2
         duplicate_fraction = 0.001
         id_delay_ms = [0, 0]
-        id_history = 0";
+        id_history = 0
+        id_history_age_s = 72_000
+        exporters = 0";
     assert_eq!(Scenario::parse("").unwrap(), Scenario::parse(documented).unwrap());
 }
 
@@ -68,6 +71,7 @@ fn errors_name_the_key() {
         ("[network]\nzone_rtt_ms = [1, 2, 3, 4]", "zone_rtt_ms"),
         ("[network]\nmtu = 500", "`network.mtu` is 500"),
         ("network.replica_egress_mbit_s = 0", "`network.replica_egress_mbit_s` is 0"),
+        ("load.exporters = 1", "`load.exporters` needs an `id_history`"),
         ("replicas = 4", "`replicas` is 4"),
         ("load.id_delay_ms = [5, 4]", "`load.id_delay_ms[1]` is 4"),
         ("load.id_delay_ms = [1, 2, 3]", "id_delay_ms"),
@@ -142,4 +146,25 @@ fn scaling_never_enlarges() {
     let scale = Scale { max_accounts: Some(4000), max_clients: Some(500), ..Scale::default() };
     let load = scale.apply_to(&scenario).unwrap().load;
     assert_eq!((load.accounts, load.id_history, load.clients), (4000, 5000, 120));
+}
+
+#[test]
+fn restores_divide_the_time_and_the_faults_into_phases() {
+    let scenario = Scenario::parse(
+        "warmup_s = 1
+        duration_s = 9
+        faults = [
+            { at_s = 6, kind = 'restore' },
+            { at_s = 3, kind = 'restore' },
+            { at_s = 0, kind = 'kill', target = 'backup', every_s = 3, count = 4 },
+        ]",
+    );
+    let scenario = scenario.unwrap();
+    let describe_phase = |phase: Phase| {
+        let start_times_s = scenario.iter_occurrences(phase).map(|(_, at_s)| at_s).collect();
+        (phase.start.as_secs(), phase.end.as_secs(), start_times_s)
+    };
+    let phases: Vec<(_, _, Vec<_>)> =
+        scenario.list_phases().into_iter().map(describe_phase).collect();
+    assert_eq!(phases, [(0, 4, vec![0.0]), (4, 7, vec![3.0]), (7, 10, vec![6.0, 9.0])]);
 }

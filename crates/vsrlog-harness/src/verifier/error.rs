@@ -4,7 +4,7 @@ use std::fmt;
 
 use vsrlog_core::types::Checksum;
 
-use crate::records::{AccountState, RequestId, Summary, TransferState};
+use crate::records::{AccountState, Decision, RequestId, Summary, TransferState};
 
 /// A write or a read, as a participant in the real-time order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +130,12 @@ pub enum VerificationError {
     },
     #[error("replica {replica} has transfer {id} as {actual:?}, expected {expected:?}")]
     TransferMismatch { replica: usize, id: u128, expected: TransferState, actual: TransferState },
+    #[error("row {row_index} of the export is {actual:?}, but the clients were told {expected:?}")]
+    ExportMismatch {
+        row_index: u64,
+        expected: Option<Box<Decision>>,
+        actual: Option<Box<Decision>>,
+    },
     #[error(
         "the run cannot be verified: {request} has an unknown outcome and may have executed up to \
          op {trimmed_op}, where the log is trimmed; without it, {cause}"

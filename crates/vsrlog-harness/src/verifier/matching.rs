@@ -17,6 +17,7 @@ use crate::records::{Acknowledgement, Batch, ClientHistory, Outcome, RequestId, 
 pub(super) struct History<'a, D> {
     pub(super) clients: &'a [ClientHistory<D>],
     pub(super) generator: &'a (dyn Fn(&D) -> Batch + Sync),
+    pub(super) may_repeat: &'a (dyn Fn(&D) -> bool + Sync),
 }
 
 impl<'a, D> History<'a, D> {
@@ -39,6 +40,8 @@ pub(super) struct ExecutedWrite<'a> {
     /// Several writes with unknown outcomes have this content, so `request` is only the one that
     /// was sent earliest among those not yet matched.
     pub(super) is_ambiguous: bool,
+    /// Whether any of its transfer ids may occur more than once in the run.
+    pub(super) may_repeat: bool,
     pub(super) sent_at_ns: u64,
     /// The reply and its result codes, if the client got one.
     pub(super) reply: Option<(Acknowledgement, &'a [u8])>,
@@ -180,17 +183,21 @@ impl<'a, D> Matcher<'a, D> {
 
     /// Returns what the history alone says about `request`.
     fn create_write(&self, op: u64, request: RequestId) -> ExecutedWrite<'a> {
-        let Write { sent_at_ns, outcome, .. } = *self.history.get_write(request);
-        let reply = match outcome {
-            Outcome::Acknowledged { acknowledgement, results_start, result_count } => {
-                let codes = &self.history.clients[request.client as usize].result_codes;
-                Some((acknowledgement, &codes[results_start..][..result_count as usize]))
-            }
-            Outcome::Unknown | Outcome::NotExecuted => None,
-        };
+        let Write { sent_at_ns, ref description, .. } = *self.history.get_write(request);
+        let reply = self.history.clients[request.client as usize].get_reply(request.index as usize);
+        let may_repeat = (self.history.may_repeat)(description);
         let timestamp_ns = reply.map_or(0, |(acknowledgement, _)| acknowledgement.timestamp_ns);
         let (session, is_ambiguous) = (None, false);
-        ExecutedWrite { op, timestamp_ns, session, request, is_ambiguous, sent_at_ns, reply }
+        ExecutedWrite {
+            op,
+            timestamp_ns,
+            session,
+            request,
+            is_ambiguous,
+            may_repeat,
+            sent_at_ns,
+            reply,
+        }
     }
 
     fn check_timestamp(&mut self, op: u64, actual_ns: u64) -> Result<(), VerificationError> {

@@ -16,6 +16,7 @@
 
 mod content;
 mod error;
+mod export;
 mod log;
 mod matching;
 mod order;
@@ -31,6 +32,7 @@ use std::thread::{self, ScopedJoinHandle};
 
 pub use content::{decode_batch, encode_batch};
 pub use error::{Operation, VerificationError};
+pub(crate) use export::AcknowledgedWrites;
 pub use reference::{ReferenceLedger, compute_balance_digest};
 use vsrlog_core::entry::Entry;
 
@@ -68,18 +70,21 @@ pub struct VerificationReport {
 ///
 /// - `clients` must hold every write since the cluster was created, including account creation.
 /// - `generate_batch` returns the batch that was sent for a description, on any thread.
+/// - `may_repeat` is false for a description whose transfer ids each occur only once in the run. Those
+///   take no memory. If one is repeated after all, its correct result is reported as a violation.
 /// - `log` is the log of any one replica after `trimmed_op`. It is read once, on the calling thread.
 /// - `replicas` holds the state of each replica after the last write and read.
 pub fn verify_run<D: Sync, E: Display>(
     clients: &[ClientHistory<D>],
     generate_batch: impl Fn(&D) -> Batch + Sync,
+    may_repeat: impl Fn(&D) -> bool + Sync,
     trimmed_op: u64,
     log: impl IntoIterator<Item = Result<Entry, E>>,
     replicas: &[ReplicaState],
 ) -> Result<VerificationReport, VerificationError> {
     let head = log::check_heads(replicas)?;
     let trimmed_op = trimmed_op.min(head.head_op);
-    let history = &History { clients, generator: &generate_batch };
+    let history = &History { clients, generator: &generate_batch, may_repeat: &may_repeat };
     let mut matcher = Matcher::new(history, head.head_op)?;
     let mut ids = ReferenceLedger::default().ids;
     let balances = Balances::with_capacity(head.summary.account_count as usize);
@@ -173,7 +178,12 @@ fn classify_chunks<'a>(
         for group in writes.chunks(PREFETCH_ITEM_COUNT) {
             replay::list_first_transfers(group).for_each(|transfer| ids.prefetch_id(transfer));
             for (write, batch) in group {
-                ids.classify_ids(batch.get_transfers(), write.timestamp_ns, &mut classes);
+                ids.classify_ids(
+                    batch.get_transfers(),
+                    write.timestamp_ns,
+                    write.may_repeat,
+                    &mut classes,
+                );
             }
         }
         let mut chunks = [Ok((writes, classes))].into_iter().chain(violation.map(Err));

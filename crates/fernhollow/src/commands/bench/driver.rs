@@ -1,9 +1,13 @@
 //! The harness's [`Driver`], over the typed client.
 
+use std::ops::RangeInclusive;
+
 use fernhollow::{
-    AccountResult, BatchReply, LedgerClient, LedgerError, TransferResult, WriteBatch,
+    AccountResult, AccountState, BatchReply, ExportedTransfer, LedgerClient, LedgerError, Transfer,
+    TransferResult, WriteBatch,
 };
-use vsrlog::{Execution, ReplicaId};
+use tokio::sync::mpsc;
+use vsrlog::{Execution, OpNumber, ReplicaId};
 use vsrlog_harness::driver::{Driver, DriverError, LookupReply, WriteReply};
 use vsrlog_harness::records;
 
@@ -63,10 +67,34 @@ impl Driver for LedgerDriver {
         replica: Option<ReplicaId>,
         ids: &[u128],
     ) -> Result<LookupReply, DriverError> {
-        let reply = self.0.with_read_replica(replica).lookup_accounts(ids).await;
-        let BatchReply { op, results, .. } = reply.map_err(convert_error)?;
-        let states = results.into_iter().map(|state| state.map(export_account_state)).collect();
-        Ok(LookupReply { op: op.0, states })
+        convert_lookup(self.0.with_read_replica(replica).lookup_accounts(ids).await)
+    }
+
+    async fn lookup_past_accounts(
+        &self,
+        replica: ReplicaId,
+        op: u64,
+        ids: &[u128],
+    ) -> Result<LookupReply, DriverError> {
+        let client = self.0.with_read_replica(Some(replica));
+        convert_lookup(client.lookup_accounts_at(OpNumber(op), ids).await)
+    }
+
+    async fn export_transfers(
+        &self,
+        replica: Option<ReplicaId>,
+        ops: RangeInclusive<u64>,
+        rows: mpsc::Sender<Vec<records::Decision>>,
+    ) -> Result<(), DriverError> {
+        let mut export = self.0.with_read_replica(replica).export_transfers(OpNumber(*ops.start()));
+        while let Some(batch) =
+            export.next_batch_until(OpNumber(*ops.end())).await.map_err(convert_error)?
+        {
+            if rows.send(batch.iter().map(export_decision).collect()).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn lookup_transfers(
@@ -91,6 +119,35 @@ fn convert_reply<R>(
     let BatchReply { op, time, results, .. } = reply.map_err(convert_error)?;
     let result_codes = results.into_iter().map(get_code).collect();
     Ok(WriteReply { op: op.0, timestamp_ns: time.timestamp_ns, result_codes })
+}
+
+fn convert_lookup(
+    reply: Result<BatchReply<Option<AccountState>>, LedgerError>,
+) -> Result<LookupReply, DriverError> {
+    let BatchReply { op, results, .. } = reply.map_err(convert_error)?;
+    let states = results.into_iter().map(|state| state.map(export_account_state)).collect();
+    Ok(LookupReply { op: op.0, states })
+}
+
+/// A row without a result gets a code that no reply has.
+fn export_decision(row: &ExportedTransfer) -> records::Decision {
+    let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
+        row.transfer;
+    records::Decision {
+        op: row.op.0,
+        item_index: row.item_index,
+        timestamp_ns: row.timestamp_ns,
+        transfer: records::Transfer {
+            id,
+            debit_account_id,
+            credit_account_id,
+            amount,
+            ledger,
+            code,
+            flags,
+        },
+        result_code: row.result.map_or(u8::MAX, |result| result as u8),
+    }
 }
 
 fn convert_error(error: LedgerError) -> DriverError {

@@ -118,8 +118,8 @@ pub(crate) fn copy_directory(directory: &Path) -> anyhow::Result<PathBuf> {
             for (name, content) in listing.metadata {
                 fs::write(copy.join(name), content)?;
             }
-            for entry in fs::read_dir(&copy)? {
-                File::open(entry?.path())?.sync_all()?;
+            for (path, _) in list_files(&copy)? {
+                File::open(path)?.sync_all()?;
             }
             return Ok(copy);
         }
@@ -140,7 +140,7 @@ fn copy_range(
         let size = source.get_block_count(file_name)? * BLOCK_SIZE as u64;
         let mut options = File::options();
         options.write(true).create(true).custom_flags(libc::O_DIRECT);
-        let target = options.open(copy.join(file_name))?;
+        let target = options.open(create_parents(copy.join(file_name))?)?;
         // Without `fallocate`, a sparse file is only slower to write.
         let _ = rustix::fs::fallocate(&target, FallocateFlags::empty(), 0, size);
         target.set_len(size)?;
@@ -183,14 +183,24 @@ pub(crate) fn corrupt_blocks(
     Ok(())
 }
 
-/// Returns the files of `directory` with their numbers of blocks. A new standby may have no directory yet.
-fn list_files(directory: &Path) -> io::Result<Vec<(fs::DirEntry, u64)>> {
-    let entries = directory.exists().then(|| fs::read_dir(directory)).transpose()?;
-    let add_block_count = |entry: fs::DirEntry| {
-        let block_count = entry.metadata()?.len() / BLOCK_SIZE as u64;
-        Ok((entry, block_count))
-    };
-    entries.into_iter().flatten().map(|entry| add_block_count(entry?)).collect()
+/// Returns the files under `directory` with their numbers of blocks. A new standby may have no directory yet.
+fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let mut files = Vec::new();
+    for entry in
+        directory.exists().then(|| fs::read_dir(directory)).transpose()?.into_iter().flatten()
+    {
+        let path = entry?.path();
+        match path.metadata()? {
+            metadata if metadata.is_dir() => files.extend(list_files(&path)?),
+            metadata => files.push((path, metadata.len() / BLOCK_SIZE as u64)),
+        }
+    }
+    Ok(files)
+}
+
+/// Creates the parent directories of `path`, and returns it.
+fn create_parents(path: PathBuf) -> io::Result<PathBuf> {
+    path.parent().map_or(Ok(()), fs::create_dir_all).map(|()| path)
 }
 
 /// Copies every file in the `directory` of a stopped replica, also a damaged or unused one, to a new
@@ -198,8 +208,9 @@ fn list_files(directory: &Path) -> io::Result<Vec<(fs::DirEntry, u64)>> {
 pub fn copy_files(directory: &Path) -> io::Result<PathBuf> {
     let copy = create_sibling(directory)?;
     for (file, _) in list_files(directory)? {
-        let path = copy.join(file.file_name());
-        fs::copy(file.path(), &path)?;
+        let path =
+            create_parents(copy.join(file.strip_prefix(directory).map_err(io::Error::other)?))?;
+        fs::copy(file, &path)?;
         File::open(path)?.sync_all()?;
     }
     Ok(copy)
@@ -210,12 +221,12 @@ pub fn copy_files(directory: &Path) -> io::Result<PathBuf> {
 pub fn corrupt_files(directory: &Path, count: usize, seed: u64) -> io::Result<()> {
     let (files, rng) = (list_files(directory)?, &mut SmallRng::seed_from_u64(seed));
     for _ in 0..count {
-        let Ok((entry, block_count)) = files.choose_weighted(rng, |file| file.1.isqrt()) else {
+        let Ok((path, block_count)) = files.choose_weighted(rng, |file| file.1.isqrt()) else {
             break;
         };
         let mut block = [0; BLOCK_SIZE];
         rng.fill_bytes(&mut block);
-        let file = File::options().write(true).open(entry.path())?;
+        let file = File::options().write(true).open(path)?;
         file.write_all_at(&block, rng.random_range(0..*block_count) * BLOCK_SIZE as u64)?;
         file.sync_data()?;
     }

@@ -138,3 +138,16 @@ fn directory_can_be_erased_and_replaced() {
     replace_directory(&directory, Some(&copy)).unwrap();
     assert_eq!(fs::read(directory.join("file")).unwrap(), b"copy");
 }
+
+#[test]
+fn files_in_subdirectories_are_copied_and_damaged() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("data");
+    let path = create_parents(directory.join("history/segment")).unwrap();
+    fs::write(&path, [7; BLOCK_SIZE]).unwrap();
+    let copy = copy_files(&directory).unwrap();
+    corrupt_files(&directory, 1, 1).unwrap();
+    assert_ne!(fs::read(&path).unwrap(), [7; BLOCK_SIZE]);
+    replace_directory(&directory, Some(&copy)).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), [7; BLOCK_SIZE]);
+}

@@ -188,9 +188,10 @@ impl Balances {
                     TransferResult::ExistsWithDifferentFields
                 }
             }
-            IdClass::New { period_number } => {
-                if period_number as usize == self.first_successes.len() {
-                    self.first_successes.push(Vec::new());
+            IdClass::New { period_number: None } => result_if_new,
+            IdClass::New { period_number: Some(period_number) } => {
+                if period_number as usize >= self.first_successes.len() {
+                    self.first_successes.resize_with(period_number as usize + 1, Vec::new);
                 }
                 self.first_successes[period_number as usize]
                     .push(result_if_new == TransferResult::Ok);

@@ -18,11 +18,18 @@ const WINDOW_FUTURE_MS: u64 = 60_000;
 #[derive(Clone, Copy)]
 pub(in crate::verifier) enum IdClass {
     OutOfWindow,
-    New { period_number: u32 },
-    Repeated { period_number: u32, id_number: u32, has_equal_fields: bool },
+    /// Without a period, the id does not occur again, and is only counted.
+    New {
+        period_number: Option<u32>,
+    },
+    Repeated {
+        period_number: u32,
+        id_number: u32,
+        has_equal_fields: bool,
+    },
 }
 
-/// Packed to 24 bytes, because a run has over 100 million.
+/// Packed to 24 bytes, because a run may have many millions.
 #[repr(Rust, packed(8))]
 struct RememberedId {
     id: u128,
@@ -38,6 +45,8 @@ impl Row for RememberedId {
 
 struct Period {
     number: u32,
+    /// Includes the ids that are not stored.
+    id_count: usize,
     ids: IdTable<RememberedId>,
 }
 
@@ -45,8 +54,9 @@ impl Period {
     fn classify_id(&mut self, transfer: &Transfer) -> IdClass {
         let (period_number, fingerprint) = (self.number, FixedState::default().hash_one(transfer));
         let Some(index) = self.ids.find_index(transfer.id) else {
+            self.id_count += 1;
             self.ids.insert_row(RememberedId { id: transfer.id, fingerprint });
-            return IdClass::New { period_number };
+            return IdClass::New { period_number: Some(period_number) };
         };
         let has_equal_fields = self.ids.get_rows()[index].fingerprint == fingerprint;
         IdClass::Repeated { period_number, id_number: index as u32, has_equal_fields }
@@ -86,6 +96,7 @@ impl IdWindow {
         &mut self,
         transfers: &[Transfer],
         timestamp_ns: u64,
+        may_repeat: bool,
         classes: &mut Vec<IdClass>,
     ) {
         if transfers.is_empty() {
@@ -106,12 +117,17 @@ impl IdWindow {
                 Some(period) => period,
                 None => self.add_period(key),
             };
-            let previous_count = period.ids.get_rows().len();
-            for group in run.chunks(PREFETCH_ITEM_COUNT) {
-                group.iter().for_each(|transfer| period.ids.prefetch_slot(transfer.id));
-                classes.extend(group.iter().map(|transfer| period.classify_id(transfer)));
+            let previous_count = period.id_count;
+            if may_repeat {
+                for group in run.chunks(PREFETCH_ITEM_COUNT) {
+                    group.iter().for_each(|transfer| period.ids.prefetch_slot(transfer.id));
+                    classes.extend(group.iter().map(|transfer| period.classify_id(transfer)));
+                }
+            } else {
+                period.id_count += run.len();
+                classes.extend(run.iter().map(|_| IdClass::New { period_number: None }));
             }
-            self.remembered_count += period.ids.get_rows().len() - previous_count;
+            self.remembered_count += period.id_count - previous_count;
         }
     }
 
@@ -128,7 +144,11 @@ impl IdWindow {
         let id_count = previous.map_or(0, |period| period.ids.get_rows().len());
         let ids = IdTable::with_capacity(id_count + id_count / 16);
         self.next_period_number += 1;
-        self.periods.entry(key).or_insert(Period { number: self.next_period_number - 1, ids })
+        self.periods.entry(key).or_insert(Period {
+            number: self.next_period_number - 1,
+            id_count: 0,
+            ids,
+        })
     }
 
     fn move_window(&mut self, now_ms: u64, item_count: usize) {
@@ -142,7 +162,7 @@ impl IdWindow {
                 }
                 self.start_ms = (period + 1) * PERIOD_MS;
             }
-            self.remembered_count -= lowest.remove().ids.get_rows().len();
+            self.remembered_count -= lowest.remove().id_count;
         }
     }
 }

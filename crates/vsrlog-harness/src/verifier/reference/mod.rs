@@ -39,7 +39,7 @@ impl ReferenceLedger {
     /// code of each item to `result_codes`.
     pub fn apply_batch(&mut self, batch: &Batch, timestamp_ns: u64, result_codes: &mut Vec<u8>) {
         let mut classes = Vec::new();
-        self.ids.classify_ids(batch.get_transfers(), timestamp_ns, &mut classes);
+        self.ids.classify_ids(batch.get_transfers(), timestamp_ns, true, &mut classes);
         self.balances.apply_batch(batch, &classes, result_codes);
     }
 

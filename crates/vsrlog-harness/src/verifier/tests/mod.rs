@@ -54,6 +54,8 @@ struct Run {
     log: Vec<Option<(u64, Batch)>>,
     /// The verifier gets only the entries after this op.
     trimmed_op: u64,
+    /// The indexes of the writes whose ids the verifier does not store.
+    unique_writes: Vec<usize>,
 }
 
 impl Run {
@@ -70,8 +72,13 @@ impl Run {
     /// | 6 | | 0 | unknown outcome, not in the log |
     /// | 7 | | 1 | not executed |
     fn create_correct() -> Self {
-        let mut run =
-            Self { writes: Vec::new(), reads: Vec::new(), log: vec![None], trimmed_op: 0 };
+        let mut run = Self {
+            writes: Vec::new(),
+            reads: Vec::new(),
+            log: vec![None],
+            trimmed_op: 0,
+            unique_writes: Vec::new(),
+        };
         let accounts = [(BANK, 0), (ALICE, 1), (BOB, 1)].map(|(id, flags)| Account {
             id,
             ledger: 840,
@@ -186,7 +193,8 @@ impl Run {
         }
         let log = log.into_iter().skip(self.trimmed_op as usize);
         let generate_batch = |&index: &usize| self.writes[index].batch.clone();
-        verify_run(&clients, generate_batch, self.trimmed_op, log, replicas)
+        let may_repeat = |index: &usize| !self.unique_writes.contains(index);
+        verify_run(&clients, generate_batch, may_repeat, self.trimmed_op, log, replicas)
     }
 
     fn verify_edited(
@@ -238,6 +246,26 @@ fn accepts_a_correct_run() {
     assert_eq!((report.head_op, report.read_count), (8, 2));
     assert_eq!((report.acknowledged_request_count, report.unacknowledged_request_count), (5, 1));
     assert_eq!((report.summary.total_debits, report.summary.ok_transfer_count), (20, 4));
+}
+
+#[test]
+fn ids_that_occur_once_need_not_be_stored_and_a_wrong_claim_of_that_rejects_the_run() {
+    assert_eq!(verify_with_run(|run| run.unique_writes = vec![1, 4, 5]), verify_with_run(|_| {}));
+    assert_rejected!(
+        verify_with_run(|run| run.unique_writes = vec![2]),
+        ResultMismatch { op: 6, .. }
+    );
+}
+
+#[test]
+fn rejects_a_wrong_past_balance() {
+    let create_past_read =
+        |debits| Read { replied_at_ns: u64::MAX, ..create_read(0, 4, debits, 10) };
+    assert_eq!(verify_with_run(|run| run.reads.push(create_past_read(0))).unwrap().read_count, 3);
+    assert_rejected!(
+        verify_with_run(|run| run.reads.push(create_past_read(7))),
+        AccountMismatch { op: 4, .. }
+    );
 }
 
 #[test]

@@ -1,0 +1,253 @@
+//! The steps of a run in their order: each phase on its cluster, and then the verification.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use tokio::task::JoinSet;
+use vsrlog::ReplicaStatus;
+
+use super::clients::create_connector;
+use super::cluster::{Cluster, Commands};
+use super::verification::{Verification, read_final_states, wait_until_settled};
+use super::{Run, existing, figures};
+use crate::driver::Driver;
+use crate::faults::FaultRecord;
+use crate::launcher::GIB;
+use crate::load::{OpenLoop, RecordedClient, Recorder, TimeBase};
+use crate::metrics::StatusSample;
+use crate::monitor::{Monitor, POLL_INTERVAL, is_serving};
+use crate::report::Report;
+use crate::scenario::{FaultKind, Phase};
+
+/// A restored cluster counts its views from the start, so the samples of each phase add this to them.
+const VIEWS_PER_PHASE: u32 = 1 << 16;
+
+/// What the phases so far have recorded.
+struct Observations {
+    recorder: Recorder,
+    time_base: TimeBase,
+    samples: Vec<Vec<StatusSample>>,
+    faults: Vec<FaultRecord>,
+    /// The time by which the load of the latest phase was extended.
+    extension: Duration,
+    /// When the load of the latest phase had drained.
+    drain_time: Option<Instant>,
+}
+
+/// The connections to the cluster of one phase.
+struct Connections<D> {
+    monitor: Arc<Monitor>,
+    /// Bypasses the emulator.
+    driver: D,
+    _polling_tasks: JoinSet<()>,
+    /// Dropping a client appends to the log, so all are kept until the replicas have stopped.
+    _clients: (RecordedClient<D>, Arc<OpenLoop<D>>),
+}
+
+fn raise_figure(figure: &mut Option<f64>, value: f64) {
+    *figure = Some(figure.map_or(value, |previous| previous.max(value)));
+}
+
+impl<D: Driver> Run<D> {
+    /// Fills in as much of `report` as it can before an error.
+    pub(super) async fn run_phases(
+        &mut self,
+        commands: &dyn Commands,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let phases = self.scenario.list_phases();
+        let mut observations = Observations {
+            // The last history of each phase is that of the client that loads the accounts.
+            recorder: Recorder::start_thread(phases.len() * (self.scenario.load.clients + 1)),
+            time_base: TimeBase::default(),
+            samples: vec![Vec::new(); self.config.replicas.len()],
+            faults: Vec::new(),
+            extension: Duration::ZERO,
+            drain_time: None,
+        };
+        for &[phase, next_phase] in phases.array_windows() {
+            let run_phase = async {
+                let connections = self.run_load(phase, &mut observations, report).await?;
+                wait_until_settled(&connections.monitor).await?;
+                self.collect_samples(&connections.monitor, phase, &mut observations.samples).await;
+                self.complete_backup(&connections.monitor, &observations.faults).await?;
+                self.stop_replicas(report)
+            };
+            self.fail_on_exit(run_phase).await?;
+            self.replace_cluster(commands, next_phase).await?;
+            observations.faults.push(FaultRecord::new(FaultKind::Restore, Vec::new(), phase.end));
+        }
+        let phase = phases[phases.len() - 1];
+        let run_last_phase = async {
+            let connections = self.run_load(phase, &mut observations, report).await?;
+            self.verify_answers(phase, &connections, observations, report).await
+        };
+        self.fail_on_exit(run_last_phase).await
+    }
+
+    /// Runs `steps`, unless a replica exits by itself first.
+    async fn fail_on_exit(
+        &self,
+        steps: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let wait_for_exit = async { Some(self.local.as_ref()?.processes.wait_for_exit().await) };
+        tokio::select! {
+            result = steps => result,
+            Some(exit) = wait_for_exit => Err(exit.into()),
+        }
+    }
+
+    /// Connects to the cluster, and applies the load and the faults of `phase`.
+    async fn run_load(
+        &self,
+        phase: Phase,
+        observations: &mut Observations,
+        report: &mut Report,
+    ) -> anyhow::Result<Connections<D>> {
+        let replica_count = self.config.replicas.len();
+        self.progress.print_line("waiting until all replicas serve");
+        let direct_client = create_connector(&self.config)?.connect().await?;
+        let interval = self.options.status_interval.unwrap_or(POLL_INTERVAL);
+        let (monitor, _polling_tasks) =
+            Monitor::start_polling(&direct_client, replica_count, interval);
+        let is_ready = || monitor.get_all_latest().filter(|all| all.iter().all(is_serving));
+        monitor.wait_until("the first view", is_ready).await?;
+        let driver = (self.create_driver)(direct_client);
+        match observations.drain_time {
+            None => existing::check_ledger_is_empty(&driver).await?,
+            Some(time) => raise_figure(&mut report.figures.restore_s, time.elapsed().as_secs_f64()),
+        }
+
+        let (recorder, connectors) = (&observations.recorder, self.create_connectors()?);
+        let loader = self.preload_ledger(&connectors, recorder, phase).await?;
+        let clients = self.connect_clients(&connectors, recorder, phase).await?;
+        // The replicas outside the replication quorum may still be working on the preload.
+        let preloaded_op = monitor.get_highest_commit();
+        let is_preloaded =
+            || is_ready().filter(|all| all.iter().all(|s| s.applied_op.0 >= preloaded_op));
+        monitor.wait_until("all replicas to apply the accounts", is_preloaded).await?;
+        let preload = match self.scenario.load.exporters {
+            0 => None,
+            _ => Some(loader.copy_history().await),
+        };
+
+        crate::load::prefault_heap(&self.scenario);
+        let origin = observations.time_base.start_phase(phase);
+        let load = Arc::new(OpenLoop {
+            scenario: Arc::clone(&self.scenario),
+            workload: Arc::clone(&self.workload),
+            clients,
+            replica_count,
+            phase,
+            time_base: observations.time_base.clone(),
+            origin,
+            threads: Arc::clone(&self.client_threads),
+        });
+        let export = async {
+            let Some(preload) = preload else { return Ok(None) };
+            let window = origin + self.scenario.get_warmup()..origin + phase.end;
+            self.run_exporters(preload, origin, window).await.map(Some)
+        };
+        let ((faults, extension), row_count) =
+            tokio::try_join!(self.apply_load(&load, &loader, recorder, &monitor, report), export)?;
+        report.figures.export_transfers_per_s =
+            row_count.map(|count| count as f64 / self.scenario.duration_s);
+        observations.faults.extend(faults);
+        (observations.extension, observations.drain_time) = (extension, Some(Instant::now()));
+        Ok(Connections { monitor, driver, _polling_tasks, _clients: (loader, load) })
+    }
+
+    async fn collect_samples(
+        &self,
+        monitor: &Monitor,
+        phase: Phase,
+        samples: &mut [Vec<StatusSample>],
+    ) {
+        // A catch-up needs a sample after the first one of a boot.
+        monitor.refresh_statuses().await;
+        let add_view_offset = |sample: StatusSample| {
+            let started_view =
+                sample.started_view.map(|view| view + phase.index as u32 * VIEWS_PER_PHASE);
+            StatusSample { started_view, ..sample }
+        };
+        for (samples, new_samples) in samples.iter_mut().zip(monitor.take_samples()) {
+            samples.extend(new_samples.into_iter().map(add_view_offset));
+        }
+    }
+
+    /// Reports the replicas' peak use of memory and disk, and kills them.
+    fn stop_replicas(&self, report: &mut Report) -> anyhow::Result<()> {
+        let Some(cluster) = &self.local else { return Ok(()) };
+        raise_figure(
+            &mut report.figures.rss_gib,
+            cluster.processes.get_peak_rss_bytes() as f64 / GIB,
+        );
+        raise_figure(&mut report.figures.disk_gib, cluster.update_peak_disk_bytes() as f64 / GIB);
+        cluster.processes.shut_down();
+        Ok(cluster.processes.check_for_exit()?)
+    }
+
+    async fn verify_answers(
+        &self,
+        phase: Phase,
+        Connections { monitor, driver, .. }: &Connections<D>,
+        Observations { recorder, mut samples, mut faults, extension, .. }: Observations,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let recording = recorder.finish_recording();
+        let mut histories = recording.histories;
+        report.generator_lateness = recording.lateness.get_percentiles();
+        // An export cannot be compared with a write whose outcome is unknown, which fails the run anyway.
+        let checks_history = self.scenario.verify_history && recording.first_error.is_none();
+
+        self.progress.print_line("waiting until all replicas have applied the same log");
+        let settled = wait_until_settled(monitor).await;
+        self.collect_samples(monitor, phase, &mut samples).await;
+        let count_voters = |all: Vec<ReplicaStatus>| all[0].membership.get_voter_count() as u64;
+        report.figures.final_voters = monitor.get_all_latest().map(count_voters);
+        if self.local.is_none() {
+            faults = existing::list_restarts(&samples);
+        }
+        figures::fill_report(
+            report,
+            &self.scenario,
+            recording.timings,
+            &samples,
+            &faults,
+            extension,
+        );
+        if let Some(error) = recording.first_error {
+            let count = report.figures.failed_requests;
+            report.failures.push(format!("{count} requests got no reply; the first: {error}"));
+        }
+        let members: Vec<_> = settled?.iter().map(|status| status.id).collect();
+        if checks_history {
+            histories.push(self.repeat_writes(driver, &histories).await?);
+            let row_count = self.verify_history(&self.config, &members, &mut histories).await?;
+            report.figures.exported_transfers = Some(row_count);
+        }
+        let states = read_final_states(monitor, driver, &self.workload, &histories).await?;
+        self.stop_replicas(report)?;
+
+        if let Some(restoration) = self.local.as_ref().and_then(Cluster::take_restoration) {
+            let count = self.verify_backup(restoration, &histories).await;
+            report.figures.repeated_ids_after_restore =
+                Some(count.context("cannot verify the backup")?);
+        }
+        self.progress.print_line("verifying every answer against a reference ledger");
+        // A restored log has other op numbers than its clients were told.
+        let cluster = self.local.iter().filter(|_| phase.index == 0);
+        let verification = Verification {
+            workload: Arc::clone(&self.workload),
+            histories,
+            states,
+            faults,
+            data_directories: cluster.flat_map(Cluster::list_data_directories).collect(),
+            progress: Arc::clone(&self.progress),
+        };
+        let task = tokio::task::spawn_blocking(|| verification.verify_answers());
+        task.await??.fill_report(report);
+        Ok(())
+    }
+}
