@@ -68,6 +68,7 @@ impl From<ClientError> for Failure {
             ClientError::Inherited { .. } => "ForkError",
             ClientError::Config(_) | ClientError::Certificate(_) => "ConfigError",
             ClientError::Incompatible { .. }
+            | ClientError::WrongStateMachine { .. }
             | ClientError::Unreachable { .. }
             | ClientError::Transport(_) => "ConnectError",
             _ => "Error",

@@ -45,7 +45,7 @@ pub enum Command {
 pub struct RepositoryArguments {
     /// The backup directory, or a URL such as s3://BUCKET/PREFIX.
     #[arg(value_name = "BACKUPS")]
-    location: PathBuf,
+    pub(crate) location: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -53,7 +53,7 @@ pub struct CreateArguments {
     #[command(flatten)]
     repository: RepositoryArguments,
     #[command(flatten)]
-    source: DirectoryArguments,
+    pub(crate) source: DirectoryArguments,
     /// The rate at which the data directory is read.
     #[arg(long, value_name = "MIB_S", default_value_t = BackupOptions::default().rate_mib_s)]
     rate_mib_s: NonZeroU32,
@@ -69,7 +69,7 @@ pub struct CreateArguments {
 #[command(after_help = "Without a layout option, the replicas have the addresses of the old ones.")]
 pub struct RestoreArguments {
     #[command(flatten)]
-    repository: RepositoryArguments,
+    pub(crate) repository: RepositoryArguments,
     /// Where to write the new cluster, as `init` does. Nothing is overwritten.
     directory: PathBuf,
     /// The last op to restore [default: the last one in the backup].

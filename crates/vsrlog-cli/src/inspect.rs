@@ -32,7 +32,7 @@ pub struct DirectoryArguments {
 #[derive(clap::Args)]
 pub struct InspectArguments {
     #[command(flatten)]
-    directory: DirectoryArguments,
+    pub(crate) directory: DirectoryArguments,
     /// Print the header of each entry as a line of JSON, instead of the summary.
     #[arg(long)]
     entries: bool,

@@ -43,6 +43,7 @@ mod inspect;
 mod lost_quorum;
 mod member;
 mod output;
+mod ownership;
 mod process;
 mod reset_time;
 mod start;
@@ -122,6 +123,7 @@ impl OperatorCommand {
         self,
         create_state_machine: impl FnOnce() -> anyhow::Result<S>,
     ) -> anyhow::Result<()> {
+        ownership::check_command(&self, S::get_name())?;
         match self {
             Self::Init(arguments) => init::run_command(arguments),
             Self::Start(arguments) => start::run_command(arguments, create_state_machine),

@@ -24,7 +24,7 @@ pub struct Arguments {
     config: ConfigArguments,
     /// The data directory of a stopped replica. Repeat it for every one that is left.
     #[arg(long = "data-directory", value_name = "DIRECTORY", required = true)]
-    data_directories: Vec<PathBuf>,
+    pub(crate) data_directories: Vec<PathBuf>,
     /// Continue although acknowledged requests after this op, which a run without this option names, may
     /// be lost.
     #[arg(long, value_name = "OP")]

@@ -87,6 +87,15 @@ pub type RequestValidator = fn(request: &[u8], version: u32) -> Result<(), Strin
 /// Computes the answer to a query on a background thread. See [`StateMachine::defer_read`].
 pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<u8>, CheckpointError> + Send>;
 
+/// The argument of [`StateMachine::check_data`].
+#[derive(Clone, Copy)]
+pub enum StoredData<'a> {
+    /// A request in the log.
+    Request(&'a [u8]),
+    /// The latest checkpoint.
+    Checkpoint(&'a Checkpoint),
+}
+
 /// A deterministic application that every replica runs on the same sequence of requests.
 ///
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
@@ -116,6 +125,24 @@ pub trait StateMachine {
     ///
     /// After an error, the next call to the state machine is another `restore`.
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError>;
+
+    /// Returns a name of at most 32 bytes, to which data directories, peers, clients and backups are
+    /// bound, so that another program cannot use them by mistake. It can never change.
+    ///
+    /// The default is no name. A program may add one later, with a restart of all replicas and clients.
+    fn get_name() -> &'static str
+    where
+        Self: Sized,
+    {
+        ""
+    }
+
+    /// Fails if `data` belongs to another state machine. Before a named state machine takes over a data
+    /// directory without a name, it is shown the checkpoint, or else some requests.
+    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
+        let _ = data;
+        Ok(())
+    }
 
     /// Returns the highest version of the behavior that this binary implements.
     ///

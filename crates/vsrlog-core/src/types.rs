@@ -80,6 +80,53 @@ macro_rules! define_128_bit_value {
     };
 }
 
+/// The [name of a state machine](crate::state_machine::StateMachine::get_name), padded with zeros. The
+/// default is the empty name.
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(transparent)]
+pub struct StateMachineName([u8; Self::MAX_SIZE]);
+
+impl StateMachineName {
+    /// The size limit of a name in bytes.
+    pub const MAX_SIZE: usize = 32;
+
+    /// Keeps the first [`Self::MAX_SIZE`] bytes of `name`.
+    pub fn new(name: &str) -> Self {
+        Self(std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0)))
+    }
+
+    /// Returns whether this stands for a state machine without a name.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the name itself, unlike `to_string`, which describes it for a message.
+    pub fn to_text(self) -> String {
+        String::from_utf8_lossy(&self.0).trim_end_matches('\0').to_owned()
+    }
+}
+
+impl Default for StateMachineName {
+    fn default() -> Self {
+        Self::new("")
+    }
+}
+
+impl fmt::Display for StateMachineName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_empty() {
+            return formatter.write_str("a state machine without a name");
+        }
+        write!(formatter, "the state machine {self:?}")
+    }
+}
+
+impl fmt::Debug for StateMachineName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.to_text(), formatter)
+    }
+}
+
 define_counter! {
     /// A view number. View 0 is the state of a new cluster and never starts.
     View(u32)

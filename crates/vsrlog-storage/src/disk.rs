@@ -73,6 +73,12 @@ pub trait Disk: Send + Sync {
 
     /// Makes the names of all files durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// Fails if something else has deleted or replaced a file that has been used, so that a restart
+    /// would not find it. A running replica calls this periodically.
+    fn check_files(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the names of all files of `disk`.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::state_machine::UnsupportedVersion;
-use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
+use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId, StateMachineName};
 
 /// A storage failure. The replica must stop unless [`StorageError::is_retryable`] returns true.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,10 @@ pub enum StorageError {
     WrongCluster { stored: ClusterId, expected: ClusterId },
     #[error("the data directory belongs to replica {stored}, not to replica {expected}")]
     WrongReplica { stored: ReplicaId, expected: ReplicaId },
+    #[error("the data directory belongs to {stored}, and this program has {expected}")]
+    WrongStateMachine { stored: StateMachineName, expected: StateMachineName },
+    #[error("the data directory holds another program's data, which {expected} cannot read")]
+    UnrecognizedData { expected: StateMachineName },
     #[error("the replica is a member in zone {stored}, but zone {expected} is configured")]
     WrongZone { stored: u8, expected: u8 },
     #[error(transparent)]

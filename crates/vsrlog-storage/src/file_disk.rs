@@ -1,14 +1,16 @@
 //! A [`Disk`] on a real directory.
 //!
 //! Files are opened with `O_DIRECT | O_DSYNC`, so one `pwrite` is one durable write and the page
-//! cache never holds data that the device does not. The directory itself carries the `flock`.
+//! cache never holds data that the device does not. The directory itself carries the `flock`. A write
+//! succeeds only if its file is [still under its path](crate::file_identity) afterwards.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::ops::{Bound, Deref};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
@@ -16,6 +18,7 @@ use zerocopy::IntoBytes;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk};
 use crate::error::StorageError;
+use crate::file_identity::FileIdentity;
 
 /// Bounds the file descriptors in use, however many segments the log has.
 const MAX_OPEN_FILE_COUNT: usize = 32;
@@ -27,7 +30,23 @@ pub struct FileDisk {
     directory: File,
     access_mode: OFlags,
     /// The most recently used file is first.
-    open_files: Mutex<VecDeque<(String, Arc<File>)>>,
+    open_files: Mutex<VecDeque<(String, Arc<OpenFile>)>>,
+    /// Every file that has been opened for writing. The lock is held across a change of a name.
+    known_files: Mutex<BTreeMap<String, FileIdentity>>,
+}
+
+#[derive(Debug)]
+struct OpenFile {
+    file: File,
+    path: PathBuf,
+    identity: FileIdentity,
+}
+
+impl Deref for OpenFile {
+    type Target = File;
+    fn deref(&self) -> &File {
+        &self.file
+    }
 }
 
 impl FileDisk {
@@ -64,10 +83,17 @@ impl FileDisk {
             TryLockError::WouldBlock => StorageError::DirectoryLocked(path.to_owned()),
             TryLockError::Error(cause) => StorageError::from_io("lock", &name)(cause),
         })?;
-        Ok(Self { path: path.to_owned(), directory, access_mode, open_files: Mutex::default() })
+        // The working directory may change.
+        let path = std::path::absolute(path).map_err(StorageError::from_io("resolve", &name))?;
+        let (open_files, known_files) = Default::default();
+        Ok(Self { path, directory, access_mode, open_files, known_files })
     }
 
-    fn open_file(&self, name: &str, extra_flags: OFlags) -> io::Result<Arc<File>> {
+    fn lock_known_files(&self) -> MutexGuard<'_, BTreeMap<String, FileIdentity>> {
+        self.known_files.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn open_file(&self, name: &str, extra_flags: OFlags) -> io::Result<Arc<OpenFile>> {
         let lock_files = || self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
         {
             let mut files = lock_files();
@@ -80,7 +106,7 @@ impl FileDisk {
         let flags = self.access_mode | OFlags::DIRECT | OFlags::DSYNC | OFlags::CLOEXEC;
         let mode = Mode::RUSR | Mode::WUSR;
         let file = match rustix::fs::openat(&self.directory, name, flags | extra_flags, mode) {
-            Ok(descriptor) => Arc::new(File::from(descriptor)),
+            Ok(descriptor) => File::from(descriptor),
             Err(Errno::INVAL) => {
                 let path = self.path.display();
                 let message = format!("the file system of {path} does not support O_DIRECT");
@@ -88,6 +114,12 @@ impl FileDisk {
             }
             Err(errno) => return Err(errno.into()),
         };
+        let mut identity = FileIdentity::from_file(&file)?;
+        if self.access_mode != OFlags::RDONLY {
+            // If this is a replacement, the checks compare it with the original.
+            identity = *self.lock_known_files().entry(name.to_owned()).or_insert(identity);
+        }
+        let file = Arc::new(OpenFile { file, path: self.path.join(name), identity });
         let mut files = lock_files();
         files.truncate(MAX_OPEN_FILE_COUNT - 1);
         files.push_front((name.to_owned(), Arc::clone(&file)));
@@ -137,7 +169,7 @@ impl Disk for FileDisk {
         let file = self.open_file(name, OFlags::CREATE)?;
         let size = to_byte_count(block_count);
         match rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size)
+            rustix::fs::fallocate(&file.file, FallocateFlags::empty(), 0, size)
         }) {
             // Without a reservation, a full disk is reported by a later write.
             Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len()))?,
@@ -161,11 +193,16 @@ impl Disk for FileDisk {
 
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let file = self.open_file(name, OFlags::empty())?;
-        file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))
+        file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))?;
+        file.identity.check_path(&file.path)
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut known_files = self.lock_known_files();
         rustix::fs::renameat(&self.directory, name, &self.directory, new_name)?;
+        known_files.remove(new_name);
+        let identity = known_files.remove(name);
+        known_files.extend(identity.map(|identity| (new_name.to_owned(), identity)));
         let mut files = self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
         files.retain(|(open_name, _)| open_name != name && open_name != new_name);
         Ok(())
@@ -177,6 +214,20 @@ impl Disk for FileDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all().map_err(convert_sync_error)
+    }
+
+    fn check_files(&self) -> io::Result<()> {
+        FileIdentity::from_file(&self.directory)?.check_path(&self.path)?;
+        // One file at a time, so that the writer never waits for the whole pass.
+        let mut start = Bound::Unbounded;
+        loop {
+            let known_files = self.lock_known_files();
+            let Some((name, identity)) = known_files.range((start, Bound::Unbounded)).next() else {
+                return Ok(());
+            };
+            identity.check_path(&self.path.join(name))?;
+            start = Bound::Excluded(name.clone());
+        }
     }
 }
 

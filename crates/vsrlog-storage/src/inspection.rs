@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
+use vsrlog_core::types::StateMachineName;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::Disk;
@@ -27,6 +28,8 @@ const SUPERBLOCK_ATTEMPT_COUNT: usize = 3;
 pub struct DirectoryMetadata {
     /// The owner, unless every copy of the superblock is damaged.
     pub identity: Option<ReplicaIdentity>,
+    /// The state machine to which it is bound, or the empty name.
+    pub state_machine: StateMachineName,
     /// The latest checkpoint, which is at op 0 if there is none.
     pub checkpoint: CheckpointDescriptor,
     /// The chunks, for reading.
@@ -48,6 +51,7 @@ impl DirectoryMetadata {
                 .as_ref()
                 .map(|it| it.anchor.start.checkpoint)
                 .unwrap_or_default(),
+            state_machine: superblock.as_ref().map(|it| it.state_machine).unwrap_or_default(),
             identity: superblock.map(|superblock| superblock.identity),
             chunks: Arc::new(chunks),
             has_all_superblock_copies: files.has_all_copies(),

@@ -42,6 +42,7 @@ mod chunks;
 mod disk;
 mod error;
 mod file_disk;
+mod file_identity;
 mod index;
 mod inspection;
 mod iterator;

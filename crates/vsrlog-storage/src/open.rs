@@ -34,8 +34,13 @@ pub fn format_directory(
     if let Some(name) = list_storage_files(disk)?.into_iter().min() {
         return Err(StorageError::AlreadyFormatted(name));
     }
-    let superblock =
-        Superblock { identity: identity.clone(), state, salt: 0, anchor: Anchor::default() };
+    let superblock = Superblock {
+        identity: identity.clone(),
+        state_machine: Default::default(),
+        state,
+        salt: 0,
+        anchor: Anchor::default(),
+    };
     SuperblockFiles::default().write_copies(disk, &superblock)
 }
 
@@ -99,7 +104,16 @@ impl Storage {
         if active > supported {
             return Err(StorageError::StateMachineTooOld(UnsupportedVersion { active, supported }));
         }
+        let stored_name = superblock.as_ref().map(|it| it.state_machine).unwrap_or_default();
         let mut log = recover_log(&disk, &file_names, superblock, Some(identity))?;
+        // A directory without an entry has nothing to protect, and may have been started by mistake.
+        let state_machine = options.state_machine.unwrap_or(stored_name);
+        if !stored_name.is_empty() && stored_name != state_machine && log.anchor.head.op.0 > 0 {
+            return Err(StorageError::WrongStateMachine {
+                stored: stored_name,
+                expected: state_machine,
+            });
+        }
         log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
         log.anchor.generation += 1;
         let stored_state = log.to_stored_state();
@@ -110,8 +124,13 @@ impl Storage {
             .unwrap_or_else(|| getrandom::u64().expect("the system has a random number generator"));
         let (Position { segment, block }, first_segment) =
             (log.anchor.position, log.anchor.start.first_segment);
-        let superblock =
-            Superblock { identity: stored, state: log.state, salt, anchor: log.anchor };
+        let superblock = Superblock {
+            identity: stored,
+            state_machine,
+            state: log.state,
+            salt,
+            anchor: log.anchor,
+        };
         superblock_files.write_copies(&*disk, &superblock)?;
         if log.has_discarded_tail {
             // The next boot would otherwise report the same torn write again.

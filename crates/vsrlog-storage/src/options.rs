@@ -1,7 +1,7 @@
 //! What a caller says about a data directory: whose it is, and how its space is used.
 
 use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::disk::BLOCK_SIZE;
 use crate::error::StorageError;
@@ -57,6 +57,8 @@ pub struct StorageOptions {
     pub max_history_run_count: usize,
     /// A directory whose membership has a higher state machine version is refused. Default: none is.
     pub max_state_machine_version: u32,
+    /// The name to store. A directory with entries and another name is refused. Default: the stored one.
+    pub state_machine: Option<StateMachineName>,
     /// A directory of a member in another zone is refused. Default: none is.
     pub zone: Option<u8>,
     /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
@@ -73,6 +75,7 @@ impl Default for StorageOptions {
             log_retention: 512 << 20,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,
+            state_machine: None,
             zone: None,
             salt: None,
         }

@@ -62,7 +62,7 @@ pub(crate) fn recover_log(
 ) -> Result<RecoveredLog, StorageError> {
     let segments = list_segments(&**disk, file_names)?;
     let header = find_first_record(&**disk, &segments)?;
-    let Some(Superblock { identity: owner, mut state, salt, anchor }) = superblock else {
+    let Some(Superblock { identity: owner, mut state, salt, anchor, .. }) = superblock else {
         if let (Some(header), Some(identity)) = (header, identity) {
             identity.check_owner(header.cluster, header.replica)?;
         }

@@ -9,7 +9,7 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::DurableState;
-use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, View};
+use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
@@ -19,8 +19,8 @@ use crate::record::MAX_COUNTER;
 use crate::retention::LogStart;
 use crate::segment::Position;
 
-/// The version of the disk format that this crate reads and writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the disk format that this crate writes. It reads every earlier one.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// The files that hold the superblock's copies.
 pub const SUPERBLOCK_FILE_NAMES: [&str; 2] = ["superblock-a", "superblock-b"];
@@ -57,8 +57,10 @@ struct Header {
     is_empty: u8,
     reserved: [u8; 6],
     start: LogStart,
+    /// Empty in version 1.
+    state_machine: StateMachineName,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 216],
+    unassigned: [u8; 184],
 }
 
 /// A synced state of the log.
@@ -96,6 +98,7 @@ impl Anchor {
 #[derive(Clone, Debug)]
 pub(crate) struct Superblock {
     pub(crate) identity: ReplicaIdentity,
+    pub(crate) state_machine: StateMachineName,
     pub(crate) state: DurableState,
     pub(crate) salt: u64,
     pub(crate) anchor: Anchor,
@@ -104,7 +107,7 @@ pub(crate) struct Superblock {
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
     fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
-        let Self { identity, state, salt, anchor } = self;
+        let Self { identity, state_machine, state, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
         let membership = identity.membership.encode();
         let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE - membership.len()) / size_of::<ViewRun>();
@@ -130,6 +133,7 @@ impl Superblock {
             replica: identity.replica,
             is_empty: state.is_empty.into(),
             start: anchor.start,
+            state_machine: *state_machine,
             ..Header::new_zeroed()
         };
 
@@ -151,7 +155,7 @@ impl Superblock {
         if header.magic != MAGIC || content.map(Checksum::compute) != Some(header.checksum) {
             return Ok(None);
         }
-        if header.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&header.format_version) {
             let stored = header.format_version;
             return Err(StorageError::UnsupportedVersion { stored, supported: FORMAT_VERSION });
         }
@@ -170,6 +174,7 @@ impl Superblock {
         let Header { position, segment_block_count, start, .. } = *header;
         let superblock = Self {
             identity: ReplicaIdentity { cluster, replica, membership },
+            state_machine: header.state_machine,
             state: DurableState { view, is_empty: header.is_empty != 0 },
             salt,
             anchor: Anchor {

@@ -435,7 +435,7 @@ impl LogWriter {
         commit: OpNumber,
     ) -> Result<(), StorageError> {
         self.flush_superblock()?;
-        let Superblock { identity, state, salt, anchor } = &mut self.superblock;
+        let Superblock { identity, state, salt, anchor, .. } = &mut self.superblock;
         let mut header = RecordHeader {
             magic: RECORD_MAGIC,
             salt: *salt,

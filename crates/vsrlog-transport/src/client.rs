@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use vsrlog_core::message::Message;
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
@@ -76,6 +76,8 @@ impl ClientTransportConfig {
 pub enum ClientEvent {
     /// Messages from a replica.
     Messages(ReplicaId, MessageBatch),
+    /// The name of the cluster's state machine. This precedes each `Connected`.
+    Identified(StateMachineName),
     /// The replica accepted a new connection. Messages sent earlier may have been dropped.
     Connected(ReplicaId),
     /// The connection ended, or a dial failed for a new reason. The transport reconnects by itself.
@@ -215,14 +217,23 @@ impl ClientTransport {
         let handle_event = move |link, event: LinkEvent<'_>| {
             sink(match event {
                 LinkEvent::Messages(_, batch) => ClientEvent::Messages(to_replica(link), batch),
-                LinkEvent::Connected(_) => ClientEvent::Connected(to_replica(link)),
+                LinkEvent::Connected(_, state_machine) => {
+                    sink(ClientEvent::Identified(state_machine));
+                    ClientEvent::Connected(to_replica(link))
+                }
+                LinkEvent::Refused(..) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)
                 }
             });
         };
         let ClientTransportConfig { cluster_id, credentials, replica_addresses, .. } = config;
-        let owner = Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) });
+        let owner = Arc::new(LinkOwner {
+            cluster_id,
+            process: None,
+            credentials,
+            sink: Box::new(handle_event),
+        });
         let transport = Self { socket, links, owner, counters: state.counters.clone() };
         for (id, address) in (0..).zip(replica_addresses) {
             address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;

@@ -21,6 +21,7 @@ use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
 use crate::connection::{Budget, Connection, Context, Transition};
 use crate::dialer::{DialAction, Dialer};
+use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
@@ -306,7 +307,9 @@ impl Driver {
         self.send_buffer.clear();
         match self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                self.activate_slot(handle).connection.quic.handle_event(event);
+                let connection = &mut self.activate_slot(handle).connection;
+                connection.received_at = now;
+                connection.quic.handle_event(event);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.incoming.push_back(incoming),
             Some(DatagramEvent::Response(reply)) => {
@@ -454,7 +457,7 @@ impl Driver {
         match connection.poll_transition(now, &self.context) {
             Some(Transition::Authenticated(peer)) => {
                 self.establish_connection(now, handle, &peer);
-                backlog.is_readable = true;
+                backlog.is_readable = !get_slot(&mut self.slots, handle).connection.is_opening();
             }
             Some(Transition::Failed(error)) => self.close_connection(now, handle, &error),
             None => {}
@@ -503,8 +506,19 @@ impl Driver {
     }
 
     fn establish_connection(&mut self, now: Instant, handle: ConnectionHandle, peer: &Identity) {
-        let target = &get_slot(&mut self.slots, handle).connection.target;
+        let Connection { target, owner, peer_process, .. } =
+            &get_slot(&mut self.slots, handle).connection;
         let link = match (target, &mut self.acceptor) {
+            // A replica dials its own address once, to learn whether another process has it.
+            _ if peer == owner.credentials.get_identity() => {
+                let is_self =
+                    owner.process.map(|it| it.location) == peer_process.map(|it| it.location);
+                Err(if is_self {
+                    ConnectionError::Closed
+                } else {
+                    ConnectionError::DuplicateReplica
+                })
+            }
             (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
             (None, Some(acceptor)) => (acceptor.admit_peer)(peer, self.links.len()),
             _ => Err(ConnectionError::Closed),
@@ -513,16 +527,41 @@ impl Driver {
             Ok(link) => link,
             Err(error) => return self.close_connection(now, handle, &error),
         };
-        // A peer dials again only if it has lost its previous connection.
+        // A process dials again only if it has lost its previous connection.
         if let Some(&previous) = self.links.get(&link) {
-            self.close_connection(now, previous, &ConnectionError::Reset);
+            match self.judge_successor(now, previous, handle) {
+                Contention::TakeOver => {
+                    self.close_connection(now, previous, &ConnectionError::Reset)
+                }
+                // The dialer's pings repeat this call.
+                Contention::Wait => return,
+                Contention::Refuse => {
+                    return self.close_connection(now, handle, &ConnectionError::DuplicateReplica);
+                }
+            }
         }
         self.links.insert(link, handle);
         self.handshake_count -= 1;
         self.context.counters.established_connection_count.add(1);
         let connection = &mut get_slot(&mut self.slots, handle).connection;
         connection.establish(link, peer, self.context.profile.get_receive_window(self.links.len()));
-        (connection.owner.sink)(link, LinkEvent::Connected(peer));
+        let state_machine = connection.peer_process.map(|it| it.state_machine).unwrap_or_default();
+        (connection.owner.sink)(link, LinkEvent::Connected(peer, state_machine));
+    }
+
+    fn judge_successor(
+        &mut self,
+        now: Instant,
+        previous: ConnectionHandle,
+        next: ConnectionHandle,
+    ) -> Contention {
+        let Connection { peer_process, received_at, .. } =
+            get_slot(&mut self.slots, previous).connection;
+        let next = &get_slot(&mut self.slots, next).connection;
+        if peer_process.map(|it| it.location) == next.peer_process.map(|it| it.location) {
+            return Contention::TakeOver;
+        }
+        judge_contention(self.context.profile, next.started_at, received_at, now)
     }
 
     /// Sends one quantum of what is queued, such as a client's `CloseSession`, then the close.
@@ -561,6 +600,15 @@ impl Driver {
             (Some(target), _) => self.dialer.handle_failed(now, target.link, error),
             (None, Some(link)) => {
                 (connection.owner.sink)(link, LinkEvent::Disconnected(error.clone()));
+            }
+            (None, None)
+                if matches!(
+                    error,
+                    ConnectionError::DuplicateReplica | ConnectionError::WrongStateMachine { .. }
+                ) =>
+            {
+                let address = connection.quic.remote_address();
+                (connection.owner.sink)(0, LinkEvent::Refused(address, error.clone()));
             }
             (None, None) => {
                 tracing::debug!("no connection with {}: {error}", connection.quic.remote_address());

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use vsrlog_core::message::PROTOCOL_VERSION;
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::certificates::Identity;
 
@@ -43,6 +43,10 @@ pub enum ConnectionError {
     WrongCluster { expected: ClusterId, actual: ClusterId },
     #[error("{actual} listens at {address}, expected replica {expected}")]
     WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
+    #[error("the peer runs {actual}, and this replica runs {expected}")]
+    WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
+    #[error("another process runs as the same replica")]
+    DuplicateReplica,
     #[error("the peer has protocol version {0}, expected {PROTOCOL_VERSION}")]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
@@ -72,6 +76,8 @@ impl ConnectionError {
                 | Self::CertificateRejected(_)
                 | Self::WrongCluster { .. }
                 | Self::WrongReplica { .. }
+                | Self::WrongStateMachine { .. }
+                | Self::DuplicateReplica
                 | Self::UnsupportedVersion(_)
                 | Self::RoleNotPermitted
         )

@@ -17,6 +17,7 @@ mod congestion;
 mod connection;
 mod dialer;
 mod driver;
+mod duplicates;
 mod error;
 mod link;
 mod mailbox;

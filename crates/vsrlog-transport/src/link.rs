@@ -7,7 +7,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClientIdentity, ClusterId, ReplicaId};
+use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, ReplicaId, StateMachineName};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
@@ -17,15 +18,29 @@ use crate::error::{ConnectionError, TransportError};
 pub(crate) type LinkId = u64;
 
 pub(crate) enum LinkEvent<'a> {
-    Connected(&'a Identity),
+    /// With a replica, the name is that of its state machine.
+    Connected(&'a Identity, StateMachineName),
     /// The connection ended, or a dial failed with another error than the previous one.
     Disconnected(ConnectionError),
+    /// A replica at this address dialed, and is not the right process. The event belongs to no link.
+    Refused(SocketAddr, ConnectionError),
     Messages(ClientIdentity, MessageBatch),
+}
+
+/// What a replica says about itself in its greeting.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct ReplicaProcess {
+    pub(crate) state_machine: StateMachineName,
+    /// See [`duplicates`](crate::duplicates).
+    pub(crate) location: Checksum,
 }
 
 /// The local end of links.
 pub(crate) struct LinkOwner {
     pub(crate) cluster_id: ClusterId,
+    /// Absent for a client.
+    pub(crate) process: Option<ReplicaProcess>,
     pub(crate) credentials: Credentials,
     /// Called on the driver's thread.
     pub(crate) sink: Box<dyn Fn(LinkId, LinkEvent<'_>) + Send + Sync>,

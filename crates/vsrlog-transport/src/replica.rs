@@ -16,14 +16,17 @@ use std::sync::{Arc, OnceLock};
 
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId};
+use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId, StateMachineName};
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
+use crate::duplicates::compute_location;
 use crate::error::{ConnectionError, TransportError};
-use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_address, validate_addresses};
+use crate::link::{
+    DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess, validate_address, validate_addresses,
+};
 use crate::mailbox::{Command, Mailbox};
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::{BULK_ROUTE, RoutingTable};
@@ -40,9 +43,12 @@ pub struct ReplicaTransportConfig {
     pub cluster_id: ClusterId,
     /// The local replica.
     pub replica_id: ReplicaId,
+    /// Peers with another state machine are rejected. The default is the empty name.
+    pub state_machine: StateMachineName,
     /// The UDP address on which replicas and clients are accepted.
     pub listen_address: SocketAddr,
-    /// The address to dial for each replica, indexed by id. Only those above `replica_id` are used.
+    /// The address to dial for each replica, indexed by id. Only those above `replica_id` are used,
+    /// and its own once, if that is not `listen_address`, to find another process that runs as this replica.
     /// One that is `None` is not dialed until [`ReplicaTransport::set_replica_address`].
     pub replica_addresses: Vec<Option<SocketAddr>>,
     /// The credentials of `replica_id`.
@@ -68,6 +74,7 @@ impl ReplicaTransportConfig {
         Self {
             cluster_id,
             replica_id,
+            state_machine: StateMachineName::default(),
             listen_address,
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
             credentials,
@@ -112,6 +119,8 @@ pub enum ReplicaEvent {
     ReplicaConnected(ReplicaId),
     /// The connection ended, or a dial failed for a new reason. The transport reconnects by itself.
     ReplicaDisconnected(ReplicaId, ConnectionError),
+    /// A process at this address dialed as a replica, and is a duplicate or has another state machine.
+    ReplicaRefused(SocketAddr, ConnectionError),
     /// A client or an operator connected. This precedes its messages.
     ClientConnected(ClientAddress, Identity),
     /// The connection ended. This follows its messages.
@@ -185,7 +194,9 @@ impl ReplicaTransport {
             |count| (0..count).map(|_| Worker::new(&turn_callback)).collect::<Result<_, _>>();
         let mut bulk_dialer = Worker::new(&turn_callback)?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
-        let create_owner = |profile| create_owner(&config, profile, &sink, &bulk_mailbox);
+        let location = compute_location(sockets[0].get_local_address());
+        let process = ReplicaProcess { state_machine: config.state_machine, location };
+        let create_owner = |profile| create_owner(&config, process, profile, &sink, &bulk_mailbox);
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses),
             options: config.network,
@@ -211,6 +222,18 @@ impl ReplicaTransport {
         transport.start_acceptors(&config, sockets, &sink, create_owner)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
             address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
+        }
+        if let Some(address) = config.replica_addresses[replica.to_index()]
+            && address != config.listen_address
+            && validate_address(replica, address).is_ok()
+        {
+            let (link, owner) = (replica.0.into(), transport.dial_owners[1].clone());
+            bulk_mailbox.push_command(Command::AddLink(DialTarget {
+                link,
+                replica,
+                address,
+                owner,
+            }));
         }
         Ok(transport)
     }
@@ -405,11 +428,12 @@ fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitP
 
 fn create_owner(
     config: &ReplicaTransportConfig,
+    process: ReplicaProcess,
     profile: Profile,
     sink: &Sink,
     bulk_mailbox: &Arc<Mailbox>,
 ) -> Arc<LinkOwner> {
-    let (sink, bulk_mailbox) = (sink.clone(), bulk_mailbox.clone());
+    let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
     let handle_event = move |link, event: LinkEvent<'_>| {
         if profile == Profile::ClientAcceptor {
             return sink(convert_client_event(ConnectionId(link), event));
@@ -417,8 +441,17 @@ fn create_owner(
         let replica = ReplicaId(link as u8);
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
+            LinkEvent::Refused(address, error) => {
+                sink(ReplicaEvent::ReplicaRefused(address, error))
+            }
+            LinkEvent::Disconnected(error) if replica == own_id => {
+                bulk_mailbox.push_command(Command::RemoveLink(link));
+                if error == ConnectionError::DuplicateReplica {
+                    sink(ReplicaEvent::ReplicaDisconnected(replica, error));
+                }
+            }
             _ if profile == Profile::Bulk => {}
-            LinkEvent::Connected(_) => {
+            LinkEvent::Connected(..) => {
                 // The peer may have restarted, which an idle bulk connection has not noticed.
                 bulk_mailbox.push_command(Command::ProbeLink(link));
                 sink(ReplicaEvent::ReplicaConnected(replica));
@@ -429,7 +462,12 @@ fn create_owner(
         }
     };
     let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
-    Arc::new(LinkOwner { cluster_id, credentials, sink: Box::new(handle_event) })
+    Arc::new(LinkOwner {
+        cluster_id,
+        process: Some(process),
+        credentials,
+        sink: Box::new(handle_event),
+    })
 }
 
 fn create_panic_reporter(sink: &Sink) -> impl FnOnce(String, String) + use<> {
@@ -442,10 +480,11 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
         LinkEvent::Messages(identity, batch) => {
             ReplicaEvent::ClientMessages(ClientAddress { connection, identity }, batch)
         }
-        LinkEvent::Connected(peer) => {
+        LinkEvent::Connected(peer, _) => {
             let address = ClientAddress { connection, identity: peer.to_client_identity() };
             ReplicaEvent::ClientConnected(address, peer.clone())
         }
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
+        LinkEvent::Refused(address, error) => ReplicaEvent::ReplicaRefused(address, error),
     }
 }

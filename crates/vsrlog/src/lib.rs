@@ -44,14 +44,15 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, MAX_PREVIEW_COUNT, ReadJob, RequestValidator, StateMachine, UnsupportedVersion,
+    ApplyContext, MAX_PREVIEW_COUNT, ReadJob, RequestValidator, StateMachine, StoredData,
+    UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 pub use vsrlog_core::types::{
     BootId, Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,
-    Timestamp, View,
+    StateMachineName, Timestamp, View,
 };
 pub use vsrlog_core::{
     CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, ProtocolConfig,
@@ -82,6 +83,7 @@ pub mod certificates {
 
 /// The device interface, for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
+    pub use crate::log_reader::read_state_machine_name;
     pub use vsrlog_storage::{
         BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, ReplicaIdentity, StorageError,
     };

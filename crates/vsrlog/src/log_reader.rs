@@ -10,7 +10,7 @@ use vsrlog_core::checkpoint::{
 };
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
 use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_core::types::{OpNumber, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
 /// Opens the log in `data_directory` without changing it. Fails while a replica runs there.
@@ -22,6 +22,14 @@ pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageEr
     let op_gaps =
         OpGaps::load_from(metadata.chunks.clone(), &metadata.checkpoint).unwrap_or_default();
     Ok(LogReader { entries, metadata, op_gaps })
+}
+
+/// Returns the name to which `data_directory` is bound, or the empty one. Its replica may be running.
+pub fn read_state_machine_name(
+    data_directory: impl AsRef<Path>,
+) -> Result<StateMachineName, StorageError> {
+    let disk = Arc::new(FileDisk::open_unlocked(data_directory)?);
+    Ok(DirectoryMetadata::read_from(disk)?.state_machine)
 }
 
 /// The verified entries of a log, in op order, from the first one that is not trimmed. They are

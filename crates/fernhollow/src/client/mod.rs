@@ -133,6 +133,7 @@ impl LedgerClient {
 
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
+        let client = client.with_state_machine(crate::ledger::name::NAME);
         Self { writer: Writer::new(client.clone()), client, read_replica: None }
     }
 

@@ -10,6 +10,7 @@ mod create_accounts;
 mod create_transfers;
 mod digest;
 mod history;
+pub(crate) mod name;
 mod previews;
 mod queries;
 mod small_batches;
@@ -161,6 +162,14 @@ impl Ledger {
 }
 
 impl StateMachine for Ledger {
+    fn get_name() -> &'static str {
+        name::NAME
+    }
+
+    fn check_data(&self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
+        name::check_data(data)
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
         let write = match Write::decode(request) {

@@ -69,3 +69,21 @@ fn data_directory_of_format_1_opens_with_its_balances_and_transfers() {
     assert!(get_op(0) < checkpoint_op && checkpoint_op < get_op(10), "both must hold transfers");
     assert!(cluster.run_client("create-account 2 --no-overdraft").contains("already exists"));
 }
+
+#[test]
+fn plain_log_refuses_a_ledger_of_either_format_and_changes_nothing() {
+    let mut cluster = TestCluster::create(1);
+    run_tar("--extract", cluster.get_directory());
+    let directory = cluster.config.replicas[0].data_directory.clone();
+    let cluster_id = read_log(&directory).unwrap().get_identity().unwrap().cluster;
+    cluster.edit_config(|config| config.cluster_id = cluster_id);
+    for expected in ["another program's data", "belongs to the state machine \"fernhollow\""] {
+        let checksums = crate::fixture::compute_checksums(&directory);
+        let (replica, log) = (vsrlog::ReplicaId(0), vsrlog::PlainLog::default());
+        let result = vsrlog::Replica::start(&cluster.config, replica, Default::default(), log);
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+        assert_eq!(crate::fixture::compute_checksums(&directory), checksums);
+        drop(cluster.start_replicas());
+    }
+}

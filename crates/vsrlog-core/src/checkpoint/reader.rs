@@ -38,6 +38,12 @@ impl Checkpoint {
         Self { store: Arc::clone(&self.store), manifest, node_cache: Arc::clone(&self.node_cache) }
     }
 
+    /// Returns whether a state machine has written a value or a chunk.
+    pub fn has_state(&self) -> bool {
+        let has_chunk = |section| self.iter_section(section, 0..=u128::MAX).next().is_some();
+        has_chunk(Section::Value) || has_chunk(Section::Chunks)
+    }
+
     /// Reads the value that [`CheckpointWriter::write_value`](super::CheckpointWriter) wrote.
     pub fn read_value<T: Serialize + DeserializeOwned>(&self) -> Result<T, CheckpointError> {
         self.read_section(Section::Value)

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
-use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
+use crate::state_machine::{ApplyContext, RequestValidator, StateMachine, StoredData};
 use crate::value::{decode_reply, decode_value, encode_value};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -37,6 +37,9 @@ pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'stat
     type Query: Serialize + DeserializeOwned;
     /// The result of a query.
     type Answer: Serialize + DeserializeOwned;
+
+    /// See [`StateMachine::get_name`].
+    const NAME: &'static str = "";
 
     /// See [`StateMachine::get_version`].
     const VERSION: u32 = crate::quorum::INITIAL_VERSION;
@@ -151,6 +154,19 @@ fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
 }
 
 impl<S: TypedStateMachine> StateMachine for S {
+    fn get_name() -> &'static str {
+        S::NAME
+    }
+
+    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
+        match data {
+            StoredData::Request(request) => {
+                validate_request::<S>(request, u32::MAX).map_err(CheckpointError::Fatal)
+            }
+            StoredData::Checkpoint(checkpoint) => self.clone().restore(checkpoint),
+        }
+    }
+
     fn get_version(&self) -> u32 {
         S::VERSION
     }

@@ -95,6 +95,10 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.sync_file(name)
     }
 
+    fn check_files(&self) -> io::Result<()> {
+        self.inner.check_files()
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.sync_directory()

@@ -1,6 +1,7 @@
 //! The exchange that follows the TLS handshake, and the close codes that explain a refusal.
 //!
-//! The dialer sends its protocol version and cluster id on the only bidirectional stream. The
+//! The dialer sends its protocol version and cluster id on the only bidirectional stream, and a
+//! replica adds its [`ReplicaProcess`]. The
 //! acceptor answers with its own, or closes the connection. TLS 1.3 lets a dialer finish before
 //! the acceptor has checked its certificate, so only that answer means "connected".
 
@@ -8,9 +9,12 @@ use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
 use vsrlog_core::message::PROTOCOL_VERSION;
 use vsrlog_core::types::ClusterId;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::error::ConnectionError;
+use crate::link::{LinkOwner, ReplicaProcess};
 
+/// The part that every version and every role sends.
 const GREETING_SIZE: usize = 18;
 
 const CLOSE_NORMAL: u32 = 0;
@@ -19,6 +23,7 @@ const CLOSE_GREETING_MISMATCH: u32 = 1;
 const CLOSE_ROLE_NOT_PERMITTED: u32 = 2;
 const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
 const CLOSE_SLOW_READER: u32 = 4;
+const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
@@ -27,61 +32,81 @@ fn get_greeting_stream() -> StreamId {
     StreamId::new(Side::Client, Dir::Bi, 0)
 }
 
-fn encode_greeting(cluster_id: ClusterId) -> Vec<u8> {
-    [&PROTOCOL_VERSION.to_le_bytes()[..], &cluster_id.0].concat()
+fn encode_greeting(owner: &LinkOwner) -> Vec<u8> {
+    let process = owner.process.as_ref().map_or(&[][..], IntoBytes::as_bytes);
+    [&PROTOCOL_VERSION.to_le_bytes()[..], &owner.cluster_id.0, process].concat()
 }
 
-fn check_greeting(greeting: &[u8], expected: ClusterId) -> Result<(), ConnectionError> {
+/// Returns the sender's process, if `greeting` has all of it.
+fn check_greeting(
+    greeting: &[u8],
+    owner: &LinkOwner,
+) -> Result<Option<ReplicaProcess>, ConnectionError> {
     let malformed = || ConnectionError::Protocol("malformed greeting".into());
     let (&version, cluster_id) = greeting.split_first_chunk().ok_or_else(malformed)?;
     let version = u16::from_le_bytes(version);
     if version != PROTOCOL_VERSION {
         return Err(ConnectionError::UnsupportedVersion(version));
     }
-    match ClusterId(cluster_id.try_into().map_err(|_| malformed())?) {
-        actual if actual == expected => Ok(()),
-        actual => Err(ConnectionError::WrongCluster { expected, actual }),
+    let (&cluster_id, process) = cluster_id.split_first_chunk().ok_or_else(malformed)?;
+    let (expected, actual) = (owner.cluster_id, ClusterId(cluster_id));
+    if actual != expected {
+        return Err(ConnectionError::WrongCluster { expected, actual });
+    }
+    let process = ReplicaProcess::read_from_bytes(process).ok();
+    match owner.process.zip(process).map(|(own, peer)| (own.state_machine, peer.state_machine)) {
+        Some((expected, actual)) if expected != actual => {
+            Err(ConnectionError::WrongStateMachine { expected, actual })
+        }
+        _ => Ok(process),
     }
 }
 
 /// If the peer's limits do not allow the greeting, the handshake times out.
-pub(super) fn send_greeting(quic: &mut quinn_proto::Connection, cluster_id: ClusterId) {
+pub(super) fn send_greeting(quic: &mut quinn_proto::Connection, owner: &LinkOwner) {
     if quic.side().is_client() {
         quic.streams().open(Dir::Bi);
     }
-    let _ = quic.send_stream(get_greeting_stream()).write(&encode_greeting(cluster_id));
+    let _ = quic.send_stream(get_greeting_stream()).write(&encode_greeting(owner));
 }
 
-/// Appends to `received`, and returns whether it is now a complete, matching greeting.
+/// Appends to `received`, and returns whether it is now a complete, matching greeting. That of a
+/// replica sets `process`.
 pub(super) fn receive_greeting(
     quic: &mut quinn_proto::Connection,
     received: &mut Vec<u8>,
-    cluster_id: ClusterId,
+    owner: &LinkOwner,
+    is_replica: bool,
+    process: &mut Option<ReplicaProcess>,
 ) -> Result<bool, ConnectionError> {
+    let size = GREETING_SIZE + if is_replica { size_of::<ReplicaProcess>() } else { 0 };
     quic.streams().accept(Dir::Bi);
     if let Ok(mut chunks) = quic.recv_stream(get_greeting_stream()).read(true) {
-        while received.len() < GREETING_SIZE
-            && let Ok(Some(chunk)) = chunks.next(GREETING_SIZE - received.len())
+        while received.len() < size
+            && let Ok(Some(chunk)) = chunks.next(size - received.len())
         {
             received.extend_from_slice(&chunk.bytes);
         }
         let _ = chunks.finalize();
     }
-    if received.len() < GREETING_SIZE {
-        return Ok(false);
+    if received.len() >= GREETING_SIZE {
+        *process = check_greeting(received, owner)?;
     }
-    check_greeting(received, cluster_id).map(|()| true)
+    Ok(received.len() == size)
 }
 
 /// Returns the close code and the reason phrase that tell the peer about `error`.
-pub(super) fn encode_close(error: &ConnectionError, cluster_id: ClusterId) -> (VarInt, Bytes) {
+pub(super) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarInt, Bytes) {
     let (code, reason) = match error {
-        ConnectionError::WrongCluster { .. } | ConnectionError::UnsupportedVersion(_) => {
-            (CLOSE_GREETING_MISMATCH, encode_greeting(cluster_id).into())
+        ConnectionError::WrongCluster { .. }
+        | ConnectionError::WrongStateMachine { .. }
+        | ConnectionError::UnsupportedVersion(_) => {
+            (CLOSE_GREETING_MISMATCH, encode_greeting(owner).into())
         }
         ConnectionError::RoleNotPermitted => (CLOSE_ROLE_NOT_PERMITTED, Bytes::new()),
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
         ConnectionError::SlowReader => (CLOSE_SLOW_READER, Bytes::new()),
+        ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
         _ => (CLOSE_NORMAL, Bytes::new()),
     };
     (code.into(), reason)
@@ -90,7 +115,7 @@ pub(super) fn encode_close(error: &ConnectionError, cluster_id: ClusterId) -> (V
 pub(super) fn decode_close(
     error: QuicError,
     quic: &quinn_proto::Connection,
-    cluster_id: ClusterId,
+    owner: &LinkOwner,
 ) -> ConnectionError {
     match error {
         QuicError::TimedOut => ConnectionError::NoResponse(quic.remote_address()),
@@ -105,11 +130,12 @@ pub(super) fn decode_close(
         }
         QuicError::ApplicationClosed(close) => match close.error_code.into_inner().try_into() {
             Ok(CLOSE_GREETING_MISMATCH) => {
-                check_greeting(&close.reason, cluster_id).err().unwrap_or(ConnectionError::Closed)
+                check_greeting(&close.reason, owner).err().unwrap_or(ConnectionError::Closed)
             }
             Ok(CLOSE_ROLE_NOT_PERMITTED) => ConnectionError::RoleNotPermitted,
             Ok(CLOSE_TOO_MANY_CLIENTS) => ConnectionError::TooManyClients,
             Ok(CLOSE_SLOW_READER) => ConnectionError::SlowReader,
+            Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,
             _ => ConnectionError::Closed,
         },
         error => ConnectionError::Protocol(error.to_string()),

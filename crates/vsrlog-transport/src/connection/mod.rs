@@ -31,7 +31,7 @@ use crate::body_pool::BodyPool;
 use crate::certificates::Identity;
 use crate::congestion::get_path_signals;
 use crate::error::ConnectionError;
-use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
+use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
 use crate::profile::Profile;
 use crate::socket::PacketSocket;
 use crate::statistics::Counters;
@@ -74,7 +74,6 @@ enum Phase {
     Opening {
         peer: Option<Identity>,
         greeting: Vec<u8>,
-        started_at: Instant,
         ping_at: Instant,
     },
     Established {
@@ -84,7 +83,8 @@ enum Phase {
     Closed,
 }
 
-/// A change that the driver must act on, by establishing or closing the connection.
+/// A change that the driver must act on, by establishing or closing the connection. `Authenticated`
+/// repeats until it does.
 pub(crate) enum Transition {
     Authenticated(Identity),
     Failed(ConnectionError),
@@ -95,6 +95,11 @@ pub(crate) struct Connection {
     pub(crate) owner: Arc<LinkOwner>,
     /// Absent for an accepted connection.
     pub(crate) target: Option<DialTarget>,
+    /// Present once a replica has sent its greeting.
+    pub(crate) peer_process: Option<ReplicaProcess>,
+    pub(crate) started_at: Instant,
+    /// The arrival of the last packet.
+    pub(crate) received_at: Instant,
     phase: Phase,
     writers: Vec<StreamWriter>,
     receiver: Receiver,
@@ -122,7 +127,10 @@ impl Connection {
             quic,
             owner,
             target,
-            phase: Phase::Opening { peer: None, greeting: Vec::new(), started_at: now, ping_at },
+            peer_process: None,
+            started_at: now,
+            received_at: now,
+            phase: Phase::Opening { peer: None, greeting: Vec::new(), ping_at },
             writers: Vec::new(),
             receiver: Receiver::default(),
             is_next_packet_urgent: false,
@@ -167,13 +175,13 @@ impl Connection {
         window_bytes.inspect(|&window| self.quic.set_receive_window(window.into()));
         self.phase = Phase::Established { link, peer: peer.to_client_identity() };
         if self.target.is_none() {
-            greeting::send_greeting(&mut self.quic, self.owner.cluster_id);
+            greeting::send_greeting(&mut self.quic, &self.owner);
         }
     }
 
     /// Discards the queues and tells the peer about `error`, unless it already knows.
     pub(crate) fn close(&mut self, now: Instant, error: &ConnectionError) {
-        let (code, reason) = greeting::encode_close(error, self.owner.cluster_id);
+        let (code, reason) = greeting::encode_close(error, &self.owner);
         self.quic.close(now, code, reason);
         self.phase = Phase::Closed;
         (self.writers, self.receiver) = Default::default();
@@ -281,7 +289,7 @@ impl Connection {
     pub(crate) fn get_deadline(&mut self) -> Option<Instant> {
         let own_deadline = match self.phase {
             Phase::Opening { ping_at, .. } if self.target.is_some() => Some(ping_at),
-            Phase::Opening { started_at, .. } => Some(started_at + HANDSHAKE_TIMEOUT),
+            Phase::Opening { .. } => Some(self.started_at + HANDSHAKE_TIMEOUT),
             Phase::Established { .. } => self.prober.get_deadline(self.quic.rtt()),
             Phase::Closed => None,
         };
@@ -295,7 +303,7 @@ impl Connection {
             match event {
                 Event::Connected => self.handle_tls_completed()?,
                 Event::ConnectionLost { reason } => {
-                    return Err(greeting::decode_close(reason, &self.quic, self.owner.cluster_id));
+                    return Err(greeting::decode_close(reason, &self.quic, &self.owner));
                 }
                 Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     for writer in &mut self.writers {
@@ -320,7 +328,7 @@ impl Connection {
                 let (expected, actual) = (replica, identity);
                 return Err(ConnectionError::WrongReplica { address, expected, actual });
             }
-            greeting::send_greeting(&mut self.quic, self.owner.cluster_id);
+            greeting::send_greeting(&mut self.quic, &self.owner);
         }
         *peer = Some(identity);
         Ok(())
@@ -335,15 +343,23 @@ impl Connection {
         let no_response = ConnectionError::NoResponse(self.quic.remote_address());
         let is_peer_heard = self.is_opening() && self.is_peer_heard();
         match &mut self.phase {
-            Phase::Opening { peer, greeting, started_at, ping_at } => {
-                let cluster_id = self.owner.cluster_id;
-                if peer.is_some()
-                    && greeting::receive_greeting(&mut self.quic, greeting, cluster_id)?
-                {
-                    return Ok(peer.take());
-                }
-                if now >= *started_at + if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT }
-                {
+            Phase::Opening { peer, greeting, ping_at } => {
+                let was_complete = self.peer_process.is_some();
+                let is_replica = matches!(peer, Some(Identity::Replica(_)));
+                let (quic, process) = (&mut self.quic, &mut self.peer_process);
+                let is_complete = peer.is_some()
+                    && greeting::receive_greeting(
+                        quic,
+                        greeting,
+                        &self.owner,
+                        is_replica,
+                        process,
+                    )?;
+                let timeout = if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT };
+                let is_late = now >= self.started_at + timeout;
+                if is_complete && !(is_late && was_complete) {
+                    return Ok(peer.clone());
+                } else if is_late {
                     return Err(no_response);
                 }
                 // An acceptor does not probe, because the peer's address may be forged.

@@ -20,6 +20,7 @@ use zerocopy::IntoBytes;
 
 use super::catalog::LogPiece;
 use super::parallel::run_in_parallel;
+use super::repository::STATE_MACHINE_OBJECT_NAME;
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
 use crate::log_reader::list_chunks;
@@ -71,8 +72,15 @@ pub fn create_backup(
     options: &BackupOptions,
 ) -> Result<BackupSummary, BackupError> {
     let source = Source { config, data_directory: data_directory.as_ref(), options };
-    source.read_metadata()?;
-    let repository = Repository::open_for_backup(location.as_ref(), config)?;
+    let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
+    let stored_config =
+        identity.map_or(config.clone(), |it| config.with_stored_values(&it.membership));
+    let repository = Repository::open_for_backup(location.as_ref(), &stored_config)?;
+    if !state_machine.is_empty() {
+        repository
+            .storage
+            .write_object(STATE_MACHINE_OBJECT_NAME, state_machine.to_text().into())?;
+    }
     let mut backup =
         Backup { source, repository, summary: BackupSummary::default(), progress: Progress::new() };
     let mut attempt_number = 1;

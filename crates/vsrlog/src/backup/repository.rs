@@ -1,4 +1,5 @@
-//! The objects of a repository: `catalog`, a copy of `cluster.toml`, and [chunks](super::chunk_objects).
+//! The objects of a repository: `catalog`, a copy of `cluster.toml`, the state machine's name, and
+//! [chunks](super::chunk_objects).
 //!
 //! Every object is written atomically, and the catalog last. An interrupted backup therefore leaves only
 //! complete objects, which the next one reuses. Nothing needs direct I/O, so any file system will do.
@@ -7,7 +8,8 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::types::{ClusterId, OpNumber};
+use vsrlog_core::op_gaps::OpGaps;
+use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, RestoreRange};
 use super::chunk_objects::ChunkObjects;
@@ -16,6 +18,7 @@ use crate::objects::{Location, ObjectStorage, WriterLock};
 use crate::{CONFIG_FILE_NAME, Config, ConfigError};
 
 const CATALOG_NAME: &str = "catalog";
+pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
 
 /// The backups of one cluster.
 pub struct Repository {
@@ -55,6 +58,12 @@ impl Repository {
             .map_err(|message| ConfigError::InvalidFile { path, message }.into())
     }
 
+    /// Reads the name of that cluster's state machine, which is empty if it had none.
+    pub fn read_state_machine_name(&self) -> Result<StateMachineName, BackupError> {
+        let bytes = self.storage.read_object(STATE_MACHINE_OBJECT_NAME)?.unwrap_or_default();
+        Ok(StateMachineName::new(&String::from_utf8_lossy(&bytes)))
+    }
+
     /// Returns what can be restored, in ascending order.
     pub fn list_ranges(&self) -> Vec<RestoreRange> {
         self.catalog.list_ranges()
@@ -63,7 +72,23 @@ impl Repository {
     /// Returns the ops before the last one at which no restore can stop, in ascending order. Their
     /// effects are part of every later state.
     pub fn list_gaps(&self) -> Vec<RangeInclusive<OpNumber>> {
-        self.catalog.list_gaps(self.catalog.find_head().unwrap_or_default().op)
+        let mut gaps = self.catalog.list_gaps(self.catalog.find_head().unwrap_or_default().op);
+        // The first checkpoint of a restored cluster is stored above its original op.
+        if let (Some(first), Ok(op_gaps)) = (gaps.first_mut(), self.load_op_gaps()) {
+            let end_op = op_gaps.to_original_op(*first.end() + 1);
+            if end_op == OpNumber(0) {
+                gaps.remove(0);
+            } else {
+                *first = op_gaps.to_original_op(*first.start())..=end_op - 1;
+            }
+        }
+        gaps
+    }
+
+    /// Reads the ops that earlier restores made the cluster skip.
+    pub(super) fn load_op_gaps(&self) -> Result<OpGaps, BackupError> {
+        let checkpoint = self.catalog.checkpoints.last().copied().unwrap_or_default();
+        Ok(OpGaps::load_from(self.chunks.clone(), &checkpoint)?)
     }
 
     /// Creates or opens the repository of `config`, and excludes other writers.

@@ -11,10 +11,9 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
-use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Epoch, OpNumber};
+use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
 
 use super::{BackupError, Progress, Repository, create_storage_error};
@@ -32,9 +31,7 @@ pub fn restore_backup(
     locations: &[ReplicaLocation],
 ) -> Result<(Config, LogHead), BackupError> {
     let ranges = repository.list_ranges();
-    let chunks = &repository.chunks;
-    let gaps = ranges.last().map(|range| OpGaps::load_from(chunks.clone(), &range.checkpoint));
-    let gaps = gaps.transpose()?.unwrap_or_default();
+    let (chunks, gaps) = (&repository.chunks, repository.load_op_gaps()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
     let Some(range) = ranges.iter().rfind(|it| (it.checkpoint.head.op..=it.head.op).contains(&op))
@@ -49,7 +46,8 @@ pub fn restore_backup(
         Ok(entries.slice_ops(checkpoint.head.op + 1, op))
     });
     let log = log.filter_map(Result::transpose);
-    let state = State { checkpoint, chunks: chunks.clone(), log, common_op: op };
+    let state_machine = repository.read_state_machine_name()?;
+    let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op: op };
     let (config, head) =
         state.create_cluster(&repository.load_config()?, directory.as_ref(), locations)?;
     Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))
@@ -57,6 +55,7 @@ pub fn restore_backup(
 
 /// The initial state of a new cluster.
 pub(super) struct State<Log> {
+    pub(super) state_machine: StateMachineName,
     pub(super) checkpoint: CheckpointDescriptor,
     pub(super) chunks: Arc<dyn ChunkStore>,
     /// The entries after the checkpoint.
@@ -83,8 +82,8 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
     }
 
     fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
-        let Self { checkpoint, chunks, log, common_op } = self;
-        let mut targets = Targets::open(config)?;
+        let Self { state_machine, checkpoint, chunks, log, common_op } = self;
+        let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
         for id in list_chunks(&*chunks, &checkpoint)? {
             progress.record_bytes(id.size);
@@ -130,8 +129,9 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
 struct Targets<'a>(Vec<(Storage, &'a Path)>);
 
 impl<'a> Targets<'a> {
-    fn open(config: &'a Config) -> Result<Self, BackupError> {
-        let (membership, options) = (config.to_membership()?, config.storage.to_options());
+    fn open(config: &'a Config, state_machine: StateMachineName) -> Result<Self, BackupError> {
+        let (membership, mut options) = (config.to_membership()?, config.storage.to_options());
+        options.state_machine = Some(state_machine);
         let mut targets = Vec::new();
         for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
             let (path, membership) = (&*replica_config.data_directory, membership.clone());

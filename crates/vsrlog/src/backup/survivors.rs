@@ -83,7 +83,13 @@ impl Survivors {
         let latest =
             memberships.into_iter().max_by_key(|(it, is_empty)| (it.get_epoch(), !is_empty));
         let (membership, _) = latest.expect("a directory was selected");
-        Ok(Self { config: config.clone(), survivors, readers, selected_index, membership })
+        Ok(Self {
+            config: config.with_stored_values(&membership),
+            survivors,
+            readers,
+            selected_index,
+            membership,
+        })
     }
 
     /// Returns what each directory holds.
@@ -127,6 +133,7 @@ impl Survivors {
         let (path, reader) =
             (survivor.data_directory.clone(), &mut self.readers[self.selected_index]);
         let (checkpoint, chunks) = (reader.get_checkpoint(), Arc::clone(&reader.metadata.chunks));
+        let state_machine = reader.metadata.state_machine;
         reader.entries.seek_to_op(checkpoint.head.op + 1);
         let mut entries =
             reader.entries.by_ref().take(head.op.count_since(checkpoint.head.op) as usize);
@@ -145,7 +152,7 @@ impl Survivors {
             EntryRange::new(range).map(Some).map_err(|_| BackupError::BrokenChain(op))
         };
         let log = std::iter::from_fn(|| read_range().transpose());
-        let state = State { checkpoint, chunks, log, common_op };
+        let state = State { state_machine, checkpoint, chunks, log, common_op };
         Ok(state.create_cluster(&self.config, directory.as_ref(), locations)?.0)
     }
 }

@@ -17,7 +17,7 @@ use vsrlog_core::client::{
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
+use vsrlog_core::types::{Instant, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::process::OwnerProcess;
@@ -68,6 +68,10 @@ struct State {
     /// By replica id.
     links: Vec<Link>,
     peers: PeerAddresses,
+    /// Known from the first connection on.
+    state_machine: Option<StateMachineName>,
+    /// The names that earlier calls require. Those that turn out wrong stay until the call has its error.
+    required_names: BTreeMap<CallId, StateMachineName>,
     /// Whether a request has been answered, which shows that the client has found the live cluster.
     has_reply: bool,
     /// The link to a replica in this process, and the state of the network link that it hides.
@@ -115,6 +119,8 @@ impl Driver {
                 result_senders: BTreeMap::new(),
                 links: vec![Link::Down; MAX_REPLICA_COUNT],
                 peers: peers.clone(),
+                state_machine: None,
+                required_names: BTreeMap::new(),
                 has_reply: false,
                 local: None,
                 timer_time: None,
@@ -148,11 +154,21 @@ impl Driver {
         kind: CallKind,
         body: Body,
         timeout: Duration,
+        required_name: Option<StateMachineName>,
     ) -> Result<(CallId, oneshot::Receiver<CallResult>), ClientError> {
         self.process.check_process(Execution::NotExecuted)?;
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state, now| {
             if let Some(error) = state.find_incompatibility(kind) {
+                return Err(error);
+            }
+            let required_name = required_name.filter(|_| {
+                !matches!(
+                    kind,
+                    CallKind::PrimaryStatus | CallKind::Status(_) | CallKind::Operator(_)
+                )
+            });
+            if let Some(error) = required_name.and_then(|name| state.find_name_conflict(name)) {
                 return Err(error);
             }
             let deadline = now + timeout;
@@ -171,6 +187,9 @@ impl Driver {
                 CallKind::Status(replica) => state.core.query_status(now, replica, deadline),
             }?;
             state.result_senders.insert(id, sender);
+            if let (Some(name), None) = (required_name, state.state_machine) {
+                state.required_names.insert(id, name);
+            }
             state.has_call_since_timer = true;
             Ok((id, receiver))
         })
@@ -178,8 +197,20 @@ impl Driver {
 
     pub(super) fn cancel_call(&self, id: CallId) {
         if !self.process.is_inherited() {
-            self.update_state(|state, now| state.core.cancel(now, id));
+        self.update_state(|state, now| {
+            state.required_names.remove(&id);
+            state.core.cancel(now, id);
+        });
         }
+    }
+
+    /// Records the cluster's state machine, and cancels the calls, still unsent, that require another.
+    pub(super) fn identify_cluster(&self, name: StateMachineName) {
+        self.update_state(|state, now| {
+            state.state_machine = Some(name);
+            state.required_names.retain(|_, required| *required != name);
+            state.required_names.keys().for_each(|&id| state.core.cancel(now, id));
+        });
     }
 
     pub(super) fn has_capacity(&self, size: usize) -> bool {
@@ -200,11 +231,22 @@ impl Driver {
         state.core.get_membership().iter_replicas().map(|id| (id, state.is_connected(id))).collect()
     }
 
-    /// Replaces a timeout by its cause, if that is known.
-    pub(super) fn explain_error(&self, kind: CallKind, error: CallError) -> ClientError {
+    /// Replaces a timeout or a cancellation by its cause, if that is known.
+    pub(super) fn explain_error(
+        &self,
+        kind: CallKind,
+        id: CallId,
+        error: CallError,
+    ) -> ClientError {
+        let mut state = self.lock_state();
+        if let Some(error) =
+            state.required_names.remove(&id).and_then(|it| state.find_name_conflict(it))
+        {
+            return error;
+        }
         match error {
             CallError::Timeout { execution: Execution::NotExecuted, .. } => {
-                self.lock_state().find_incompatibility(kind).unwrap_or(error.into())
+                state.find_incompatibility(kind).unwrap_or(error.into())
             }
             _ => error.into(),
         }
@@ -305,6 +347,7 @@ impl Driver {
     fn handle_event(&self, event: ClientEvent) {
         let (replica, link) = match event {
             ClientEvent::Messages(_, messages) => return self.handle_messages(messages),
+            ClientEvent::Identified(name) => return self.identify_cluster(name),
             ClientEvent::Connected(replica) => (replica, Link::Up),
             ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
                 (replica, Link::Incompatible(cause))
@@ -397,6 +440,11 @@ impl State {
         }
         removed.into_iter().for_each(|replica| self.set_network_link(now, replica, Link::Down));
         self.iter_peers().any(|id| self.peers.has_host_name(id) && !self.is_connected(id))
+    }
+
+    fn find_name_conflict(&self, expected: StateMachineName) -> Option<ClientError> {
+        let actual = self.state_machine.filter(|&actual| actual != expected)?;
+        Some(ClientError::WrongStateMachine { expected, actual })
     }
 
     fn are_all_incompatible(&self) -> bool {

@@ -9,7 +9,7 @@ use vsrlog_core::WaitReason;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::operator::OperatorError;
 use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{Epoch, ReplicaId, View};
+use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
@@ -61,6 +61,9 @@ pub enum ClientError {
     /// The cluster id, the certificates or the versions of the two sides do not match.
     #[error("cannot connect to replica {replica} at {address}: {cause}")]
     Incompatible { replica: ReplicaId, address: SocketAddr, cause: ConnectionError },
+    /// The cluster runs the state machine `actual`, so the call was not sent.
+    #[error("the cluster runs {actual}, and this client is for {expected}; the call had no effect")]
+    WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
     /// None of `addresses` accepted a connection within `timeout`.
     #[error(
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"

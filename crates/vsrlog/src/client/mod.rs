@@ -25,7 +25,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{HEADER_SIZE, Message};
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
@@ -51,6 +51,8 @@ use crate::replica::LocalLink;
 pub struct Client {
     owner: Arc<DriverOwner>,
     timeout: Duration,
+    /// The only state machine to which this handle sends requests and queries.
+    state_machine: Option<StateMachineName>,
 }
 
 /// Closes the driver, which its task and its transport would otherwise keep alive.
@@ -82,7 +84,14 @@ impl Client {
 
     /// Returns a clone whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { owner: Arc::clone(&self.owner), timeout }
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone whose requests, reads and subscriptions fail with
+    /// [`ClientError::WrongStateMachine`], before they are sent, unless the cluster's state machine has
+    /// this [name](crate::StateMachine::get_name).
+    pub fn with_state_machine(&self, name: &str) -> Self {
+        Self { state_machine: Some(StateMachineName::new(name)), ..self.clone() }
     }
 
     /// Submits a request, without waiting for the returned future to be polled. Requests execute at
@@ -217,7 +226,13 @@ impl Client {
         self.owner.driver.wait_until_stopped().await;
     }
 
-    pub(crate) fn attach_local_link(&self, link: LocalLink, receiver: UnboundedReceiver<Message>) {
+    pub(crate) fn attach_local_link(
+        &self,
+        link: LocalLink,
+        receiver: UnboundedReceiver<Message>,
+        state_machine: StateMachineName,
+    ) {
+        self.owner.driver.identify_cluster(state_machine);
         self.owner.driver.attach_local_link(link, receiver);
     }
 
@@ -226,7 +241,7 @@ impl Client {
         let result = if size > limit {
             Err(CallError::RequestTooLarge { size, limit }.into())
         } else {
-            self.owner.driver.start_call(kind, Body::new(bytes), self.timeout)
+            self.owner.driver.start_call(kind, Body::new(bytes), self.timeout, self.state_machine)
         };
         let state = match result {
             Ok((id, receiver)) => {
@@ -268,12 +283,12 @@ impl Future for Call {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = match &mut self.state {
-            CallState::Pending { owner, kind, receiver, .. } => {
+            CallState::Pending { owner, kind, id, receiver } => {
                 owner.driver.process.check_process(Execution::Unknown)?;
                 let result = ready!(Pin::new(receiver).poll(context));
                 let result =
                     result.unwrap_or(Err(CallError::Closed { execution: Execution::Unknown }));
-                result.map_err(|error| owner.driver.explain_error(*kind, error))
+                result.map_err(|error| owner.driver.explain_error(*kind, *id, error))
             }
             CallState::Refused(error) => Err(error.clone()),
             CallState::Complete => panic!("a Call was polled after it had completed"),

@@ -39,7 +39,7 @@ impl<S: TypedStateMachine> TypedClient<S> {
 
     /// Uses the session of `client`.
     pub fn new(client: Client) -> Self {
-        Self { client, _state_machine: PhantomData }
+        Self { client: client.with_state_machine(S::NAME), _state_machine: PhantomData }
     }
 
     /// Returns the underlying client, which subscribes, reports status and closes the session.

@@ -47,6 +47,7 @@ impl LogClient {
 
     /// Uses the session of `client`.
     pub fn new(client: Client) -> Self {
+        let client = client.with_state_machine(super::NAME);
         Self { coalescer: Coalescer::new(client.clone(), u32::MAX as usize), client }
     }
 

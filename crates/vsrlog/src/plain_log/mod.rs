@@ -18,6 +18,8 @@ use vsrlog_core::types::OpNumber;
 pub use self::client::{Append, LogClient};
 pub use self::state_machine::PlainLog;
 
+const NAME: &str = "vsrlog";
+
 /// When a [`PlainLog`] removes old records by itself. The default keeps all of them.
 ///
 /// A record goes once either limit allows it. Records go in blocks of about 512 KiB, and only when

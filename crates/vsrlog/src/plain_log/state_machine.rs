@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, Snapshot,
 };
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine, StoredData};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::format::{
@@ -171,6 +171,18 @@ impl PlainLog {
 }
 
 impl StateMachine for PlainLog {
+    fn get_name() -> &'static str {
+        super::NAME
+    }
+
+    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
+        match data {
+            StoredData::Request(request) => (decode_message::<Request>(request).map(drop))
+                .ok_or_else(|| CheckpointError::Fatal("not a request of the plain log".to_owned())),
+            StoredData::Checkpoint(checkpoint) => Self::default().restore(checkpoint),
+        }
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let response = match decode_message(request) {
             Some((Request::Append, records)) => self.append_records(context, records),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use vsrlog_core::FatalError;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::StorageError;
-use vsrlog_transport::{CertificateError, TransportError};
+use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
 
@@ -31,6 +31,15 @@ pub enum ReplicaError {
     /// `data_directory` cannot be opened, or a write or sync in it failed.
     #[error("{}", describe_storage_error(data_directory, cause))]
     Storage { data_directory: PathBuf, cause: Arc<StorageError> },
+    /// A peer, or the process at its own address, says that `replica` is running already.
+    #[error(
+        "another process runs as replica {replica}; stop one of the two, and erase this one's data \
+         directory if it is a copy"
+    )]
+    Duplicate { replica: ReplicaId },
+    /// The replica has no data, and its peers have another state machine.
+    #[error("this program cannot join the cluster: {0}")]
+    WrongProgram(ConnectionError),
     /// The operating system refused to start `thread`.
     #[error("cannot start thread {thread}: {cause}")]
     ThreadSpawn { thread: String, cause: Arc<io::Error> },

@@ -15,7 +15,7 @@ use crossbeam_channel::{Receiver, Sender};
 use tokio::sync::SetOnce;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
-use vsrlog_transport::ThreadClass;
+use vsrlog_transport::{ConnectionError, ReplicaEvent, ThreadClass};
 
 use super::ReplicaError;
 
@@ -25,6 +25,10 @@ pub(super) struct Lifecycle {
     /// The protocol thread hands over if it must, and then requests the stop.
     is_shutting_down: AtomicBool,
     is_stopping: AtomicBool,
+    /// Whether the replica started without any data.
+    is_replacement: AtomicBool,
+    /// Why a peer was refused for its state machine.
+    name_conflict: OnceLock<ConnectionError>,
     /// Never sent on. Dropping it wakes every sleeping thread.
     stop_sender: Mutex<Option<Sender<()>>>,
     stop_receiver: Receiver<()>,
@@ -41,11 +45,46 @@ impl Lifecycle {
             data_directory,
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            is_replacement: AtomicBool::new(false),
+            name_conflict: OnceLock::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stop_receiver,
             first_error: OnceLock::new(),
             stopped_signal: OnceLock::new(),
             async_stopped_signal: SetOnce::new(),
+        }
+    }
+
+    pub(super) fn mark_as_replacement(&self) {
+        self.is_replacement.store(true, Ordering::SeqCst);
+        self.check_name_conflict();
+    }
+
+    /// Stops the replica if `event` shows that this process should not have been started.
+    pub(super) fn check_link_event(&self, event: &ReplicaEvent) {
+        match event {
+            ReplicaEvent::ReplicaDisconnected(_, ConnectionError::DuplicateReplica) => {
+                self.record_error(ReplicaError::Duplicate { replica: self.replica });
+            }
+            ReplicaEvent::ReplicaDisconnected(
+                _,
+                cause @ ConnectionError::WrongStateMachine { .. },
+            )
+            | ReplicaEvent::ReplicaRefused(_, cause @ ConnectionError::WrongStateMachine { .. }) => {
+                self.name_conflict.get_or_init(|| cause.clone());
+                self.check_name_conflict();
+            }
+            _ => {}
+        }
+    }
+
+    /// A replica with data is right about its state machine, and a replacement is not.
+    fn check_name_conflict(&self) {
+        std::sync::atomic::fence(Ordering::SeqCst);
+        if let Some(cause) = self.name_conflict.get()
+            && self.is_replacement.load(Ordering::SeqCst)
+        {
+            self.record_error(ReplicaError::WrongProgram(cause.clone()));
         }
     }
 

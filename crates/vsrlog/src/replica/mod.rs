@@ -10,6 +10,7 @@
 //! sources: a network event holds its connection's inbound credit until it is dropped, and the
 //! protocol limits its outstanding writes, reads, executions and chunk commands.
 
+mod adoption;
 mod apply_thread;
 mod checkpoint_threads;
 mod chunks;
@@ -34,7 +35,7 @@ use std::sync::{Arc, Mutex, Weak};
 use crossbeam_channel::bounded;
 use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{BootId, ReplicaId};
+use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_core::{ReplicaStatus, WaitReason};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
@@ -82,6 +83,7 @@ pub struct Replica {
     lifecycle: Arc<Lifecycle>,
     status: Arc<SharedStatus>,
     config: Config,
+    state_machine: StateMachineName,
     local_clients: Weak<LocalClients>,
     role_watcher: RoleWatcher,
     transport_counters: Arc<Counters>,
@@ -95,13 +97,20 @@ impl Replica {
     /// `state_machine` must be in its initial state: the replica restores its latest checkpoint
     /// into it and applies the log from there, after this call has returned. A missing or empty
     /// data directory starts a replacement, which copies the state from its peers before it votes.
-    /// If the port or the directory is in use, nothing on disk is changed.
-    pub fn start(
+    /// If the port or the directory is in use, or the directory is of another state machine, nothing on
+    /// disk is changed.
+    pub fn start<S: StateMachine + Send + 'static>(
         config: &Config,
         replica: ReplicaId,
         options: ReplicaOptions,
-        state_machine: impl StateMachine + Send + 'static,
+        state_machine: S,
     ) -> Result<Self, ReplicaError> {
+        let name = StateMachineName::new(S::get_name());
+        if name.to_text() != S::get_name() {
+            let (name, limit) = (S::get_name(), StateMachineName::MAX_SIZE);
+            let message = format!("the state machine's name {name:?} is longer than {limit} bytes");
+            return Err(ConfigError::InvalidValue(message).into());
+        }
         let membership = config.to_membership()?;
         let Some(replica_config) = config.replicas.get(replica.to_index()) else {
             let replica_count = config.replicas.len();
@@ -127,6 +136,7 @@ impl Replica {
         let peers = PeerAddresses::resolve_configured(config)?;
         let transport = Arc::new(start_transport(
             config,
+            name,
             &peers,
             Arc::clone(&lifecycle),
             Arc::clone(&protocol),
@@ -140,12 +150,17 @@ impl Replica {
         let state_machine_version = state_machine.get_version();
         let storage_options = StorageOptions {
             max_state_machine_version: state_machine_version,
+            state_machine: Some(name),
             zone: Some(replica_config.zone),
             ..config.storage.to_options()
         };
+        adoption::check_unnamed_directory(disk.clone(), name, &state_machine).map_err(to_error)?;
         let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
             Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
+        if stored_state.durable_state.is_empty && stored_state.head.op.0 == 0 {
+            lifecycle.mark_as_replacement();
+        }
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
         let mut protocol_config = config.protocol.clone();
@@ -212,7 +227,7 @@ impl Replica {
         })?;
         let load = Arc::clone(&disk_load);
         workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
-            storage_threads::run_maintenance(lifecycle, preparer, scrubber, &load)
+            storage_threads::run_maintenance(lifecycle, &*disk, preparer, scrubber, &load)
         })?;
         let store: Arc<dyn ChunkStore> = chunks;
         let thread_count = config.storage.chunk_read_thread_count;
@@ -276,6 +291,7 @@ impl Replica {
             lifecycle,
             status,
             config: config.clone(),
+            state_machine: name,
             local_clients: weak_local_clients,
             role_watcher,
             transport_counters,
@@ -308,7 +324,7 @@ impl Replica {
         let client = connector.connect_in_background()?;
         if let Some(local_clients) = self.local_clients.upgrade() {
             let (link, receiver) = local_clients.open_link(connector.get_identity());
-            client.attach_local_link(link, receiver);
+            client.attach_local_link(link, receiver, self.state_machine);
         }
         Ok(client)
     }
@@ -320,7 +336,8 @@ impl Replica {
 
     /// Blocks until the replica has stopped and has released its port and its directory.
     ///
-    /// A replica stops by itself, with an error, after a failed write or sync, after a panic in
+    /// A replica stops by itself, with an error, after a failed write or sync, when one of its files is
+    /// deleted or replaced, when another process already runs as this replica, after a panic in
     /// the state machine or in one of its threads, when a majority has other results than it, when
     /// it is removed from the cluster, when the cluster activates a version that it lacks, or when
     /// it cannot decode a committed request.
@@ -369,6 +386,7 @@ impl fmt::Debug for Replica {
 
 fn start_transport(
     config: &Config,
+    state_machine: StateMachineName,
     peers: &PeerAddresses,
     lifecycle: Arc<Lifecycle>,
     protocol: Arc<ProtocolRunner>,
@@ -389,6 +407,7 @@ fn start_transport(
     );
     config.network.apply_to(&mut transport_config.network);
     transport_config.network.forwards_requests = true;
+    transport_config.state_machine = state_machine;
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
     }
@@ -397,6 +416,7 @@ fn start_transport(
         if let ReplicaEvent::ThreadPanicked { thread, message } = event {
             return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
         }
+        lifecycle.check_link_event(&event);
         monitor::log_link_event(replica, &event);
         protocol.queue_event(Event::Transport(event));
     };

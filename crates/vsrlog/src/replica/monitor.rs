@@ -39,6 +39,9 @@ pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {
         ReplicaEvent::ReplicaDisconnected(peer, cause) if cause.is_permanent() => {
             tracing::warn!(replica = id.0, peer = peer.0, "cannot connect: {cause}");
         }
+        ReplicaEvent::ReplicaRefused(address, cause) => {
+            tracing::warn!(replica = id.0, %address, "refused a replica's connection: {cause}");
+        }
         ReplicaEvent::ReplicaDisconnected(peer, cause) => {
             tracing::debug!(replica = id.0, peer = peer.0, "disconnected: {cause}");
         }

@@ -82,6 +82,10 @@ impl Disk for PacedDisk {
         self.inner.sync_file(name)
     }
 
+    fn check_files(&self) -> io::Result<()> {
+        self.inner.check_files()
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.inner.sync_directory()
     }

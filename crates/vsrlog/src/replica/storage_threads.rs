@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
-use vsrlog_storage::{LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
+use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
 use super::chunks::{DiskLoad, Pacer, RateMeter};
 use super::lifecycle::Lifecycle;
@@ -22,6 +22,8 @@ const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The base rate of zero-filling.
 const PREPARER_RATE_MIB_S: u64 = 8;
 const PREPARER_IDLE_INTERVAL: Duration = Duration::from_millis(50);
+/// Each write checks its own file. This finds the loss of any other.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SCRUBBER_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Group commit: each write takes whatever has accumulated during the previous one.
@@ -131,13 +133,20 @@ pub(super) fn run_reader(
 /// the superblock.
 pub(super) fn run_maintenance(
     lifecycle: &Lifecycle,
+    disk: &dyn Disk,
     mut preparer: SegmentPreparer,
     mut scrubber: Scrubber,
     disk_load: &Arc<DiskLoad>,
 ) -> Result<(), StorageError> {
     let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
+    let mut check_time = Instant::now();
     while !lifecycle.is_stopping() {
+        if Instant::now() >= check_time {
+            let (operation, name) = ("keep using", "the data directory".to_owned());
+            disk.check_files().map_err(|cause| StorageError::Io { operation, name, cause })?;
+            check_time = Instant::now() + FILE_CHECK_INTERVAL;
+        }
         if Instant::now() >= scrub_time {
             if let Some(ops) = scrubber.run_step()? {
                 tracing::warn!(replica = lifecycle.replica.0, ?ops, "found damaged ops");

@@ -5,6 +5,7 @@ mod checkpoints;
 mod client;
 mod coalescer;
 mod creation;
+mod data_directories;
 mod deferred_reads;
 mod determinism;
 mod embedding;

@@ -50,6 +50,10 @@ pub(crate) fn run_child(child: Child) -> anyhow::Result<()> {
 struct NextVersion(Ledger);
 
 impl StateMachine for NextVersion {
+    fn get_name() -> &'static str {
+        Ledger::get_name()
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

@@ -115,6 +115,11 @@ impl Ledger {
     }
 }
 
+/// Fails unless `checkpoint` has the value of a ledger.
+pub(super) fn check_value(checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+    checkpoint.read_value::<(Header, IdWindow)>().map(drop)
+}
+
 /// Creates the error for a chunk that has its correct hash but not the expected format.
 fn build_format_error(key: u128) -> CheckpointError {
     CheckpointError::Fatal(format!("the ledger's chunk under key {key:#x} has an invalid format"))

@@ -1,0 +1,49 @@
+//! Keeps the commands that read a data directory or a backup away from those of another program.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use vsrlog::StateMachineName;
+use vsrlog::backup::Repository;
+use vsrlog::storage::read_state_machine_name;
+
+use crate::{OperatorCommand, backup};
+
+/// Fails if `command` names data of another state machine than `expected`. Data without a name passes,
+/// and so does data that cannot be read, which the command itself reports.
+pub(crate) fn check_command(command: &OperatorCommand, expected: &str) -> anyhow::Result<()> {
+    let check_directory =
+        |path: &Path| check_name(path, read_state_machine_name(path).ok(), expected);
+    let check_repository = |arguments: &backup::RepositoryArguments| {
+        let name =
+            Repository::open(&arguments.location).and_then(|it| it.read_state_machine_name());
+        check_name(&arguments.location, name.ok(), expected)
+    };
+    match command {
+        OperatorCommand::Inspect(arguments) => check_directory(&arguments.directory.find_path()?),
+        OperatorCommand::Verify(arguments) => check_directory(&arguments.find_path()?),
+        OperatorCommand::Backup(backup::Command::Create(arguments)) => {
+            check_directory(&arguments.source.find_path()?)
+        }
+        OperatorCommand::Backup(
+            backup::Command::List(repository)
+            | backup::Command::Verify(repository)
+            | backup::Command::Prune { repository, .. },
+        ) => check_repository(repository),
+        OperatorCommand::Restore(arguments) => check_repository(&arguments.repository),
+        OperatorCommand::ForceNewCluster(arguments) => {
+            arguments.data_directories.iter().try_for_each(|path| check_directory(path))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_name(path: &Path, stored: Option<StateMachineName>, expected: &str) -> anyhow::Result<()> {
+    let (stored, expected) = (stored.unwrap_or_default(), StateMachineName::new(expected));
+    ensure!(
+        stored.is_empty() || stored == expected,
+        "{} belongs to {stored}, and this program has {expected}",
+        path.display()
+    );
+    Ok(())
+}
