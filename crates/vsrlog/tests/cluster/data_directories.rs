@@ -1,0 +1,226 @@
+//! Data directories that vanish, that belong to another state machine, or that are used twice.
+
+use std::fs;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vsrlog::backup::{Repository, create_backup, restore_backup};
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster, find_free_address};
+use vsrlog::{
+    ApplyContext, ClientError, Config, Connector, Execution, LogClient, PlainLog, Replica,
+    ReplicaError, ReplicaId, ReplicaLocation, StateMachine, TypedClient, TypedStateMachine,
+};
+
+use crate::fixture::{
+    RequestCounter, assert_count, commit_requests, compute_checksums, create_client_options,
+    create_directory, read_requests, wait_for_error, wait_until,
+};
+
+const FIRST: ReplicaId = ReplicaId(0);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sum<const IS_NAMED: bool>(u64);
+
+impl<const IS_NAMED: bool> TypedStateMachine for Sum<IS_NAMED> {
+    const NAME: &'static str = if IS_NAMED { "sum" } else { "" };
+    type Request = u64;
+    type Reply = u64;
+    type Query = ();
+    type Answer = u64;
+
+    fn apply_request(&mut self, _: &ApplyContext, amount: u64) -> u64 {
+        self.0 += amount;
+        self.0
+    }
+
+    fn answer_query(&self, (): ()) -> u64 {
+        self.0
+    }
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        // A running replica renames its spare segments.
+        if entry.file_type().unwrap().is_file() {
+            let _ = fs::copy(entry.path(), target.join(entry.file_name()));
+        }
+    }
+}
+
+#[track_caller]
+fn expect_refusal(
+    config: &Config,
+    state_machine: impl StateMachine + Send + 'static,
+    expected: &str,
+) {
+    let directory = &config.replicas[0].data_directory;
+    let checksums = compute_checksums(directory);
+    let error = Replica::start(config, FIRST, Default::default(), state_machine).unwrap_err();
+    assert!(error.to_string().contains(expected), "{error}");
+    assert_eq!(compute_checksums(directory), checksums);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_acknowledged_into_a_deleted_moved_or_replaced_directory() {
+    let changes: [fn(&Path); 3] = [
+        |path| {
+            // The replica may create a spare segment meanwhile.
+            while path.exists() && fs::remove_dir_all(path).is_err() {}
+        },
+        |path| fs::rename(path, path.with_extension("moved")).unwrap(),
+        |path| {
+            fs::rename(path, path.with_extension("moved")).unwrap();
+            copy_directory(&path.with_extension("moved"), path);
+        },
+    ];
+    for change_directory in changes {
+        let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+        let client = cluster.connect_client().await.unwrap();
+        commit_requests(&client, 0, 3).await;
+        change_directory(cluster.get_data_directory(FIRST));
+        let call = client.submit("lost");
+        let error = wait_for_error(&mut cluster, FIRST).await;
+        assert!(matches!(error, ReplicaError::Storage { .. }), "{error}");
+        client.close().await;
+        assert!(call.await.is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_stops_for_the_loss_of_a_file_that_it_is_not_writing_and_then_recovers() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    for (name, count) in [("superblock-b", 0), ("superblock-a", 3)] {
+        commit_requests(&client, count, 3).await;
+        let directory = cluster.get_data_directory(FIRST).to_owned();
+        fs::write(directory.join("unrelated"), "").unwrap();
+        fs::remove_file(directory.join("unrelated")).unwrap();
+        fs::remove_file(directory.join(name)).unwrap();
+        let error = wait_for_error(&mut cluster, FIRST).await.to_string();
+        assert!(error.contains(&format!("{name} was deleted")), "{error}");
+        cluster.start_replica(FIRST).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    assert_count(&cluster, &client, 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_and_its_restored_backup_refuse_another_state_machine() {
+    let mut cluster = TestCluster::start(1, PlainLog::default).unwrap();
+    LogClient::new(cluster.connect_client().await.unwrap()).append("a").await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    let (config, directory) = (cluster.get_config(), create_directory());
+    let backup = directory.path().join("backup");
+    create_backup(config, cluster.get_data_directory(FIRST), &backup, &Default::default()).unwrap();
+    let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
+    let (repository, target) = (Repository::open(backup).unwrap(), directory.path().join("new"));
+    let (restored_config, _) = restore_backup(&repository, None, target, &locations).unwrap();
+    for config in [config, &restored_config] {
+        let expected = "belongs to the state machine \"vsrlog\", and this program has";
+        expect_refusal(config, RequestCounter::default(), expected);
+        expect_refusal(config, Sum::<true>::default(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_it() {
+    for checkpoint_interval_bytes in [1 << 30, 1_000] {
+        let mut cluster = TestCluster::create(1, Sum::<false>::default).unwrap();
+        cluster.get_config_mut().protocol.checkpoint_interval_bytes = checkpoint_interval_bytes;
+        cluster.start_stopped_replicas().unwrap();
+        let client = TypedClient::<Sum<false>>::new(cluster.connect_client().await.unwrap());
+        for _ in 0..30 {
+            client.submit(&1).await.unwrap();
+        }
+        let has_checkpoint = || cluster.get_replica(FIRST).get_status().checkpoint.head.op.0 > 0;
+        wait_until("a checkpoint is saved", || {
+            has_checkpoint() || checkpoint_interval_bytes > 1_000
+        })
+        .await;
+        cluster.stop_all_replicas().unwrap();
+        expect_refusal(cluster.get_config(), PlainLog::default(), "another program's data");
+
+        cluster.start_stopped_replicas_with(|_| Sum::<true>::default()).unwrap();
+        let client = TypedClient::<Sum<true>>::new(cluster.connect_client().await.unwrap());
+        assert_eq!(client.submit(&1).await.unwrap().value, 31);
+        cluster.stop_all_replicas().unwrap();
+        expect_refusal(
+            cluster.get_config(),
+            Sum::<false>::default(),
+            "a state machine without a name",
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_of_another_state_machine_sends_nothing() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let connector = Connector::new(cluster.get_config(), create_client_options()).unwrap();
+    let client = connector.connect_in_background().unwrap();
+    let log = LogClient::new(client.clone());
+    let (early_append, early_request) = (log.append("early"), client.submit("raw"));
+    cluster.start_stopped_replicas().unwrap();
+    let errors = [
+        early_append.await.unwrap_err(),
+        log.append("late").await.unwrap_err(),
+        log.get_bounds().await.unwrap_err(),
+        log.subscribe(vsrlog::OpNumber(1)).next_record().await.unwrap_err(),
+    ];
+    for error in errors {
+        assert!(matches!(error, ClientError::WrongStateMachine { .. }), "{error}");
+        assert_eq!(error.get_execution(), Execution::NotExecuted);
+    }
+    early_request.await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    assert_eq!(read_requests(&cluster, FIRST), ["raw"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacement_with_another_state_machine_stops_and_leaves_its_directory_usable() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 3).await;
+    // The lowest replica only dials, and the highest only accepts.
+    for id in [FIRST, ReplicaId(2)] {
+        cluster.stop_replica(id).unwrap();
+        cluster.erase_replica(id).unwrap();
+        let replica =
+            Replica::start(cluster.get_config(), id, Default::default(), PlainLog::default());
+        let stop = tokio::time::timeout(TEST_TIMEOUT, replica.unwrap().wait_async()).await;
+        assert!(matches!(stop, Ok(Err(ReplicaError::WrongProgram(_)))), "{stop:?}");
+        cluster.start_replica(id).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    assert_count(&cluster, &client, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clone_of_a_running_replica_stops_and_the_original_keeps_its_connections() {
+    let cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 3).await;
+    for (id, is_copy, has_own_address) in [(0, true, true), (1, false, true), (2, true, false)] {
+        let (id, directory) = (ReplicaId(id), create_directory());
+        if is_copy {
+            copy_directory(cluster.get_data_directory(id), directory.path());
+        }
+        let mut config = cluster.get_config().clone();
+        let (clone_config, address) =
+            (&mut config.replicas[id.to_index()], find_free_address().unwrap());
+        clone_config.data_directory = directory.path().to_owned();
+        if has_own_address {
+            clone_config.address = address.to_string();
+        } else {
+            clone_config.listen_address = Some(address.to_string());
+        }
+        let clone =
+            Replica::start(&config, id, Default::default(), RequestCounter::default()).unwrap();
+        let stop = tokio::time::timeout(TEST_TIMEOUT, clone.wait_async()).await;
+        assert!(matches!(stop, Ok(Err(ReplicaError::Duplicate { .. }))), "{stop:?}");
+        assert_ne!(clone.get_status().standing, vsrlog::Standing::Verified);
+        cluster.wait_until_ready().unwrap();
+    }
+    commit_requests(&client, 3, 3).await;
+    assert_count(&cluster, &client, 6).await;
+}
