@@ -45,6 +45,14 @@ pub enum Command {
     Promote(IdArguments),
     /// Make standbys of voters.
     Demote(IdArguments),
+    /// Set how many disks may be silently rolled back at the same time.
+    SetRollbackTolerance {
+        /// The number of disks. Each needs one more vote after restarts.
+        #[arg(value_parser = clap::value_parser!(u8).range(..=9))]
+        count: u8,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -91,7 +99,9 @@ struct Operator<'a> {
 
 pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
     let arguments = match command {
-        Command::Add { common, .. } | Command::Replace { common, .. } => common,
+        Command::Add { common, .. }
+        | Command::Replace { common, .. }
+        | Command::SetRollbackTolerance { common, .. } => common,
         Command::Remove(it) | Command::Promote(it) | Command::Demote(it) => &it.common,
     };
     let config = arguments.client.config.load_config()?;
@@ -107,6 +117,9 @@ pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
             }
             Command::Remove(it) => operator.remove_members(&it.list_ids()).await?,
             Command::Promote(it) => operator.change_voters(&it.list_ids(), &[]).await?,
+            Command::SetRollbackTolerance { count, .. } => {
+                drop(client.set_rollback_tolerance(*count).await?)
+            }
             Command::Demote(it) => operator.change_voters(&[], &it.list_ids()).await?,
         }
         operator.print_membership().await
@@ -235,7 +248,9 @@ impl Operator<'_> {
             membership.iter_replicas().partition(|&id| membership.is_voter(id));
         let standbys = if standbys.is_empty() { "none".to_owned() } else { format_list(standbys) };
         let (epoch, voters) = (membership.get_epoch(), format_list(voters));
-        print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}"))
+        let tolerance = (membership.find_rollback_tolerance())
+            .map_or(String::new(), |count| format!("; rollback tolerance {count}"));
+        print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}"))
     }
 }
 

@@ -10,6 +10,8 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const ONE_DAY_MS: u64 = 86_400_000;
 
+pub(crate) const DEFAULT_ROLLBACK_TOLERANCE: usize = 1;
+
 /// The tunable values of a replica. Give every replica of a cluster the same ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,6 +43,7 @@ pub struct ProtocolConfig {
     /// data. Wrong clocks that are corrected within it delete nothing.
     pub clock_jump_grace_ms: u64,
     /// The number of disks that may be silently rolled back at the same time.
+    /// It applies only until the membership stores one.
     pub rollback_tolerance: usize,
     /// The largest request or query.
     pub max_request_bytes: usize,
@@ -115,7 +118,7 @@ impl Default for ProtocolConfig {
             max_clock_offset_ms: 500,
             clock_jump_delay_ms: 600_000,
             clock_jump_grace_ms: 7 * ONE_DAY_MS,
-            rollback_tolerance: 1,
+            rollback_tolerance: DEFAULT_ROLLBACK_TOLERANCE,
             max_request_bytes: MIB,
             large_request_bytes: 16 * KIB,
             light_load_ops_per_s: 2_000,

@@ -24,6 +24,13 @@ pub enum OperatorCommand {
         /// The operator's wall clock, with which the replicas' must agree.
         operator_time: Timestamp,
     },
+    /// Asks the primary to start an epoch with the same members and another rollback tolerance.
+    SetRollbackTolerance {
+        /// The epoch to end.
+        epoch: Epoch,
+        /// The number of disks that may be silently rolled back at the same time.
+        tolerance: u8,
+    },
 }
 
 /// The members of the next epoch.

@@ -94,7 +94,8 @@ fn create_samples() -> Vec<Message> {
         is_serving: false,
         is_checkpoint_captured: true,
         is_state_independent: true,
-        reserved: [0; 3],
+        configured_rollback_tolerance: 1,
+        reserved: [0; 2],
     };
     let vote = DoViewChange {
         boot_id,

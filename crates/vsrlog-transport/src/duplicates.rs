@@ -25,7 +25,11 @@ pub(crate) fn compute_location(address: SocketAddr) -> Checksum {
             Checksum::compute(format!("{boot} {} {address}", namespace.display()).as_bytes())
         }
         // Without a proof, each restart waits for silence.
-        _ => rand::random::<u128>().into(),
+        _ => {
+            let mut location = Checksum::default();
+            aws_lc_rs::rand::fill(&mut location.0).expect("the operating system has random bytes");
+            location
+        }
     }
 }
 

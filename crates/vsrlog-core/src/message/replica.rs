@@ -218,8 +218,10 @@ define_wire_struct! {
         is_checkpoint_captured: bool,
         /// Whether the sender's state is known not to be a copy of a single, possibly wrong one.
         is_state_independent: bool,
+        /// The `rollback_tolerance` of the sender's configuration.
+        configured_rollback_tolerance: u8,
         /// Zero.
-        reserved: [u8; 3],
+        reserved: [u8; 2],
     }
 }
 

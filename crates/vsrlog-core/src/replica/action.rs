@@ -138,6 +138,8 @@ define_trace_events! {
     PromotedVoter,
     /// The primary proposed a higher version of the state machine.
     ActivatedVersion,
+    /// The primary proposed to store a configured `rollback_tolerance` in the membership.
+    StoredRollbackTolerance,
     /// A divergent suffix of the log was replaced.
     TruncatedLog,
     /// Entries older than the view history were accepted because they are committed.

@@ -149,7 +149,7 @@ impl Replica {
         };
         let votes = votes.iter().map(summarize_vote);
         let (vote_count, quorum) =
-            self.membership.count_votes(votes, self.config.rollback_tolerance);
+            self.membership.count_votes(votes, self.get_rollback_tolerance());
         vote_count >= quorum
     }
 

@@ -230,7 +230,7 @@ impl Replica {
             standing,
             head_epoch,
         });
-        self.membership.count_votes(votes, self.config.rollback_tolerance)
+        self.membership.count_votes(votes, self.get_rollback_tolerance())
     }
 
     pub(super) fn count_voters_with_self(&self, peers: impl Iterator<Item = ReplicaId>) -> usize {

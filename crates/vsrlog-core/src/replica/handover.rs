@@ -149,6 +149,9 @@ impl Replica {
             Ok(OperatorCommand::Handover { view, successor }) => {
                 self.request_handover(view, successor)
             }
+            Ok(OperatorCommand::SetRollbackTolerance { epoch, tolerance }) => {
+                self.request_rollback_tolerance(epoch, tolerance)
+            }
             Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
             Ok(OperatorCommand::ResetTime { operator_time }) => {
                 self.request_time_reset(operator_time)

@@ -79,7 +79,8 @@ impl Replica {
             is_serving: self.is_serving(),
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
-            reserved: [0; 3],
+            configured_rollback_tolerance: self.config.rollback_tolerance as u8,
+            reserved: [0; 2],
         }
     }
 

@@ -51,6 +51,7 @@ mod reconfiguration;
 mod recovery;
 mod relay;
 mod repair;
+mod rollback_tolerance;
 mod round_trips;
 mod salvage;
 mod scrubber;

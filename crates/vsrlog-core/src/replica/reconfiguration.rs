@@ -35,21 +35,24 @@ pub(super) struct MemberHealth {
 
 impl Replica {
     pub(super) fn request_membership_change(&mut self, change: MembershipChange) -> OperatorResult {
-        if !matches!(self.phase, Phase::Primary(_)) {
-            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
-        }
-        let epoch = self.membership.get_epoch();
-        if change.epoch != epoch {
-            return Err(ChangeRefusal::WrongEpoch { expected: change.epoch, actual: epoch }.into());
-        }
-        if !self.can_reconfigure() {
-            return Err(ChangeRefusal::Busy.into());
-        }
+        self.check_can_change(change.epoch)?;
         let version = self.membership.get_version();
         let next =
             self.check_change(change.members, version, change.allows_single_point_of_failure)?;
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
+    }
+
+    /// Fails unless this replica can end the `expected` epoch now.
+    pub(super) fn check_can_change(&self, expected: Epoch) -> Result<(), OperatorError> {
+        if !matches!(self.phase, Phase::Primary(_)) {
+            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        }
+        let actual = self.membership.get_epoch();
+        if expected != actual {
+            return Err(ChangeRefusal::WrongEpoch { expected, actual }.into());
+        }
+        if self.can_reconfigure() { Ok(()) } else { Err(ChangeRefusal::Busy.into()) }
     }
 
     fn can_reconfigure(&self) -> bool {
@@ -58,7 +61,7 @@ impl Replica {
             && self.has_space
     }
 
-    fn queue_membership(&mut self, next: Membership) {
+    pub(super) fn queue_membership(&mut self, next: Membership) {
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission.queue_membership(next);
         }
@@ -80,7 +83,7 @@ impl Replica {
     }
 
     /// Returns the next membership, unless the cluster could not continue with it.
-    fn check_change(
+    pub(super) fn check_change(
         &self,
         members: Vec<Member>,
         version: u32,
@@ -153,7 +156,11 @@ impl Replica {
         }
         let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
             .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
-            .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)));
+            .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
+            .or_else(|| {
+                self.propose_rollback_tolerance()
+                    .map(|it| (it, TraceEvent::StoredRollbackTolerance))
+            });
         if let Some((next, event)) = proposal {
             self.trace_event(event);
             self.queue_membership(next);

@@ -190,7 +190,8 @@ fn create_body(number: u32, size: usize) -> Body {
 
 pub(crate) fn create_heartbeat(number: u32) -> Message {
     let bytes = [1; size_of::<Heartbeat>()];
-    let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
+    let mut heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
+    heartbeat.reserved.fill(0);
     create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
 }
 

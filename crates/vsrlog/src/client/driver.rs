@@ -197,10 +197,10 @@ impl Driver {
 
     pub(super) fn cancel_call(&self, id: CallId) {
         if !self.process.is_inherited() {
-        self.update_state(|state, now| {
-            state.required_names.remove(&id);
-            state.core.cancel(now, id);
-        });
+            self.update_state(|state, now| {
+                state.required_names.remove(&id);
+                state.core.cancel(now, id);
+            });
         }
     }
 

@@ -79,6 +79,17 @@ impl Client {
         .await
     }
 
+    /// Stores the number of disks that may be silently rolled back at the same time, which replaces
+    /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica.
+    pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
+        self.repeat_command(|membership| {
+            let command =
+                OperatorCommand::SetRollbackTolerance { epoch: membership.get_epoch(), tolerance };
+            Ok((membership.find_rollback_tolerance() != Some(tolerance)).then_some(command))
+        })
+        .await
+    }
+
     /// Waits, without a time limit, until the member `id` is [ready](ReplicaStatus::is_ready).
     /// Meanwhile `report_progress` gets its status, or `None` if it does not answer, up to ten times per
     /// second.
@@ -104,23 +115,33 @@ impl Client {
     }
 
     /// Proposes the result of `edit` until it changes nothing. `edit` fails with an id that is not a
-    /// member. A refusal that a view change or a short lag can cause is final only at the timeout.
+    /// member.
     async fn change_members(
         &self,
         allows_single_point_of_failure: bool,
         edit: impl Fn(&mut Vec<Member>) -> Result<(), ReplicaId>,
     ) -> Result<Membership, ClientError> {
+        self.repeat_command(|membership| {
+            let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
+            edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
+            let is_changed = members != membership.get_members();
+            let change = MembershipChange { epoch, members, allows_single_point_of_failure };
+            Ok(is_changed.then_some(OperatorCommand::ChangeMembership(change)))
+        })
+        .await
+    }
+
+    /// Sends the command for the current membership until there is none. A refusal that a view change or
+    /// a short lag can cause is final only at the timeout.
+    async fn repeat_command(
+        &self,
+        create_command: impl Fn(&Membership) -> Result<Option<OperatorCommand>, ClientError>,
+    ) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
         loop {
             let ReplicaStatus { membership, primary, .. } = self.find_current_status().await?;
-            let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
-            edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
-            if members == membership.get_members() {
-                return Ok(membership);
-            }
-            let change = MembershipChange { epoch, members, allows_single_point_of_failure };
-            let (client, command) =
-                (self.with_timeout(STATUS_TIMEOUT), OperatorCommand::ChangeMembership(change));
+            let Some(command) = create_command(&membership)? else { return Ok(membership) };
+            let (client, epoch) = (self.with_timeout(STATUS_TIMEOUT), membership.get_epoch());
             let error = match client.send_operator_command(primary, &command).await {
                 Ok(_) => ClientError::NoNewEpoch { epoch, timeout: self.timeout },
                 Err(error) if is_temporary(&error) => error,

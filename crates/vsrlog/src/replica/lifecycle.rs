@@ -27,6 +27,7 @@ pub(super) struct Lifecycle {
     is_stopping: AtomicBool,
     /// Whether the replica started without any data.
     is_replacement: AtomicBool,
+    has_matching_peer: AtomicBool,
     /// Why a peer was refused for its state machine.
     name_conflict: OnceLock<ConnectionError>,
     /// Never sent on. Dropping it wakes every sleeping thread.
@@ -46,6 +47,7 @@ impl Lifecycle {
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_replacement: AtomicBool::new(false),
+            has_matching_peer: AtomicBool::new(false),
             name_conflict: OnceLock::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stop_receiver,
@@ -74,15 +76,19 @@ impl Lifecycle {
                 self.name_conflict.get_or_init(|| cause.clone());
                 self.check_name_conflict();
             }
+            ReplicaEvent::ReplicaConnected(_) => {
+                self.has_matching_peer.store(true, Ordering::SeqCst)
+            }
             _ => {}
         }
     }
 
-    /// A replica with data is right about its state machine, and a replacement is not.
+    /// Of two replicas with different state machines, the wrong one has neither data nor a peer.
     fn check_name_conflict(&self) {
         std::sync::atomic::fence(Ordering::SeqCst);
         if let Some(cause) = self.name_conflict.get()
             && self.is_replacement.load(Ordering::SeqCst)
+            && !self.has_matching_peer.load(Ordering::SeqCst)
         {
             self.record_error(ReplicaError::WrongProgram(cause.clone()));
         }

@@ -163,6 +163,8 @@ impl Replica {
         }
         monitor::log_start(replica, directory, &stored_state, options.trust_disk);
 
+        monitor::log_ignored_tolerance(replica, &membership, config.protocol.rollback_tolerance);
+
         let mut protocol_config = config.protocol.clone();
         config.storage.apply_to(&mut protocol_config);
         let core_options = vsrlog_core::ReplicaOptions {

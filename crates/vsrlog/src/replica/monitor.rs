@@ -34,6 +34,20 @@ pub(super) fn log_start(id: ReplicaId, directory: &Path, stored: &StoredState, t
     }
 }
 
+pub(super) fn log_ignored_tolerance(
+    id: ReplicaId,
+    membership: &crate::Membership,
+    configured: usize,
+) {
+    if let Some(stored) = membership.find_rollback_tolerance()
+        && ![stored.into(), crate::ProtocolConfig::default().rollback_tolerance]
+            .contains(&configured)
+    {
+        let message = "protocol.rollback_tolerance is ignored; use `member set-rollback-tolerance`";
+        tracing::warn!(replica = id.0, configured, stored, "{message}");
+    }
+}
+
 pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {
     match event {
         ReplicaEvent::ReplicaDisconnected(peer, cause) if cause.is_permanent() => {

@@ -229,3 +229,37 @@ async fn new_version_is_activated_after_the_last_restart_and_refuses_the_old_bin
     assert!(error.contains("version 2, and this binary supports versions up to 1"), "{error}");
     assert_eq!(compute_checksums(cluster.get_data_directory(id)), checksums);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_it_is_set() {
+    let mut cluster = TestCluster::start(6, RequestCounter::default).unwrap();
+    let primary = cluster.wait_until_ready().unwrap();
+    let backup = ReplicaId((primary.0 + 1) % 6);
+    cluster.stop_replica(backup).unwrap();
+    cluster.get_config_mut().protocol.rollback_tolerance = 2;
+    cluster.start_replica(backup).unwrap();
+    cluster.get_config_mut().protocol.rollback_tolerance = 1;
+    let have_all = |cluster: &TestCluster<_>, expected| {
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
+        statuses
+            .all(|it| it.is_ready() && it.membership.find_rollback_tolerance() == Some(expected))
+    };
+    wait_until("the membership stores the value", || have_all(&cluster, 2)).await;
+
+    // With the configured value, five restarted replicas would start a view.
+    cluster.stop_all_replicas().unwrap();
+    (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
+    wait_until("a replica waits for six votes", || {
+        let reasons = cluster.iter_replicas().filter_map(|(_, it)| it.get_status().wait_reason);
+        reasons
+            .into_iter()
+            .any(|it| matches!(it, vsrlog::WaitReason::VotesAfterRestart { required_count: 6, .. }))
+    })
+    .await;
+    cluster.start_replica(ReplicaId(5)).unwrap();
+    cluster.connect_operator().await.unwrap().set_rollback_tolerance(1).await.unwrap();
+    wait_until("every replica has the new value", || have_all(&cluster, 1)).await;
+    cluster.stop_all_replicas().unwrap();
+    (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
+    cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
+}

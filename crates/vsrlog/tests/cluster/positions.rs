@@ -1,6 +1,7 @@
 //! Ops, subscriptions and reads of a cluster that was restored.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
 use vsrlog::testing::{TestCluster, find_free_address};
@@ -8,6 +9,11 @@ use vsrlog::{
     CallError, Client, ClientError, Config, Connector, OpNumber, Position, Replica, ReplicaId,
     ReplicaLocation,
 };
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
+use vsrlog_core::session::Registration;
+use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_core::types::{RequestNumber, SessionId};
+use vsrlog_storage::{FileDisk, Storage};
 
 use crate::fixture::{
     RequestCounter, create_client_options, create_directory, get_count, wait_until,
@@ -90,28 +96,52 @@ async fn restored_cluster_keeps_original_ops_and_refuses_lost_ones_also_on_a_rep
     }
 }
 
-/// The survivor is an old primary whose last entries a later view replaced.
+/// Appends what a primary that was cut off would have, and returns the op before it.
+fn append_unconfirmed_session(directory: &Path, request_count: u64) -> OpNumber {
+    let identity = vsrlog::read_log(directory).unwrap().get_identity().unwrap().clone();
+    let disk = Arc::new(FileDisk::open(directory).unwrap());
+    let mut storage = Storage::open(disk, &identity, &Default::default()).unwrap();
+    let (mut head, commit) = (storage.stored_state.head, storage.stored_state.commit);
+    let previous_op = head.op;
+    let registration = Body::new(vec![0; size_of::<Registration>()]);
+    let requests = (1..=request_count).map(|number| EntryContent {
+        session: SessionId(previous_op.0 + 1),
+        request_number: RequestNumber(number),
+        unacknowledged_count: 1,
+        ..EntryContent::new(EntryKind::Request, Body::new("unconfirmed"))
+    });
+    for content in
+        [EntryContent::new(EntryKind::Register, registration)].into_iter().chain(requests)
+    {
+        let entry = Entry::new(&head, head.epoch, head.view, head.timestamp, content);
+        let entries = EntryRange::new(vec![entry]).unwrap();
+        head = entries.get_head();
+        let operation = WriteOperation::Append { entries, commit };
+        storage.writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
+    }
+    previous_op
+}
+
+/// A later view may have committed other entries at the ops of the survivor's last ones.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
     let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
     let (survivor, client) =
         (cluster.wait_until_ready().unwrap(), cluster.connect_client().await.unwrap());
     let kept_op = client.submit("a").await.unwrap().op;
-    let others =
-        Vec::from_iter(cluster.get_config().iter_replica_ids().filter(|&it| it != survivor));
-    others.iter().for_each(|&id| cluster.stop_replica(id).unwrap());
-    let _calls = Vec::from_iter((0..20).map(|_| client.submit("unconfirmed")));
-    let get_synced_op = || cluster.get_replica(survivor).get_status().synced_op;
-    wait_until("the entries are synced", || get_synced_op() >= kept_op + 20).await;
-    cluster.stop_replica(survivor).unwrap();
+    let has_commit =
+        |(_, it): (_, &Replica)| it.get_status().commit.min(it.get_status().synced_op) >= kept_op;
+    wait_until("the request is committed", || cluster.iter_replicas().all(has_commit)).await;
+    cluster.stop_all_replicas().unwrap();
+    let kept_head_op = append_unconfirmed_session(cluster.get_data_directory(survivor), 20);
 
     let (directory, paths) = (create_directory(), [cluster.get_data_directory(survivor).into()]);
     let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
     let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
     let _replica = start_replica(&config, ReplicaId(0));
     let client = connect_client(&config).await;
-    let mut subscription = client.subscribe(kept_op + 5);
-    assert_eq!(get_restored_op(subscription.next_record().await), kept_op);
+    let mut subscription = client.subscribe(kept_head_op + 5);
+    assert!((kept_op..=kept_head_op).contains(&get_restored_op(subscription.next_record().await)));
     let requests = read_requests(&client, kept_op.into(), 21).await;
     assert!(requests[0].0 == kept_op && requests[1].0 > kept_op + (1 << 40), "{requests:?}");
     assert_eq!(get_count(&client.read("").await.unwrap()), 21);
