@@ -25,11 +25,7 @@ pub(crate) fn compute_location(address: SocketAddr) -> Checksum {
             Checksum::compute(format!("{boot} {} {address}", namespace.display()).as_bytes())
         }
         // Without a proof, each restart waits for silence.
-        _ => {
-            let mut location = Checksum::default();
-            aws_lc_rs::rand::fill(&mut location.0).expect("the operating system has random bytes");
-            location
-        }
+        _ => Checksum(crate::random::draw_bytes()),
     }
 }
 

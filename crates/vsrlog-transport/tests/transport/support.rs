@@ -190,8 +190,7 @@ fn create_body(number: u32, size: usize) -> Body {
 
 pub(crate) fn create_heartbeat(number: u32) -> Message {
     let bytes = [1; size_of::<Heartbeat>()];
-    let mut heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
-    heartbeat.reserved.fill(0);
+    let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
     create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
 }
 
