@@ -28,6 +28,13 @@ impl<'a> Input<'a> {
         usize::from(u16::from_le_bytes([self.take_byte(), high_byte])) % count
     }
 
+    /// Returns a number below `count` that is spread evenly even if most bytes of the input are extreme.
+    pub(crate) fn take_mixed_index(&mut self, count: usize) -> usize {
+        let is_empty = self.is_empty();
+        let mixed = Checksum::compute(self.take_bytes(3)).to_u64() as usize;
+        if is_empty { 0 } else { mixed % count }
+    }
+
     /// Returns up to 255 bytes.
     pub(crate) fn take_slice(&mut self) -> &'a [u8] {
         let size = self.take_byte();

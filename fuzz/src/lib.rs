@@ -1,23 +1,28 @@
-//! Fuzz targets for every decoder of bytes from a network or a disk.
+//! Fuzz targets for every decoder of bytes from a network or a disk, and for what uses the decoded values.
 //!
 //! Random bytes never pass a checksum, so a target turns its input into a message, a data directory or
 //! a chunk, and then recomputes the checksums. It panics if the decoder panics, allocates beyond a
 //! bound, or returns something inconsistent. It returns whether the decoder accepted the bytes, which
 //! lets the tests show that both outcomes are reached. `docs/network.md` has the commands.
 
+mod executor;
+mod host;
 mod input;
 mod ledger;
 mod manifest;
 mod membership;
 mod message;
+mod replicas;
 mod storage;
 #[cfg(test)]
 mod tests;
 
+pub use executor::check_executor;
 pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
 pub use membership::check_membership;
 pub use message::{check_message, check_packed_entries};
+pub use replicas::check_replicas;
 pub use storage::{check_superblock, check_wal};
 
 /// Defines a libFuzzer target under `cargo fuzz`, and otherwise a program that replays input files.

@@ -3,17 +3,20 @@
 use bytes::Bytes;
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare};
-use vsrlog_core::types::{Checksum, ClusterId};
+use vsrlog_core::types::Checksum;
 use zerocopy::IntoBytes;
 
+use crate::host::CLUSTER;
 use crate::input::{CHECKSUM_SIZE, Input, seal_bytes, seal_entries, write_bytes};
 use crate::limit_allocation;
 
-const CLUSTER: ClusterId = ClusterId([7; 16]);
 const CLUSTER_OFFSET: usize = 32;
 const BODY_SIZE_OFFSET: usize = 48;
+const EPOCH_OFFSET: usize = 52;
 const VERSION_OFFSET: usize = 60;
 const COMMAND_OFFSET: usize = 62;
+const PREPARE_COMMAND: u8 = 2;
+const ENTRIES_COMMAND: u8 = 134;
 const PACKED_PREPARE_COMMAND: u8 = 26;
 
 /// A packed entry takes as few as 6 bytes, and a decoded one 128, in a vector that grows and is copied.
@@ -89,10 +92,52 @@ fn build_message(input: &mut Input<'_>) -> Vec<u8> {
     write_body_size(&mut bytes);
     write_bytes(&mut bytes, VERSION_OFFSET, &PROTOCOL_VERSION.to_le_bytes());
     (0..patch_count).for_each(|_| patches.patch_bytes(&mut bytes));
+    seal_message(&mut bytes, entry_count > 0);
+    bytes
+}
 
+fn seal_message(bytes: &mut [u8], has_entries: bool) {
     let (header, body) = bytes.split_at_mut(HEADER_SIZE);
-    let chain_checksum = if entry_count > 0 { seal_entries(body) } else { None };
+    let chain_checksum = if has_entries { seal_entries(body) } else { None };
     write_bytes(header, CHECKSUM_SIZE, &chain_checksum.unwrap_or(Checksum::compute(body).0));
     seal_bytes(header);
+}
+
+pub(crate) fn get_command(message: &[u8]) -> u8 {
+    message[COMMAND_OFFSET]
+}
+
+/// Encodes `message` with whole entry headers, so that a patch can reach each of their fields.
+pub(crate) fn encode_unpacked(message: &Message) -> Vec<u8> {
+    let mut bytes = message.encode(CLUSTER).to_vec();
+    if let Payload::Prepare(_, entries) = &message.payload {
+        bytes.splice(HEADER_SIZE.., entries.encode());
+        bytes[COMMAND_OFFSET] = PREPARE_COMMAND;
+        write_body_size(&mut bytes);
+        seal_bytes(&mut bytes[..HEADER_SIZE]);
+    }
     bytes
+}
+
+/// Changes one integer of `message` after the cluster id, and recomputes the checksums. Zeros at its end
+/// are mostly padding, and are left out.
+pub(crate) fn patch_message(message: &mut [u8], input: &mut Input<'_>) {
+    let used_size = message.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 16;
+    let word_count = (used_size.min(message.len()) - EPOCH_OFFSET) / 4;
+    let word = &mut message[EPOCH_OFFSET + 4 * input.take_mixed_index(word_count)..];
+    let (mode, amount) = (input.take_byte(), input.take_byte());
+    let size = word.len().min(if mode & 1 == 0 { 4 } else { 8 });
+    let mut bytes = [0; 8];
+    bytes[..size].copy_from_slice(&word[..size]);
+    let (value, amount) = (u64::from_le_bytes(bytes), u64::from(amount));
+    let value = match input.take_byte() % 6 {
+        0 => value.wrapping_add(amount + 1),
+        1 => value.wrapping_sub(amount + 1),
+        2 => amount,
+        3 => u64::MAX - amount,
+        4 => value ^ (1 << (amount % 64)),
+        _ => value.wrapping_add((amount + 1) << (8 * (mode / 2 % 8))),
+    };
+    word[..size].copy_from_slice(&value.to_le_bytes()[..size]);
+    seal_message(message, matches!(get_command(message), PREPARE_COMMAND | ENTRIES_COMMAND));
 }

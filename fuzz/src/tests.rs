@@ -55,6 +55,16 @@ fn manifest_decoder_survives_random_inputs() {
 }
 
 #[test]
+fn executor_survives_random_entries() {
+    run_seeds(check_executor, 20_000);
+}
+
+#[test]
+fn replicas_survive_patched_messages() {
+    run_seeds(check_replicas, 3000);
+}
+
+#[test]
 fn ledger_decoders_survive_random_inputs() {
     run_seeds(check_ledger_wire, 50_000);
 }

@@ -75,6 +75,9 @@ pub enum ExecutorEvent {
     CheckpointAdopted,
     /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].
     Blocked(CheckpointError),
+    /// An entry or a checkpoint has valid checksums, but no correct replica writes it. It was not applied,
+    /// and the replica stops with this message.
+    Inconsistent(String),
 }
 
 /// A result of a command.

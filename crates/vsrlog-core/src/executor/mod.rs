@@ -42,10 +42,23 @@ const MARK_INTERVAL_NS: u64 = 100_000_000;
 /// The entries whose small requests are previewed together.
 const PREVIEW_GROUP_SIZE: usize = 64;
 
+/// Why a command cannot be performed.
+enum Failure {
+    Checkpoint(CheckpointError),
+    /// See [`ExecutorEvent::Inconsistent`].
+    Inconsistent(String),
+}
+
+impl From<CheckpointError> for Failure {
+    fn from(error: CheckpointError) -> Self {
+        Self::Checkpoint(error)
+    }
+}
+
 /// Stops the replica before an entry whose checksums are valid, but which no correct primary writes.
-fn refuse_entry(header: &EntryHeader, cause: &dyn Display) -> CheckpointError {
+fn refuse_entry(header: &EntryHeader, cause: &dyn Display) -> Failure {
     let EntryHeader { kind, op, .. } = header;
-    CheckpointError::Fatal(format!("cannot apply the {kind:?} entry at op {op}: {cause}"))
+    Failure::Inconsistent(format!("cannot apply the {kind:?} entry at op {op}: {cause}"))
 }
 
 /// A state machine with exactly-once sessions and checkpoints.
@@ -119,9 +132,12 @@ impl<S: StateMachine> Executor<S> {
             }
         }
         while let Some(command) = self.blocked_commands.pop_front() {
-            if let Err(error) = self.perform_command(&command, emit) {
+            if let Err(failure) = self.perform_command(&command, emit) {
                 self.blocked_commands.push_front(command);
-                return emit(ExecutorOutput::Event(ExecutorEvent::Blocked(error)));
+                return emit(ExecutorOutput::Event(match failure {
+                    Failure::Checkpoint(error) => ExecutorEvent::Blocked(error),
+                    Failure::Inconsistent(message) => ExecutorEvent::Inconsistent(message),
+                }));
             }
         }
     }
@@ -150,7 +166,7 @@ impl<S: StateMachine> Executor<S> {
         &mut self,
         command: &ExecutorCommand,
         emit: &mut impl FnMut(ExecutorOutput),
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<(), Failure> {
         match *command {
             ExecutorCommand::Apply(ref entries) => {
                 let applied_count =
@@ -230,7 +246,7 @@ impl<S: StateMachine> Executor<S> {
         &mut self,
         entry: &Entry,
         emit: &mut impl FnMut(ExecutorOutput),
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<(), Failure> {
         let (header, parent) = (entry.get_header(), self.state.applied);
         let refuse = |cause: &dyn Display| refuse_entry(header, cause);
         if header.op.count_since(parent.op) != 1 || header.parent_checksum != parent.checksum {
@@ -314,7 +330,7 @@ impl<S: StateMachine> Executor<S> {
         request: &[u8],
         request_checksum: Checksum,
         emit: &mut impl FnMut(ExecutorOutput),
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<(), Failure> {
         let version = self.state.version.max(INITIAL_VERSION);
         let caller = self.state.sessions.check_request(header);
         // The state records the entry only once it is applied, because a prefetch may fail.
@@ -388,12 +404,12 @@ impl<S: StateMachine> Executor<S> {
         &mut self,
         descriptor: &CheckpointDescriptor,
         emit: &mut impl FnMut(ExecutorOutput),
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<(), Failure> {
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let mut state = ExecutorState::read_from(&self.checkpoint)?;
         if state.applied != descriptor.head || !state.sessions.is_consistent() {
-            return Err(CheckpointError::Fatal(format!(
+            return Err(Failure::Inconsistent(format!(
                 "the checkpoint of op {} holds the state of op {}, or an inconsistent session table",
                 descriptor.head.op, state.applied.op
             )));
@@ -406,7 +422,7 @@ impl<S: StateMachine> Executor<S> {
             self.state_machine.restore(&self.checkpoint)?;
         } else if self.state.applied.op > state.applied.op {
             let message = "a state machine cannot return to its initial state; restart the replica";
-            return Err(CheckpointError::Fatal(message.to_owned()));
+            return Err(CheckpointError::Fatal(message.to_owned()).into());
         }
         self.routes.advance_view(state.applied.view);
         self.routes.retain_awaited(&state.sessions);

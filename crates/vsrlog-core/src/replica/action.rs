@@ -56,6 +56,10 @@ pub enum FatalError {
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),
+    /// A message, an entry or a checkpoint has valid checksums, but contradicts this replica's state. A
+    /// peer has a fault outside the model, such as a second rolled-back disk, or its binary has a bug.
+    #[error("the replica stops to keep its data unchanged: {0}")]
+    Inconsistent(String),
     /// The replica is not a member any more.
     #[error(
         "this replica was removed from the cluster, or its address was edited: epoch {epoch} has no \
@@ -71,6 +75,12 @@ pub enum FatalError {
 }
 
 pub(super) type Actions = VecDeque<Action>;
+
+/// Stops the replica with [`FatalError::Inconsistent`]. The current step still runs to its end, so the
+/// caller must leave its state as it was.
+pub(super) fn stop_inconsistent(actions: &mut Actions, message: String) {
+    actions.push_back(Action::Stop(FatalError::Inconsistent(message)));
+}
 
 macro_rules! define_trace_events {
     ($($(#[$attribute:meta])* $name:ident,)*) => {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::action::Action;
+use super::action::{Action, stop_inconsistent};
 use super::log::{Load, Reader};
 use super::window::ByteWindow;
 use super::{Phase, Replica};
@@ -84,6 +84,7 @@ impl Replica {
             ExecutorEvent::MembershipApplied(membership) => {
                 self.handle_membership_applied(membership)
             }
+            ExecutorEvent::Inconsistent(message) => stop_inconsistent(&mut self.actions, message),
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;

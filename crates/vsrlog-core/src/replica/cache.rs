@@ -94,6 +94,7 @@ impl EntryCache {
             return first_range.slice_ops(first_op, first_op + (entry_count as u64 - 1));
         }
         let entries = candidates.take(entry_count).cloned().collect();
-        Some(EntryRange::new(entries).expect("cached entries form a chain"))
+        // If a peer's entries do not continue those before them, storage refuses to write them.
+        EntryRange::new(entries).ok()
     }
 }

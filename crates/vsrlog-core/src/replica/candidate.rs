@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use super::action::{Action, TraceEvent};
 use super::log_time::NextTimestamp;
 use super::normal::Primary;
-use super::target::TargetLog;
+use super::target::{TargetLog, check_selected_log};
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::format::{CURRENT_FORMAT, ViewParameters};
@@ -215,6 +215,9 @@ impl Replica {
         let selected = votes.values().max_by_key(|vote| vote.fields.head.get_viewstamp());
         let Vote { fields: DoViewChange { head, .. }, history } =
             selected.expect("a quorum is not empty").clone();
+        if !check_selected_log(head.op, self.log.get_commit(), &mut self.actions) {
+            return Stage::Collecting;
+        }
         if head != self.log.get_head() {
             self.trace_event(TraceEvent::SelectedOtherLog);
         }
@@ -269,6 +272,10 @@ impl Replica {
             self.compute_timestamp(head.timestamp);
         self.record_timestamp_used();
         let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
+        let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
+        if !self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions) {
+            return;
+        }
         let mut start =
             StartView { view_start_op: head.op + 1, voter_boot_ids: Default::default() };
         for (replica, vote) in votes {
@@ -279,8 +286,6 @@ impl Replica {
             started_at: self.get_now(),
             admission: Default::default(),
         }));
-        let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
-        self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries);
         let notice =

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
-use super::action::{Action, Actions, TraceEvent};
+use super::action::{Action, Actions, TraceEvent, stop_inconsistent};
 use super::cache::EntryCache;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
@@ -252,7 +252,11 @@ impl Log {
         checkpoint: CheckpointDescriptor,
         actions: &mut Actions,
     ) {
-        assert!((self.get_lowest_checkpoint_op()..=self.commit).contains(&checkpoint.head.op));
+        let (op, allowed_ops) = (checkpoint.head.op, self.get_lowest_checkpoint_op()..=self.commit);
+        if !allowed_ops.contains(&op) {
+            let message = format!("a checkpoint has op {op}, expected one in {allowed_ops:?}");
+            return stop_inconsistent(actions, message);
+        }
         self.last_checkpoint_op = checkpoint.head.op;
         self.pending_checkpoint_count += 1;
         self.issue_write(
@@ -289,23 +293,25 @@ impl Log {
 
     /// Appends `entries`, which replace any entries from their first op on. `commit` is the highest
     /// op that is known to be committed in the log to which they belong.
+    ///
+    /// Stops the replica and returns false if they would replace a committed entry or leave a gap.
     pub(super) fn append_entries(
         &mut self,
         entries: EntryRange,
         commit: OpNumber,
         actions: &mut Actions,
-    ) {
-        let parent_op = entries.get_first_op() - 1;
-        if parent_op < self.head.op {
+    ) -> bool {
+        let (parent_op, first) = (entries.get_first_op() - 1, entries[0].get_header());
+        if (self.commit..self.head.op).contains(&parent_op) {
             self.truncate_after(parent_op);
             actions.push_back(Action::Trace(TraceEvent::TruncatedLog));
-        } else {
-            assert!(
-                parent_op == self.head.op
-                    && entries[0].get_header().parent_checksum == self.head.checksum,
-                "{entries:?} does not continue the log at {:?}: the cluster's logs have diverged",
-                self.head
+        } else if (parent_op, first.parent_checksum) != (self.head.op, self.head.checksum) {
+            let message = format!(
+                "{entries:?} does not continue the log at {:?} with commit {}: the cluster's logs have diverged",
+                self.head, self.commit
             );
+            stop_inconsistent(actions, message);
+            return false;
         }
         let bytes = entries.compute_encoded_size();
         self.head = entries.get_head();
@@ -316,6 +322,7 @@ impl Log {
         self.cache.push_range(entries.clone());
         let pending = PendingWrite::Append { last_op: self.head.op, bytes };
         self.issue_write(WriteOperation::Append { entries, commit: self.commit }, pending, actions);
+        true
     }
 
     fn truncate_after(&mut self, op: OpNumber) {

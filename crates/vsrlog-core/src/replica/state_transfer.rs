@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::action::{Action, TraceEvent};
 use super::chunks::ChunkFetcher;
+use super::target::check_selected_log;
 use super::{Replica, ResendTimer};
 use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
 use crate::types::{Instant, OpNumber, ReplicaSet};
@@ -206,6 +207,11 @@ impl Replica {
         let op = checkpoint.head.op;
         if op <= self.log.get_commit() {
             return true;
+        }
+        if let Some(target) = self.phase.find_target()
+            && !check_selected_log(target.get_last_op(), op, &mut self.actions)
+        {
+            return false;
         }
         if self.log.contains_entry(&checkpoint.head) {
             self.log.advance_commit(op);

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use super::action::{Action, Actions, TraceEvent};
+use super::action::{Action, Actions, TraceEvent, stop_inconsistent};
 use super::log::Log;
 use crate::config::ProtocolConfig;
 use crate::entry::{EntryRange, LogHead};
@@ -30,6 +30,22 @@ pub(super) fn find_authentic_prefix(
     entries.slice_ops(OpNumber(0), last_header.op)
 }
 
+/// Every committed entry is in the log of every later view. Stops the replica and returns false if a
+/// selected log that ends at `last_op` lacks the committed op `commit`.
+pub(super) fn check_selected_log(
+    last_op: OpNumber,
+    commit: OpNumber,
+    actions: &mut Actions,
+) -> bool {
+    if last_op < commit {
+        stop_inconsistent(
+            actions,
+            format!("the selected log ends at op {last_op}, below commit {commit}"),
+        );
+    }
+    last_op >= commit
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct TargetLog {
     history: ViewHistory,
@@ -47,9 +63,8 @@ pub(super) struct TargetLog {
 
 impl TargetLog {
     pub(super) fn new(history: ViewHistory, last_op: OpNumber, log: &Log) -> Self {
-        // Every committed entry is in the log of every later view.
         let commit = log.get_commit();
-        assert!(commit <= last_op, "the selected log ends at op {last_op}, below commit {commit}");
+        assert!(commit <= last_op, "the caller has called check_selected_log");
         let common_op = log.get_history().find_last_common_op(log.get_head().op, &history, last_op);
         let matched_op = common_op.unwrap_or_default().max(commit);
         let (divergence_parent, queued_ranges, queued_bytes) = Default::default();
@@ -64,13 +79,12 @@ impl TargetLog {
         self.matched_op
     }
 
-    /// Records that the local log holds the committed `op`.
+    pub(super) fn get_last_op(&self) -> OpNumber {
+        self.last_op
+    }
+
+    /// Records that the local log holds the committed `op`, which is part of the target.
     pub(super) fn skip_to(&mut self, op: OpNumber) {
-        assert!(
-            op <= self.last_op,
-            "the selected log ends at op {}, below commit {op}",
-            self.last_op
-        );
         self.matched_op = self.matched_op.max(op);
     }
 
@@ -179,10 +193,12 @@ impl TargetLog {
             });
             let first_new_op =
                 self.matched_op.max(last_stored.map_or(OpNumber(0), |header| header.op)) + 1;
-            self.matched_op = self.matched_op.max(entries.get_last_op());
-            if let Some(new_entries) = entries.slice_ops(first_new_op, self.last_op) {
-                log.append_entries(new_entries, known_commit, actions);
+            if let Some(new_entries) = entries.slice_ops(first_new_op, self.last_op)
+                && !log.append_entries(new_entries, known_commit, actions)
+            {
+                return;
             }
+            self.matched_op = self.matched_op.max(entries.get_last_op());
         }
         log.advance_commit(known_commit.min(self.matched_op));
     }

@@ -6,7 +6,7 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use super::action::TraceEvent;
+use super::action::{TraceEvent, stop_inconsistent};
 use super::candidate::Candidate;
 use super::normal::{Acknowledgements, Backup};
 use super::recovery::RecoveryProgress;
@@ -37,7 +37,9 @@ impl Replica {
     /// Leaves the current view for good. Writes are ordered, so nothing that is stored in the new
     /// view can be on disk without the new view number.
     pub(super) fn enter_view(&mut self, view: View, reason: ViewChangeReason) {
-        assert!(view > self.view);
+        if view <= self.view {
+            return stop_inconsistent(&mut self.actions, format!("no view follows view {view}"));
+        }
         self.record_view_reason(view, reason);
         self.view = view;
         self.save_state();
