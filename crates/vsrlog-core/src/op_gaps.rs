@@ -7,7 +7,7 @@
 //! carries over are *stored* directly below the first new op, where no position can name them, and
 //! state machines and clients get their *original* ops. After the last gap the two are equal.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::entry::{EntryRange, LogHead};
 use crate::types::OpNumber;
@@ -38,7 +38,14 @@ impl OpGap {
 
 /// The gaps of all restores that led to a cluster, in ascending order. They never change afterwards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpGaps(Vec<OpGap>);
+pub struct OpGaps(#[serde(deserialize_with = "deserialize_gaps")] Vec<OpGap>);
+
+fn deserialize_gaps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<OpGap>, D::Error> {
+    let gaps = Vec::<OpGap>::deserialize(deserializer)?;
+    let is_ascending = gaps.iter().all(|gap| gap.restored_op < gap.next_op)
+        && gaps.is_sorted_by(|earlier, later| earlier.next_op <= later.restored_op);
+    is_ascending.then_some(gaps).ok_or_else(|| de::Error::custom("the op gaps are not ascending"))
+}
 
 impl OpGaps {
     /// Returns the gap of the last restore.
@@ -93,6 +100,21 @@ impl OpGaps {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::value::{decode_value, encode_value};
+
+    #[test]
+    fn gaps_that_are_not_ascending_do_not_decode() {
+        for (bounds, is_valid) in
+            [([(1, 5), (5, 9)], true), ([(1, 6), (5, 9)], false), ([(1, 5), (9, 9)], false)]
+        {
+            let to_gap = |(restored, next)| OpGap {
+                restored_op: OpNumber(restored),
+                next_op: OpNumber(next),
+            };
+            let bytes = encode_value(&OpGaps(bounds.map(to_gap).into()), Vec::new()).unwrap();
+            assert_eq!(decode_value::<OpGaps>(&bytes).is_ok(), is_valid, "{bounds:?}");
+        }
+    }
 
     /// Restores at random ops, also within carried entries, and tracks the ops in a plain list.
     #[test]
