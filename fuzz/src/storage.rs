@@ -133,8 +133,7 @@ fn check_directory(files: &Files) -> bool {
 fn use_storage(disk: &Arc<MemoryDisk>) -> Result<bool, StorageError> {
     let mut storage = open_storage(disk)?;
     let state = storage.stored_state.clone();
-    assert!(state.commit <= state.head.op && state.head.view <= state.durable_state.view);
-    assert!(state.trimmed_op.max(state.checkpoint.head.op) <= state.commit);
+    assert!(state.is_consistent(), "a replica cannot boot from {state:?}");
     let mut first_op = state.trimmed_op + 1;
     for _ in 0..16 {
         let command = ReadCommand { id: 0, first_op, last_op: state.head.op, max_bytes: 1 << 20 };

@@ -44,6 +44,14 @@ pub struct StoredState {
     pub has_discarded_tail: bool,
 }
 
+impl StoredState {
+    /// Returns whether its ops and views have the documented order, which a replica requires.
+    pub fn is_consistent(&self) -> bool {
+        (self.trimmed_op.max(self.checkpoint.head.op)..=self.head.op).contains(&self.commit)
+            && self.head.view <= self.durable_state.view
+    }
+}
+
 /// A change to the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOperation {

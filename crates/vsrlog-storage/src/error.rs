@@ -25,6 +25,12 @@ pub enum StorageError {
     NotFormatted,
     #[error("the superblock is older than the log")]
     StaleSuperblock,
+    #[error(
+        "the superblock and the log have valid checksums, but contradict each other: the checkpoint is at \
+         op {checkpoint_op}, ops up to {trimmed_op} are trimmed, and the log ends at op {head_op}; replace \
+         the data directory with an empty one to recover from the other replicas"
+    )]
+    Inconsistent { checkpoint_op: OpNumber, trimmed_op: OpNumber, head_op: OpNumber },
     #[error("the data directory belongs to cluster {stored}, not to cluster {expected}")]
     WrongCluster { stored: ClusterId, expected: ClusterId },
     #[error("the data directory belongs to replica {stored}, not to replica {expected}")]

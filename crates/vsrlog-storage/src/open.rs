@@ -117,6 +117,11 @@ impl Storage {
         log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
         log.anchor.generation += 1;
         let stored_state = log.to_stored_state();
+        if !stored_state.is_consistent() {
+            let StoredState { checkpoint, trimmed_op, head, .. } = stored_state;
+            let (checkpoint_op, head_op) = (checkpoint.head.op, head.op);
+            return Err(StorageError::Inconsistent { checkpoint_op, trimmed_op, head_op });
+        }
 
         let salt = log
             .salt

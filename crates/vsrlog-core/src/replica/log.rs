@@ -92,8 +92,7 @@ pub(super) struct Log {
 
 impl Log {
     pub(super) fn new(stored: StoredState, config: &ProtocolConfig) -> Self {
-        assert!(stored.commit <= stored.head.op && stored.head.view <= stored.durable_state.view);
-        assert!(stored.trimmed_op.max(stored.checkpoint.head.op) <= stored.commit);
+        assert!(stored.is_consistent(), "storage must refuse to open {stored:?}");
         let damaged_ops: RangeInclusiveSet<u64> =
             stored.damaged_ranges.iter().map(|ops| ops.start().0..=ops.end().0).collect();
         let mut history = stored.history;
