@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use vsrlog_core::checkpoint::{Checkpointer, ChunkWorker};
+use vsrlog_core::history_store::TieredStore;
 use vsrlog_core::message::Message;
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
@@ -99,6 +100,8 @@ impl Host {
             ..Default::default()
         };
         let storage = Storage::open(disk.clone(), &create_identity(id), &options)?;
+        let tiers = TieredStore::open(storage.chunks.clone(), storage.segments.clone(), None);
+        let tiers = Arc::new(tiers.expect("the disk has no faults"));
         let executor = Executor::new(id, &config, ByteCounter::default(), storage.chunks.clone());
         let options = ReplicaOptions {
             id,
@@ -112,7 +115,7 @@ impl Host {
         };
         Ok(Self {
             replica: Replica::new(options, storage.stored_state.clone(), now),
-            chunk_worker: ChunkWorker::new(storage.chunks.clone()),
+            chunk_worker: ChunkWorker::new(tiers.clone(), tiers),
             checkpointer: Checkpointer::default(),
             storage,
             executor,

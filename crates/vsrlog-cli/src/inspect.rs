@@ -117,6 +117,7 @@ fn format_summary(log: &LogReader) -> String {
         ("checkpoint", format_head(&checkpoint.head)),
     ]);
     rows.extend(checkpoint.find_manifest().map(|manifest| ("manifest", manifest.to_string())));
+    rows.extend(log.find_last_segment().map(|id| ("last history segment", id.to_string())));
     format_table(&Vec::from_iter(
         rows.into_iter().map(|(name, value)| vec![format!("{name}:"), value]),
     ))
@@ -127,6 +128,15 @@ pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
     let verification = log.verify_data()?;
     let Verification { entry_count, chunk_count, .. } = verification;
     let mut report = format!("{entry_count} entries and {chunk_count} chunks are intact\n");
+    let history = &verification.history;
+    for (count, state) in [
+        (history.segment_count, "are intact"),
+        (history.archived_segment_count, "are only in the archive, and were not read"),
+    ] {
+        if count > 0 {
+            report += &format!("{count} segments of the history {state}\n");
+        }
+    }
     if verification.has_torn_write {
         report += "note: the last write is incomplete, as after a crash; a start discards it\n";
     }
@@ -145,13 +155,16 @@ pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
 }
 
 fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {
-    let Verification { damaged_ops, damaged_chunks, is_empty, .. } = verification;
+    let Verification { damaged_ops, damaged_chunks, is_empty, history, .. } = verification;
     let describe_damage = |noun: &str, items: Vec<String>| {
         let suffix = if items.len() > MAX_LISTED_COUNT { " and more" } else { "" };
         let list = format_list(items.iter().take(MAX_LISTED_COUNT));
         (!items.is_empty()).then(|| format!("damaged {noun}: {list}{suffix}"))
     };
     let ops = damaged_ops.iter().map(|ops| format!("{} to {}", ops.start(), ops.end()));
+    let segments =
+        history.damaged_segments.iter().map(|it| format!("{} to {}", it.start(), it.end()));
+    let uncopied_count = history.uncopied_segment_count;
     let (trimmed_op, checkpoint_op) = (log.get_trimmed_op(), log.get_checkpoint().head.op);
     let problems = [
         is_empty.then(|| "data that the replica may have acknowledged is missing".to_owned()),
@@ -159,6 +172,9 @@ fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {
             .then(|| format!("the transfer of the checkpoint at op {trimmed_op} is unfinished")),
         describe_damage("ops", ops.collect()),
         describe_damage("chunks", damaged_chunks.iter().map(ToString::to_string).collect()),
+        describe_damage("segments of the history", segments.collect()),
+        (uncopied_count > 0)
+            .then(|| format!("{uncopied_count} segments of the history are not copied yet")),
     ];
     problems.into_iter().flatten().collect()
 }

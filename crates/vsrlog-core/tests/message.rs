@@ -95,7 +95,9 @@ fn create_samples() -> Vec<Message> {
         is_checkpoint_captured: true,
         is_state_independent: true,
         configured_rollback_tolerance: 1,
-        reserved: [0; 2],
+        reserved: [0; 1],
+        history: Default::default(),
+        lacks_history: true,
     };
     let vote = DoViewChange {
         boot_id,

@@ -320,6 +320,10 @@ impl Disk for SimulatedDisk {
         self.count_failure(self.memory.rename_file(name, new_name))
     }
 
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        self.count_failure(self.memory.delete_file(name))
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.count_failure(self.memory.sync_file(name))
     }

@@ -37,6 +37,8 @@ impl Block {
 
 /// A directory of files. Calls block, and may come from several threads at once.
 ///
+/// A name may contain `/`. [`Disk::list_files`] need not return such a file.
+///
 /// The kind of an error determines how storage reacts:
 ///
 /// | [`io::ErrorKind`] | Meaning | Reaction |
@@ -67,6 +69,9 @@ pub trait Disk: Send + Sync {
     /// Gives the file `name` the name `new_name`, replacing any file of that name. After a power
     /// loss before [`Disk::sync_directory`], it has either name.
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Durably deletes the file `name`, which contains `/`.
+    fn delete_file(&self, name: &str) -> io::Result<()>;
 
     /// Makes the readable content of the file `name` durable, whichever process wrote it.
     fn sync_file(&self, name: &str) -> io::Result<()>;

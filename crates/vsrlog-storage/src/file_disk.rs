@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
@@ -115,15 +115,37 @@ impl FileDisk {
             Err(errno) => return Err(errno.into()),
         };
         let mut identity = FileIdentity::from_file(&file)?;
-        if self.access_mode != OFlags::RDONLY {
+        if self.access_mode != OFlags::RDONLY && !is_nested(name) {
             // If this is a replacement, the checks compare it with the original.
             identity = *self.lock_known_files().entry(name.to_owned()).or_insert(identity);
         }
         let file = Arc::new(OpenFile { file, path: self.path.join(name), identity });
+        if is_nested(name) {
+            return Ok(file);
+        }
         let mut files = lock_files();
         files.truncate(MAX_OPEN_FILE_COUNT - 1);
         files.push_front((name.to_owned(), Arc::clone(&file)));
         Ok(file)
+    }
+}
+
+/// A file in a subdirectory is opened for each call. There are too many to keep, and they may be deleted.
+fn is_nested(name: &str) -> bool {
+    name.contains('/')
+}
+
+/// Iterates over the subdirectories that contain the file `name`, from the outermost.
+fn iter_parents(name: &str) -> impl DoubleEndedIterator<Item = &str> {
+    name.match_indices('/').map(|(index, _)| &name[..index])
+}
+
+impl FileDisk {
+    fn sync_subdirectory(&self, name: &str) -> io::Result<()> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let directory =
+            File::from(rustix::fs::openat(&self.directory, name, flags, Mode::empty())?);
+        directory.sync_all().map_err(convert_sync_error)
     }
 }
 
@@ -166,6 +188,12 @@ impl Disk for FileDisk {
     }
 
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        for parent in iter_parents(name) {
+            match rustix::fs::mkdirat(&self.directory, parent, Mode::RWXU) {
+                Err(Errno::EXIST) => {}
+                result => result?,
+            }
+        }
         let file = self.open_file(name, OFlags::CREATE)?;
         let size = to_byte_count(block_count);
         match rustix::io::retry_on_intr(|| {
@@ -175,7 +203,8 @@ impl Disk for FileDisk {
             Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len()))?,
             result => result?,
         }
-        file.sync_all().map_err(convert_sync_error)
+        file.sync_all().map_err(convert_sync_error)?;
+        iter_parents(name).try_for_each(|parent| self.sync_subdirectory(parent))
     }
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
@@ -194,7 +223,7 @@ impl Disk for FileDisk {
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let file = self.open_file(name, OFlags::empty())?;
         file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))?;
-        file.identity.check_path(&file.path)
+        if is_nested(name) { Ok(()) } else { file.identity.check_path(&file.path) }
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
@@ -206,6 +235,12 @@ impl Disk for FileDisk {
         let mut files = self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
         files.retain(|(open_name, _)| open_name != name && open_name != new_name);
         Ok(())
+    }
+
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        assert!(is_nested(name), "the file {name} may be open, so it cannot be deleted");
+        rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?;
+        iter_parents(name).next_back().map_or(Ok(()), |parent| self.sync_subdirectory(parent))
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

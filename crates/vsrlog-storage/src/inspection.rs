@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
+use vsrlog_core::history_store::SegmentFiles;
 use vsrlog_core::types::StateMachineName;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::Disk;
 use crate::error::StorageError;
+use crate::history_files::HistoryFiles;
 use crate::iterator::LogIterator;
 use crate::open::list_storage_files;
 use crate::options::ReplicaIdentity;
@@ -34,6 +36,8 @@ pub struct DirectoryMetadata {
     pub checkpoint: CheckpointDescriptor,
     /// The chunks, for reading.
     pub chunks: Arc<dyn ChunkStore>,
+    /// The segments of the history, for reading.
+    pub segments: Arc<dyn SegmentFiles>,
     /// Whether all copies of the superblock are intact and current.
     pub has_all_superblock_copies: bool,
     /// Whether both copies of the chunk index are intact and current.
@@ -45,7 +49,7 @@ impl DirectoryMetadata {
     pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         // The index comes second, because a checkpoint's chunks are synced before it is saved.
         let (files, superblock) = read_superblock(&*disk)?;
-        let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(disk)?;
+        let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(Arc::clone(&disk))?;
         Ok(Self {
             checkpoint: superblock
                 .as_ref()
@@ -54,6 +58,7 @@ impl DirectoryMetadata {
             state_machine: superblock.as_ref().map(|it| it.state_machine).unwrap_or_default(),
             identity: superblock.map(|superblock| superblock.identity),
             chunks: Arc::new(chunks),
+            segments: Arc::new(HistoryFiles(disk)),
             has_all_superblock_copies: files.has_all_copies(),
             has_all_index_copies,
         })

@@ -427,6 +427,16 @@ impl Disk for MemoryDisk {
         })
     }
 
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        self.run_operation(|state, is_interrupted| {
+            state.get_file(name)?;
+            if !is_interrupted || state.rng.bool() {
+                state.files.remove(name);
+            }
+            Ok(())
+        })
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.run_operation(|state, is_interrupted| {
             state.begin_sync(is_interrupted)?;

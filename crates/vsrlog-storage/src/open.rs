@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use vsrlog_core::history_store::SegmentFiles;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::UnsupportedVersion;
 use vsrlog_core::storage::{DurableState, StoredState};
@@ -12,6 +13,7 @@ use vsrlog_core::storage::{DurableState, StoredState};
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 use crate::disk::{Disk, list_files, sync_directory};
 use crate::error::StorageError;
+use crate::history_files::HistoryFiles;
 use crate::options::{ReplicaIdentity, StorageOptions};
 use crate::preparer::{SegmentPool, SegmentPreparer};
 use crate::reader::LogReader;
@@ -71,6 +73,8 @@ pub struct Storage {
     pub scrubber: Scrubber,
     /// Holds the chunks of checkpoints.
     pub chunks: Arc<DiskChunkStore>,
+    /// Holds the segments of the history.
+    pub segments: Arc<dyn SegmentFiles>,
 }
 
 impl Storage {
@@ -146,6 +150,7 @@ impl Storage {
         let pool = Arc::new(SegmentPool::new(Arc::clone(&disk), options, segment));
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         pool.release_segments(segments.filter(|other| !(first_segment..=segment).contains(other)));
+        let segments = Arc::new(HistoryFiles(Arc::clone(&disk)));
         let reader = LogReader::new(disk, log.index);
         let rescan = Rescan::new(salt, superblock.anchor.clone(), log.unreadable_blocks);
         let scrubber = Scrubber::new(reader.clone(), salt, rescan, Arc::clone(&chunks));
@@ -158,6 +163,6 @@ impl Storage {
             superblock_files,
         );
         let preparer = SegmentPreparer::new(pool);
-        Ok(Self { stored_state, membership, writer, reader, preparer, scrubber, chunks })
+        Ok(Self { stored_state, membership, writer, reader, preparer, scrubber, chunks, segments })
     }
 }

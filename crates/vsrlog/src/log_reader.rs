@@ -6,9 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{
-    CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore, Manifest,
+    Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore, Manifest,
 };
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
+use vsrlog_core::history_store::{HistoryVerification, SegmentId, TieredStore};
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{OpNumber, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
@@ -55,6 +56,8 @@ pub struct Verification {
     pub damaged_ops: Vec<RangeInclusive<OpNumber>>,
     /// The chunks that cannot be read. A damaged chunk of the manifest hides all others.
     pub damaged_chunks: Vec<ChunkId>,
+    /// The state of the segments of the history.
+    pub history: HistoryVerification,
     /// The last entry up to which the state can be rebuilt from this directory alone, if there is one.
     pub restorable_head: Option<LogHead>,
     /// Whether the replica has lost synced data, or is a replacement that has not caught up.
@@ -91,6 +94,12 @@ impl LogReader {
         self.entries.get_stored_state().checkpoint
     }
 
+    /// Returns the last segment of the checkpoint's history, if there is one and the manifest is intact.
+    pub fn find_last_segment(&self) -> Option<SegmentId> {
+        let root = self.metadata.checkpoint.find_manifest()?;
+        Checkpoint::open(self.metadata.chunks.clone(), root).ok()?.get_history().get_last_segment()
+    }
+
     /// Returns the highest op that the log records as committed. Later entries may or may not be.
     pub fn get_commit(&self) -> OpNumber {
         self.entries.get_stored_state().commit
@@ -101,15 +110,20 @@ impl LogReader {
         self.entries.seek_to_op(self.op_gaps.to_stored_op(op));
     }
 
-    /// Reads every entry and every chunk of the checkpoint, checks their checksums and the chain of the
+    /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
     /// entries, and leaves the iteration at its end. Damage is a result, not an error.
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
         let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
         let metadata = &self.metadata;
         let (chunk_count, damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
+        let history = verify_history(metadata)?;
+        let is_whole = damaged_chunks.is_empty()
+            && history.damaged_segments.is_empty()
+            && history.uncopied_segment_count == 0;
         let mut result = Verification {
             chunk_count,
-            restorable_head: damaged_chunks.is_empty().then_some(checkpoint.head),
+            history,
+            restorable_head: is_whole.then_some(checkpoint.head),
             damaged_chunks,
             is_empty: state.durable_state.is_empty,
             has_torn_write: state.has_discarded_tail,
@@ -169,6 +183,17 @@ fn verify_checkpoint(
         }
     }
     Ok(((ids.len() - damaged.len()) as u64, damaged))
+}
+
+fn verify_history(metadata: &DirectoryMetadata) -> Result<HistoryVerification, CheckpointError> {
+    let Some(root) = metadata.checkpoint.find_manifest() else { return Ok(Default::default()) };
+    let store =
+        Arc::new(TieredStore::open(metadata.chunks.clone(), metadata.segments.clone(), None)?);
+    match Checkpoint::open(store.clone(), root) {
+        // It is reported as a damaged chunk.
+        Err(CheckpointError::Unavailable(_)) => Ok(Default::default()),
+        checkpoint => store.verify_history(&checkpoint?.get_history()),
+    }
 }
 
 impl Iterator for LogReader {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::manifest::Manifest;
 use super::store::{CheckpointError, ChunkId, ChunkStore};
 use crate::entry::Body;
+use crate::history_store::{SegmentTransfer, TieredStore};
 use crate::types::ReplicaId;
 
 /// Fetched chunks are synced after this many bytes, which bounds what a crash makes a transfer repeat.
@@ -23,8 +24,9 @@ pub enum ChunkCommand {
     Store { id: ChunkId, bytes: Bytes, is_repair: bool },
     /// Reads chunk `id`, which no peer has supplied, in case its read error was transient.
     Reread { id: ChunkId },
-    /// Finds the chunks that the checkpoint with root `manifest` lacks, and syncs if there are none.
-    ListMissing { manifest: ChunkId },
+    /// Finds the chunks that the checkpoint with root `manifest` lacks, and then the pieces of its
+    /// segments from number `first_segment` on. Syncs if there are none.
+    ListMissing { manifest: ChunkId, first_segment: u64 },
     /// Frees every chunk outside the checkpoints with these roots. Nothing is freed if a `required`
     /// manifest is unreadable; an unreadable `optional` one is ignored.
     Collect { required: Vec<ChunkId>, optional: Vec<ChunkId> },
@@ -43,14 +45,14 @@ pub enum ChunkEvent {
     Stored { id: ChunkId, is_stored: bool },
     /// Whether chunk `id` is here after all.
     Reread { id: ChunkId, is_intact: bool },
-    /// The chunks to fetch next, or `None` if the disk is full. `total_bytes` is the size of the
+    /// The chunks to fetch next, or `None` if the command must be repeated. `total_bytes` is the size of the
     /// checkpoint, which is known once the whole manifest is here.
     Listed { manifest: ChunkId, missing: Option<Vec<ChunkId>>, total_bytes: Option<u64> },
     /// The collection ended. It was skipped if it found a `damaged` chunk.
     Collected { damaged: Option<ChunkId> },
     /// The chunk of `manifest` that was read, unless the pass has ended, and one that is `damaged`.
     Scrubbed { manifest: ChunkId, id: Option<ChunkId>, damaged: Option<ChunkId> },
-    /// Answers no command: a reader found this chunk damaged, and waits for it.
+    /// Answers no command: a reader lacks this chunk or piece, and waits for it for a limited time.
     Damaged(ChunkId),
     /// The disk failed, or a manifest is invalid. The replica stops with this message.
     Failed(String),
@@ -59,15 +61,21 @@ pub enum ChunkEvent {
 /// Serves, stores, scrubs and frees chunks.
 pub struct ChunkWorker {
     store: Arc<dyn ChunkStore>,
+    segments: SegmentTransfer,
     unsynced_bytes: u64,
     /// The root and the chunks of the checkpoint that is being scrubbed.
     scrubbed: (ChunkId, BTreeSet<ChunkId>),
 }
 
 impl ChunkWorker {
-    /// Creates a worker for `store`.
-    pub fn new(store: Arc<dyn ChunkStore>) -> Self {
-        Self { store, unsynced_bytes: 0, scrubbed: Default::default() }
+    /// Creates a worker for `store`, which is `tiers` or passes its calls to it.
+    pub fn new(store: Arc<dyn ChunkStore>, tiers: Arc<TieredStore>) -> Self {
+        Self {
+            store,
+            segments: SegmentTransfer::new(tiers),
+            unsynced_bytes: 0,
+            scrubbed: Default::default(),
+        }
     }
 
     /// Performs `command`.
@@ -77,6 +85,10 @@ impl ChunkWorker {
 
     fn perform_command(&mut self, command: ChunkCommand) -> Result<ChunkEvent, String> {
         Ok(match command {
+            // A segment exceeds the size of a message, and is served in pieces.
+            ChunkCommand::Serve { replica, id } if id.is_segment() => {
+                ChunkEvent::Served { replica, id, body: None }
+            }
             ChunkCommand::Serve { replica, id } => {
                 let body = separate_fatal(self.store.read_chunk(id))?.ok().map(Body::new);
                 ChunkEvent::Served { replica, id, body }
@@ -86,15 +98,15 @@ impl ChunkWorker {
                 is_intact: separate_fatal(self.store.read_chunk(id))?.is_ok(),
             },
             ChunkCommand::Store { id, bytes, is_repair } => {
-                let is_valid = ChunkId::compute(&bytes) == id;
+                let is_valid = id.matches_bytes(&bytes);
                 let is_stored =
                     is_valid && separate_fatal(self.store_chunk(id, &bytes, is_repair))?.is_ok();
                 ChunkEvent::Stored { id, is_stored }
             }
-            ChunkCommand::ListMissing { manifest } => {
-                match separate_fatal(self.list_missing(manifest))? {
+            ChunkCommand::ListMissing { manifest, first_segment } => {
+                match separate_fatal(self.list_missing(manifest, first_segment))? {
                     Ok((missing, total_bytes)) => {
-                        ChunkEvent::Listed { manifest, missing: Some(missing), total_bytes }
+                        ChunkEvent::Listed { manifest, missing, total_bytes }
                     }
                     Err(damaged) => ChunkEvent::Listed {
                         manifest,
@@ -127,6 +139,9 @@ impl ChunkWorker {
         is_repair: bool,
     ) -> Result<(), CheckpointError> {
         self.store.write_chunk(id, bytes)?;
+        if id.is_piece() {
+            return Ok(());
+        }
         self.unsynced_bytes += id.size;
         if is_repair || self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
             self.store.sync_chunks()?;
@@ -135,20 +150,26 @@ impl ChunkWorker {
         Ok(())
     }
 
-    fn list_missing(&self, root: ChunkId) -> Result<(Vec<ChunkId>, Option<u64>), CheckpointError> {
+    fn list_missing(
+        &mut self,
+        root: ChunkId,
+        first_segment: u64,
+    ) -> Result<(Option<Vec<ChunkId>>, Option<u64>), CheckpointError> {
         let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
-        let mut missing = Manifest::load_root(&*self.store, root)?.0;
+        let (mut missing, history) = Manifest::load_root(&*self.store, root)?;
         missing.retain(is_missing);
         if !missing.is_empty() {
-            return Ok((missing, None));
+            return Ok((Some(missing), None));
         }
         let chunks: BTreeSet<ChunkId> =
             Manifest::load_from(&*self.store, root)?.iter_chunks().collect();
         missing.extend(chunks.iter().copied().filter(is_missing));
+        let total_bytes = Some(chunks.iter().map(|id| id.size).sum());
         if missing.is_empty() {
             self.store.sync_chunks()?;
+            return Ok((self.segments.list_missing(&history, first_segment)?, total_bytes));
         }
-        Ok((missing, Some(chunks.iter().map(|id| id.size).sum())))
+        Ok((Some(missing), total_bytes))
     }
 
     fn collect_chunks(

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::DeferredRead;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
 use crate::entry::EntryRange;
+use crate::history_store::HistoryRoot;
 use crate::message::{Message, ReplyMark};
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
@@ -72,7 +73,8 @@ pub enum ExecutorEvent {
     /// The checkpoint that is being restored has these gaps.
     OpGapsLoaded(OpGaps),
     /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
-    CheckpointAdopted,
+    /// It has this history.
+    CheckpointAdopted(Arc<HistoryRoot>),
     /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].
     Blocked(CheckpointError),
     /// An entry or a checkpoint has valid checksums, but no correct replica writes it. It was not applied,

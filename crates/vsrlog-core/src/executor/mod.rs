@@ -216,16 +216,21 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::FinishCheckpoint(ref manifest) => {
                 self.checkpoint.manifest = Arc::clone(manifest);
                 self.state_machine.finish_checkpoint();
-                emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
+                emit(self.report_adopted());
             }
             ExecutorCommand::Restore(ref descriptor) => {
                 self.restore_state(descriptor, emit)?;
-                emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted));
+                emit(self.report_adopted());
                 emit(self.state.report_applied());
             }
             ExecutorCommand::Resume | ExecutorCommand::Probe => {}
         }
         Ok(())
+    }
+
+    fn report_adopted(&self) -> ExecutorOutput {
+        let history = Arc::clone(&self.checkpoint.manifest.history);
+        ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history))
     }
 
     fn preview_group(&mut self, entries: &[Entry]) {

@@ -8,12 +8,24 @@
 //! Each chunk has a *stamp*, which roughly rises over time. Two thresholds on stamps divide the history,
 //! and with it the sequence of segments, into a deleted, a released and a *resident* part. Applying requests
 //! and writing checkpoints read only the resident part, which never moves to the archive.
+//!
+//! Where a segment is differs between replicas. The [`TieredStore`] finds it on the local disk, at a peer or in
+//! the [`Archive`], and [`HistoryWorker`]s move it between them in the background.
 
 mod archive;
+mod archive_tasks;
+mod holdings;
 mod index;
+mod local_tasks;
 mod node_cache;
+mod piece;
 mod reader;
 mod segment;
+mod segment_table;
+mod store;
+mod transfer;
+mod verification;
+mod worker;
 mod writer;
 
 pub use archive::{Archive, ArchiveError};
@@ -21,4 +33,11 @@ pub use index::{HistoryLimits, HistoryRoot};
 pub(crate) use node_cache::NodeCache;
 pub use reader::{History, HistoryChunk};
 pub use segment::SegmentId;
+pub use store::{HOLDINGS_FILE_NUMBER, PaceFn, SegmentFiles, TieredStore};
+pub(crate) use transfer::SegmentTransfer;
+pub use verification::HistoryVerification;
+pub(crate) use worker::StepOutcome;
+pub use worker::{
+    HistoryCommand, HistoryEvent, HistoryLane, HistoryStatus, HistorySummary, HistoryWorker,
+};
 pub(crate) use writer::HistoryWriter;

@@ -20,7 +20,9 @@ pub struct History {
     pub(super) store: Arc<dyn ChunkStore>,
     pub(super) root: Arc<HistoryRoot>,
     pub(super) cache: Arc<NodeCache>,
-    pub(super) is_resident: bool,
+    /// Chunks with a lower stamp are hidden.
+    pub(super) lowest_stamp: u64,
+    pub(super) uses_archive: bool,
 }
 
 /// The location of a chunk of the [`History`].
@@ -48,7 +50,8 @@ impl Checkpoint {
     /// Returns the whole history. Its reads may wait for a peer or the archive, so use it only in the job
     /// of a deferred read.
     pub fn get_history(&self) -> History {
-        History { is_resident: false, ..self.get_resident_history() }
+        let lowest_stamp = self.manifest.history.deleted_stamp;
+        History { lowest_stamp, uses_archive: true, ..self.get_resident_history() }
     }
 
     /// Returns the chunks of the history that have not been
@@ -59,7 +62,8 @@ impl Checkpoint {
             store: Arc::clone(&self.store),
             root: Arc::clone(&self.manifest.history),
             cache: Arc::clone(&self.node_cache),
-            is_resident: true,
+            lowest_stamp: self.manifest.history.released_stamp,
+            uses_archive: false,
         }
     }
 }
@@ -108,10 +112,15 @@ impl History {
             Ok((item.segment.to_chunk_id(), offset + range.start..offset + range.end))
         };
         let ranges = ranges.iter().map(resolve_range).collect::<Result<Vec<_>, _>>()?;
-        match self.is_resident {
-            true => self.store.read_ranges(&ranges),
-            false => self.store.read_cold_ranges(&ranges),
+        match self.uses_archive {
+            true => self.store.read_cold_ranges(&ranges),
+            false => self.store.read_ranges(&ranges),
         }
+    }
+
+    /// Returns the last segment that was written, which may be deleted.
+    pub fn get_last_segment(&self) -> Option<SegmentId> {
+        self.root.last_segment
     }
 
     /// Iterates over the segments that hold this history, from number `first_number` on.
@@ -130,10 +139,8 @@ impl History {
         keys: RangeInclusive<u128>,
         is_backward: bool,
     ) -> TreeWalk<'a> {
-        let HistoryRoot { released_stamp, deleted_stamp, .. } = *self.root;
-        let lowest_stamp = if self.is_resident { released_stamp } else { deleted_stamp };
-        let path = vec![Level::new(None, root, keys)];
-        TreeWalk { history: self, root, path, lowest_stamp, is_backward }
+        let (path, lowest_stamp) = (vec![Level::new(None, root, keys)], self.lowest_stamp);
+        TreeWalk { history: self, root, path, lowest_stamp, lowest_offset: 0, is_backward }
     }
 
     pub(super) fn load_node(&self, item: &Item) -> Result<Arc<[Item]>, CheckpointError> {
@@ -182,6 +189,8 @@ pub(super) struct TreeWalk<'a> {
     root: &'a [Item],
     path: Vec<Level>,
     pub(super) lowest_stamp: u64,
+    /// In the tree of segments, hides those that start before this offset.
+    pub(super) lowest_offset: u64,
     is_backward: bool,
 }
 
@@ -198,7 +207,11 @@ impl Iterator for TreeWalk<'_> {
             };
             let item =
                 node.as_deref().unwrap_or(self.root)[index].clip_to(*keys.start(), *keys.end());
-            let Some(item) = item.filter(|item| item.stamp >= self.lowest_stamp) else { continue };
+            let Some(item) = item.filter(|item| {
+                item.stamp >= self.lowest_stamp && item.get_last_key() as u64 >= self.lowest_offset
+            }) else {
+                continue;
+            };
             if item.height == 0 {
                 return Some(Ok(item));
             }

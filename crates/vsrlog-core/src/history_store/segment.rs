@@ -53,13 +53,18 @@ impl SegmentId {
 
     /// Reverses [`SegmentId::to_chunk_id`]. Returns `None` for an ordinary chunk.
     pub fn from_chunk_id(id: ChunkId) -> Option<Self> {
+        id.is_segment().then(|| Self::parse_name(id))
+    }
+
+    /// Reads the fields of the name of a segment or of a piece.
+    pub(super) fn parse_name(id: ChunkId) -> Self {
         let mut number = [0; 8];
         number[..6].copy_from_slice(&id.hash[16..22]);
-        id.is_segment().then(|| Self {
+        Self {
             number: u64::from_le_bytes(number),
             hash: std::array::from_fn(|index| id.hash[index]),
             size: id.size as usize,
-        })
+        }
     }
 
     /// Returns the size of the segment's file, and of its object in the archive.

@@ -6,6 +6,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use super::define_wire_struct;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
+use crate::history_store::HistorySummary;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{
     BootId, Checksum, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet, Timestamp, View,
@@ -165,6 +166,8 @@ define_wire_struct! {
         checkpoint: CheckpointDescriptor,
         /// The manifest of the checkpoint that the sender is fetching, or zero.
         pinned_manifest: ChunkId,
+        /// Which segments of the history the sender holds.
+        history: HistorySummary,
         /// The sender's latest mark, and its latest periodic one.
         reply_marks: [ReplyMark; 2],
         /// The sender's state counts as independent only for ops after this one. Up to it, all members
@@ -220,8 +223,10 @@ define_wire_struct! {
         is_state_independent: bool,
         /// The `rollback_tolerance` of the sender's configuration.
         configured_rollback_tolerance: u8,
+        /// Whether the sender may lack a segment of the history that it has not left to the archive.
+        lacks_history: bool,
         /// Zero.
-        reserved: [u8; 2],
+        reserved: [u8; 1],
     }
 }
 

@@ -6,6 +6,7 @@ use super::determinism::Divergence;
 use super::view_reason::ViewChangeReport;
 use crate::checkpoint::ChunkCommand;
 use crate::executor::ExecutorCommand;
+use crate::history_store::HistoryCommand;
 use crate::message::Message;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
@@ -29,6 +30,8 @@ pub enum Action {
     Execute(ExecutorCommand),
     /// Pass this command to the chunk worker after all earlier ones.
     Chunk(ChunkCommand),
+    /// Pass this command to the history worker of its lane.
+    History(HistoryCommand),
     /// Call [`Checkpointer::resume_job`](crate::checkpoint::Checkpointer::resume_job).
     ResumeCheckpointer,
     /// Call [`Checkpointer::finish_job`](crate::checkpoint::Checkpointer::finish_job).
@@ -208,6 +211,10 @@ define_trace_events! {
     AbandonedStateTransfer,
     /// All chunks of the pinned checkpoint were stored.
     InstalledCheckpoint,
+    /// No peer has supplied what a reader or a history worker lacks.
+    AbandonedHistoryFetch,
+    /// A request to the archive failed.
+    ArchiveFailed,
     /// A majority had other replies or another checkpoint than this replica.
     Diverged,
 }

@@ -91,7 +91,7 @@ impl Replica {
                 self.apply_feed.window.release_through(latest.op);
                 self.determinism.set_own_marks(latest, periodic);
             }
-            ExecutorEvent::CheckpointAdopted => self.handle_checkpoint_adopted(),
+            ExecutorEvent::CheckpointAdopted(history) => self.handle_checkpoint_adopted(history),
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
         }
     }

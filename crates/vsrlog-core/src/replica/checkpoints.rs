@@ -13,6 +13,7 @@ use super::{Phase, Replica};
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointerEvent};
 use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
+use crate::history_store::HistoryRoot;
 use crate::message::Standing;
 use crate::types::Instant;
 
@@ -66,6 +67,10 @@ pub(super) struct Checkpoints {
 impl Checkpoints {
     pub(super) fn is_executor_blocked(&self) -> bool {
         self.executor_blocker.is_some()
+    }
+
+    pub(super) fn is_installing(&self) -> bool {
+        matches!(self.stage, Stage::Installing)
     }
 
     pub(super) fn await_transfer(&mut self) {
@@ -126,7 +131,7 @@ impl Replica {
             ChunkEvent::Scrubbed { manifest, id, damaged } => {
                 self.record_scrubbed_chunk(manifest, id, damaged)
             }
-            ChunkEvent::Damaged(id) => self.report_damaged_chunk(id),
+            ChunkEvent::Damaged(id) => self.demand_chunk(id),
             ChunkEvent::Failed(message) => {
                 self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
             }
@@ -174,7 +179,8 @@ impl Replica {
         self.checkpoints.stage = Stage::Installing;
     }
 
-    pub(super) fn handle_checkpoint_adopted(&mut self) {
+    pub(super) fn handle_checkpoint_adopted(&mut self, history: Arc<HistoryRoot>) {
+        self.history.adopt_root(history);
         // The executor retries a blocked command by itself, and reports any damage again.
         self.checkpoints.executor_blocker = None;
         self.chunk_repair = Default::default();
@@ -234,6 +240,7 @@ impl Replica {
                 self.finish_checkpoint_job(false);
                 self.checkpoints.executor_blocker = None;
                 self.chunk_repair = Default::default();
+                self.history.begin_restore();
                 self.restore_executor(*self.log.get_checkpoint());
                 self.checkpoints.stage = Stage::Adopting;
                 self.is_heartbeat_due = true;

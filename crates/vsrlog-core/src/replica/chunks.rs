@@ -14,7 +14,7 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The most chunks that one fetcher has in flight, however small they are.
 const MAX_REQUEST_COUNT: usize = 32;
-/// The most chunks that wait to be read for one peer: both of its fetchers, and retries.
+/// The most chunks that wait to be read for one peer: its fetchers, which are rarely all busy, and retries.
 const MAX_SERVED_COUNT: usize = 4 * MAX_REQUEST_COUNT;
 /// A source that sends no chunk for this many suspicion timeouts has lost the request.
 const REQUEST_TIMEOUTS: u32 = 4;
@@ -211,18 +211,27 @@ impl Replica {
     pub(super) fn advance_chunk_repair(&mut self) {
         if self.chunk_repair.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.chunk_repair);
-            self.request_chunks(&mut fetcher, self.log.get_checkpoint().head.op);
+            self.request_chunks(
+                &mut fetcher,
+                self.log.get_checkpoint().head.op,
+                self.config.transfer_window_bytes,
+            );
             self.chunk_repair = fetcher;
         }
     }
 
     /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
-    pub(super) fn request_chunks(&mut self, fetcher: &mut ChunkFetcher, op: OpNumber) {
+    pub(super) fn request_chunks(
+        &mut self,
+        fetcher: &mut ChunkFetcher,
+        op: OpNumber,
+        window_bytes: usize,
+    ) {
         let now = self.get_now();
         if let Some(id) = fetcher.poll_reread(now, self.peers.get_timeout()) {
             self.actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
         }
-        fetcher.fill_window(self.config.transfer_window_bytes, now);
+        fetcher.fill_window(window_bytes, now);
         let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
         for id in ids {
             let mut request = fetcher.requests[&id];
@@ -278,12 +287,16 @@ impl Replica {
     }
 
     fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
-        [&mut self.chunk_repair].into_iter().chain(self.state_transfer.find_fetcher())
+        let fetchers = [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers());
+        fetchers.chain(self.state_transfer.find_fetcher())
     }
 
     pub(super) fn handle_chunk(&mut self, sender: ReplicaId, id: ChunkId, body: &Body) {
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
-        let is_repair = self.chunk_repair.record_arrival(sender, id, now, timeout);
+        let mut is_repair = false;
+        for fetcher in [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers()) {
+            is_repair |= fetcher.record_arrival(sender, id, now, timeout);
+        }
         let is_transfer = self
             .state_transfer
             .find_fetcher()

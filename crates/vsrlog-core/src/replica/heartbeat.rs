@@ -48,6 +48,8 @@ impl Replica {
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: self.state_transfer.get_pinned_manifest(),
+            history: self.history.summary,
+            lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),
             unanimous_op: self.determinism.get_unanimous_op(),
             head_view: head.view,
@@ -80,7 +82,7 @@ impl Replica {
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
-            reserved: [0; 2],
+            reserved: [0; 1],
         }
     }
 

@@ -20,6 +20,7 @@
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
 //! | `clock`, `steady_clock`, `log_time` | The timestamps of entries |
 //! | `health`, `status`, `view_reason` | Whether the replica is ready, and why its view changed |
+//! | `history_upkeep` | Copying, archiving and freeing the segments of the history |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
 mod action;
@@ -39,6 +40,7 @@ mod fair_queue;
 mod handover;
 mod health;
 mod heartbeat;
+mod history_upkeep;
 mod local_reads;
 mod log;
 mod log_time;
@@ -86,6 +88,7 @@ use self::epoch::Epochs;
 use self::handover::Handover;
 use self::health::Health;
 use self::heartbeat::HeartbeatSchedule;
+use self::history_upkeep::HistoryUpkeep;
 use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
 use self::log_time::LogTime;
@@ -187,6 +190,7 @@ pub struct Replica {
     chunk_repair: ChunkFetcher,
     /// The chunks that are being read for each peer.
     served_chunk_counts: [usize; MAX_REPLICA_COUNT],
+    history: HistoryUpkeep,
     determinism: Determinism,
     /// In machine time.
     next_tick_at: Instant,
@@ -237,6 +241,7 @@ impl Replica {
             state_transfer: StateTransfer::default(),
             chunk_repair: ChunkFetcher::default(),
             served_chunk_counts: Default::default(),
+            history: HistoryUpkeep::default(),
             determinism: Determinism::default(),
             next_tick_at: now.monotonic,
             heartbeats: HeartbeatSchedule::default(),
@@ -447,6 +452,7 @@ impl Replica {
             self.advance_repair();
             self.advance_state_transfer();
             self.advance_chunk_repair();
+            self.advance_history();
             self.advance_salvage();
             self.advance_range_server();
             self.advance_scrubber();

@@ -131,6 +131,7 @@ impl Replica {
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
             }
         }
+        self.check_history_copies(&next)?;
         if !allows_single_point_of_failure {
             check_fault_tolerance(current, &next)?;
             check_durability(current, &next)?;

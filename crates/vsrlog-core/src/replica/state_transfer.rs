@@ -134,14 +134,20 @@ impl Replica {
             // Peers trim their logs, but keep the pinned chunks.
             transfer.fetcher.restart_idle_time(now);
         } else if transfer.fetcher.count_missing() > 0 {
-            self.request_chunks(&mut transfer.fetcher, transfer.checkpoint.head.op);
+            self.request_chunks(
+                &mut transfer.fetcher,
+                transfer.checkpoint.head.op,
+                self.config.transfer_window_bytes,
+            );
         }
         if transfer.fetcher.count_missing() == 0
             && !transfer.is_listing
             && transfer.list_timer.poll_due(now, self.peers.get_timeout())
         {
             transfer.is_listing = true;
-            self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest }));
+            let first_segment = self.find_first_required_segment();
+            self.actions
+                .push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, first_segment }));
         }
         self.state_transfer.transfer = Some(transfer);
     }

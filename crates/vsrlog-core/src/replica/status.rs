@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{ClockStatus, Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
+use crate::history_store::HistoryStatus;
 use crate::message::{Role, Standing, ViewChangeReason};
 use crate::quorum::Membership;
 use crate::types::{BootId, OpNumber, ReplicaId, View};
@@ -58,6 +59,8 @@ pub struct ReplicaStatus {
     pub transfer: Option<TransferProgress>,
     /// The number of checkpoints that it has begun to fetch since it started.
     pub transfer_count: u64,
+    /// Where the history is, if the state machine has written one.
+    pub history: Option<HistoryStatus>,
     /// Set if the replicas' results differ and no majority agrees.
     pub divergence: Option<Divergence>,
     /// The replicas with which it exchanges heartbeats in both directions.
@@ -200,6 +203,7 @@ impl Replica {
             is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
             transfer: self.state_transfer.find_progress(self.get_now()),
             transfer_count: self.state_transfer.begun_count,
+            history: self.get_history_status(),
             divergence: self.determinism.find_divergence(),
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,

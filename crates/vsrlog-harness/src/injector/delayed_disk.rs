@@ -90,6 +90,11 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.rename_file(name, new_name)
     }
 
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        self.delay.wait_for_duration();
+        self.inner.delete_file(name)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.sync_file(name)

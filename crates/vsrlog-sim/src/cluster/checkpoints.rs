@@ -7,6 +7,7 @@ use vsrlog_core::FatalError;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
 use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
 use vsrlog_core::entry::EntryKind;
+use vsrlog_core::history_store::{HistoryWorker, TieredStore};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
 
@@ -28,18 +29,22 @@ pub(super) enum CheckpointerCommand {
     Finish { job_id: u64, must_rewrite: bool },
 }
 
-/// The two threads of one boot that use the chunk store besides the executor.
+/// The threads of one boot that use the chunk store besides the executor.
 pub(super) struct Workers {
     checkpointer: Checkpointer,
     pub(super) jobs: VecDeque<CheckpointerCommand>,
     chunk_worker: ChunkWorker,
     pub(super) chunk_commands: VecDeque<ChunkCommand>,
+    /// By lane.
+    pub(super) history_workers: [HistoryWorker; 2],
 }
 
 impl Workers {
-    pub(super) fn new(store: Arc<dyn ChunkStore>) -> Self {
+    pub(super) fn new(store: Arc<dyn ChunkStore>, tiers: &Arc<TieredStore>) -> Self {
         let (checkpointer, jobs, chunk_commands) = Default::default();
-        Self { checkpointer, jobs, chunk_worker: ChunkWorker::new(store), chunk_commands }
+        let chunk_worker = ChunkWorker::new(store, Arc::clone(tiers));
+        let history_workers = [(); 2].map(|()| HistoryWorker::new(Arc::clone(tiers)));
+        Self { checkpointer, jobs, chunk_worker, chunk_commands, history_workers }
     }
 }
 

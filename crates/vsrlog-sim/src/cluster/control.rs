@@ -125,6 +125,7 @@ impl Cluster {
     pub fn boot_replica(&mut self, id: ReplicaId, trust_disk: bool) -> Result<(), BootFailure> {
         assert!(!self.is_running(id), "{} is already running", Node::from(id));
         let storage = self.open_storage(id)?;
+        let tiers = self.open_tiers(&storage)?;
         let stored = storage.stored_state.clone();
         self.trace(Node::from(id), format_args!("boots with trust_disk {trust_disk}: {stored:?}"));
         let host = &mut self.hosts[id.to_index()];
@@ -161,7 +162,7 @@ impl Cluster {
         self.health.record_boot(id, self.now);
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (storage.membership.clone(), self.options.protocol.clone());
-        let store = self.protocol.checkpoints.observe_store(Arc::clone(&storage.chunks) as _);
+        let store = self.protocol.checkpoints.observe_store(Arc::clone(&tiers) as _);
         let executor = Executor::new(
             id,
             &config,
@@ -183,7 +184,8 @@ impl Cluster {
             trust_disk,
         };
         let replica = Replica::new(options, stored, host.read_clocks(self.now));
-        let process = Process::new(replica, storage, executor, Workers::new(store), &host.disk);
+        let process =
+            Process::new(replica, storage, executor, Workers::new(store, &tiers), &host.disk);
         (host.process, host.fatal_error) = (Some(Box::new(process)), None);
         self.check_stored_chunks(id);
         self.schedule_task(id, Duration::ZERO, Task::HandleInputs);

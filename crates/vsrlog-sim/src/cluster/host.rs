@@ -13,6 +13,7 @@ use std::time::Duration;
 use vsrlog_core::DeferredRead;
 use vsrlog_core::checkpoint::{CheckpointError, CheckpointerEvent, ChunkEvent};
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
+use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
 use vsrlog_core::message::{Message, Payload};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
@@ -48,6 +49,7 @@ pub(super) enum Input {
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),
     Chunk(ChunkEvent),
+    History(Box<HistoryEvent>),
 }
 
 pub(super) enum Task {
@@ -61,6 +63,7 @@ pub(super) enum Task {
     RunRead(Box<DeferredRead>),
     WriteCheckpoint,
     PerformChunkCommand,
+    RunHistoryStep(Box<HistoryCommand>),
 }
 
 impl Task {
@@ -71,7 +74,7 @@ impl Task {
             Self::CompleteRead(..) | Self::RunRead(_) => Some(Stage::Read),
             Self::Apply => Some(Stage::Apply),
             Self::WriteCheckpoint => Some(Stage::Checkpoint),
-            Self::PerformChunkCommand => Some(Stage::Chunk),
+            Self::PerformChunkCommand | Self::RunHistoryStep(_) => Some(Stage::Chunk),
         }
     }
 }
@@ -285,6 +288,10 @@ impl Cluster {
                 self.handle_executor_outputs(replica, outputs);
                 Ok(())
             }
+            Task::RunHistoryStep(command) => {
+                self.run_history_step(replica, command);
+                Ok(())
+            }
             Task::WriteCheckpoint => {
                 self.write_checkpoint(replica)
                     .into_iter()
@@ -328,6 +335,7 @@ impl Cluster {
                 Input::Executor(event) => replica.handle_executor_event(event),
                 Input::LogTrimmed(op) => replica.handle_log_trimmed(op),
                 Input::Checkpointer(event) => replica.handle_checkpointer_event(event),
+                Input::History(event) => replica.handle_history_event(*event),
                 Input::Chunk(event) => replica.handle_chunk_event(event),
             }
         }
@@ -396,6 +404,9 @@ impl Cluster {
                 self.schedule_work(replica, Stage::Read, Task::Read(command));
             }
             Action::Chunk(command) => self.queue_chunk_command(replica, command),
+            Action::History(command) => {
+                self.schedule_work(replica, Stage::Chunk, Task::RunHistoryStep(Box::new(command)));
+            }
             Action::ResumeCheckpointer => self.queue_job(replica, CheckpointerCommand::Resume),
             Action::FinishCheckpointJob { job_id, must_rewrite } => {
                 self.queue_job(replica, CheckpointerCommand::Finish { job_id, must_rewrite })

@@ -18,6 +18,7 @@ mod checkpoints;
 mod client;
 mod clocks;
 mod control;
+mod history;
 mod host;
 mod injection;
 mod links;

@@ -316,6 +316,10 @@ impl Disk for ObservedDisk {
         self.memory.rename_file(name, new_name)
     }
 
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        self.memory.delete_file(name)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.memory.sync_file(name)
     }

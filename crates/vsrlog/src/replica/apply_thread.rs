@@ -206,7 +206,7 @@ pub(super) fn run_executor(
                     // A restore supersedes the running job, and frees the chunks that it reads.
                     job_store.cancel_calls();
                 }
-                ExecutorEvent::CheckpointAdopted => store.set_restoring(false),
+                ExecutorEvent::CheckpointAdopted(_) => store.set_restoring(false),
                 // This thread returns the error, which the protocol would report as a checkpoint's.
                 ExecutorEvent::Blocked(_) if tracker.validation_error.get().is_some() => return,
                 _ => {}

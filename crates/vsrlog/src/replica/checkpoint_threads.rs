@@ -1,11 +1,13 @@
-//! The two background threads of checkpoints: one writes snapshots, the other serves, stores,
-//! scrubs and frees chunks. They are separate so that a paced checkpoint never delays a repair.
+//! The background threads of checkpoints: one writes snapshots, one serves, stores, scrubs and frees
+//! chunks, and two keep the history. They are separate so that neither a paced checkpoint nor a slow
+//! archive delays a repair.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
+use vsrlog_core::history_store::{HistoryCommand, HistoryWorker, TieredStore};
 use vsrlog_core::types::OpNumber;
 
 use super::ReplicaError;
@@ -53,20 +55,35 @@ pub(super) fn run_checkpointer(
 /// The core bounds the queue, and its windows keep the wait behind paced commands short.
 pub(super) fn run_chunk_worker(
     lifecycle: &Lifecycle,
-    store: &Arc<dyn ChunkStore>,
+    store: &Arc<TieredStore>,
     mut pacer: Pacer,
     commands: &Receiver<ChunkCommand>,
     protocol: &ProtocolRunner,
 ) {
-    let mut worker = ChunkWorker::new(Arc::clone(store));
+    let mut worker = ChunkWorker::new(Arc::clone(store) as _, Arc::clone(store));
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         match &command {
-            ChunkCommand::Serve { id, .. } if store.contains_chunk(*id) => {
+            ChunkCommand::Serve { id, .. } if id.is_piece() || store.contains_chunk(*id) => {
                 pacer.wait_for_budget(lifecycle, id.size as usize);
             }
             ChunkCommand::Store { bytes, .. } => pacer.wait_for_budget(lifecycle, bytes.len()),
             _ => {}
         }
         protocol.send_event(Event::Chunk(worker.handle_command(command)));
+    }
+}
+
+/// Runs one lane, which has at most one command at a time.
+pub(super) fn run_history_worker(
+    lifecycle: &Lifecycle,
+    store: Arc<TieredStore>,
+    mut pacer: Pacer,
+    commands: &Receiver<HistoryCommand>,
+    protocol: &ProtocolRunner,
+) {
+    let mut worker = HistoryWorker::new(store);
+    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        let event = worker.handle_command(&command, &mut |it| pacer.wait_for_budget(lifecycle, it));
+        protocol.send_event(Event::History(Box::new(event)));
     }
 }

@@ -33,7 +33,8 @@ use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, Weak};
 
 use crossbeam_channel::bounded;
-use vsrlog_core::checkpoint::ChunkStore;
+use vsrlog_core::FatalError;
+use vsrlog_core::history_store::TieredStore;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_core::{ReplicaStatus, WaitReason};
@@ -155,9 +156,20 @@ impl Replica {
             ..config.storage.to_options()
         };
         adoption::check_unnamed_directory(disk.clone(), name, &state_machine).map_err(to_error)?;
-        let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks } =
-            Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
+        let Storage {
+            stored_state,
+            membership,
+            writer,
+            reader,
+            preparer,
+            scrubber,
+            chunks,
+            segments,
+        } = Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
+        let store = TieredStore::open(chunks, segments, None)
+            .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
+        let store = Arc::new(store);
         if stored_state.durable_state.is_empty && stored_state.head.op.0 == 0 {
             lifecycle.mark_as_replacement();
         }
@@ -191,6 +203,8 @@ impl Replica {
         let (executions, execution_receiver) = channel();
         let (checkpointer_commands, checkpointer_receiver) = channel();
         let (chunk_commands, chunk_receiver) = channel();
+        let (local_lane, local_lane_receiver) = channel();
+        let (archive_lane, archive_lane_receiver) = channel();
 
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
         let (view_changes, view_change_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
@@ -205,6 +219,7 @@ impl Replica {
             executions,
             checkpointer_commands: checkpointer_commands.clone(),
             chunk_commands,
+            history_commands: [local_lane, archive_lane],
             disk_load: Arc::clone(&disk_load),
             trace_events,
             view_changes,
@@ -231,13 +246,23 @@ impl Replica {
         workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
             storage_threads::run_maintenance(lifecycle, &*disk, preparer, scrubber, &load)
         })?;
-        let store: Arc<dyn ChunkStore> = chunks;
+        for (name, commands) in
+            [("history", local_lane_receiver), ("archive", archive_lane_receiver)]
+        {
+            let (store, runner) = (Arc::clone(&store), Arc::clone(&protocol));
+            let pacer = Pacer::new(config.storage.transfer_rate_mib_s, &disk_load);
+            workers.spawn_thread(name, ThreadClass::Background, move |lifecycle| {
+                checkpoint_threads::run_history_worker(lifecycle, store, pacer, &commands, &runner);
+                Ok(())
+            })?;
+        }
         let thread_count = config.storage.chunk_read_thread_count;
         let store_context = Arc::new(StoreContext {
             lifecycle: Arc::clone(&lifecycle),
             store: Arc::clone(&store),
             protocol: Arc::clone(&protocol),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
+            cold_read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
             disk_load: Arc::clone(&disk_load),
             restore_pacer: Mutex::new(create_restore_pacer()),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,

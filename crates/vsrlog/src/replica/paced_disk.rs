@@ -78,6 +78,10 @@ impl Disk for PacedDisk {
         self.inner.rename_file(name, new_name)
     }
 
+    fn delete_file(&self, name: &str) -> io::Result<()> {
+        self.inner.delete_file(name)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.inner.sync_file(name)
     }

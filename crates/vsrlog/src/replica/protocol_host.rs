@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
 use vsrlog_core::entry::Body;
+use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
 use vsrlog_core::message::{CLIENT, Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
 use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber};
@@ -42,6 +43,7 @@ pub(super) enum Event {
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),
     Chunk(ChunkEvent),
+    History(Box<HistoryEvent>),
 }
 
 impl Event {
@@ -69,6 +71,8 @@ pub(super) struct ProtocolHost {
     pub(super) executions: Sender<ExecutorCommand>,
     pub(super) checkpointer_commands: Sender<CheckpointerCommand>,
     pub(super) chunk_commands: Sender<ChunkCommand>,
+    /// By lane.
+    pub(super) history_commands: [Sender<HistoryCommand>; 2],
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) trace_events: crossbeam_channel::Sender<TraceEvent>,
     pub(super) view_changes: crossbeam_channel::Sender<ViewChangeReport>,
@@ -158,6 +162,7 @@ impl ProtocolHost {
             Event::LogTrimmed(op) => self.replica.handle_log_trimmed(op),
             Event::Checkpointer(event) => self.replica.handle_checkpointer_event(event),
             Event::Chunk(event) => self.replica.handle_chunk_event(event),
+            Event::History(event) => self.replica.handle_history_event(*event),
             Event::Executor(event) => self.replica.handle_executor_event(event),
         }
         message_count.max(1)
@@ -210,6 +215,9 @@ impl ProtocolHost {
                 Action::Read(command) => drop(self.reads.send(command)),
                 Action::Execute(command) => drop(self.executions.send(command)),
                 Action::Chunk(command) => drop(self.chunk_commands.send(command)),
+                Action::History(command) => {
+                    let _ = self.history_commands[command.lane as usize].send(command);
+                }
                 Action::ResumeCheckpointer => {
                     let _ = self.checkpointer_commands.send(CheckpointerCommand::Resume);
                 }

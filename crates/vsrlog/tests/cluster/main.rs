@@ -13,6 +13,7 @@ mod fatal_errors;
 mod fixture;
 mod fork;
 mod handover;
+mod history;
 mod local_reads;
 mod membership;
 mod plain_log;

@@ -13,13 +13,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
+use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::OpNumber;
 
 use super::{ManagedStore, Pacer, StoreContext};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
+
+type QueuedChunk = Option<(ChunkId, Vec<u8>)>;
 
 pub(in crate::replica) struct JobStore {
     job: Job,
@@ -36,7 +39,7 @@ struct Job {
 }
 
 struct WriterThread {
-    chunks: SyncSender<(ChunkId, Vec<u8>)>,
+    chunks: SyncSender<QueuedChunk>,
     /// Returns the size of the new chunks.
     handle: JoinHandle<Result<u64, CheckpointError>>,
 }
@@ -59,16 +62,24 @@ impl WriterThread {
 }
 
 impl Job {
-    fn write_chunks(&self, chunks: &Receiver<(ChunkId, Vec<u8>)>) -> Result<u64, CheckpointError> {
+    fn write_chunks(&self, chunks: &Receiver<QueuedChunk>) -> Result<u64, CheckpointError> {
         let StoreContext { lifecycle, checkpoint_rate_mib_s, disk_load, .. } = &*self.store.context;
         let mut pacer = Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load);
         let (mut written_bytes, mut next_log_time) = (0, Instant::now() + LOG_INTERVAL);
-        for (id, bytes) in chunks {
-            if !self.store.contains_chunk(id) {
-                pacer.wait_for_budget(lifecycle, bytes.len());
-                written_bytes += id.size;
+        for (id, bytes) in chunks.iter().flatten() {
+            let mut pace = |size| {
+                pacer.wait_for_budget(lifecycle, size);
+                written_bytes += size as u64;
+            };
+            if let Some(segment) = SegmentId::from_chunk_id(id) {
+                self.store.check_active()?;
+                self.store.context.store.write_segment(segment, &bytes, &mut pace)?;
+            } else {
+                if !self.store.contains_chunk(id) {
+                    pace(bytes.len());
+                }
+                self.store.write_chunk(id, &bytes)?;
             }
-            self.store.write_chunk(id, &bytes)?;
             if Instant::now() >= next_log_time {
                 next_log_time = Instant::now() + LOG_INTERVAL;
                 self.log_progress(written_bytes, "writing a checkpoint");
@@ -133,7 +144,12 @@ impl ChunkStore for JobStore {
             absent => absent.insert(WriterThread::start(self.job.clone())?).chunks.clone(),
         };
         // The thread ends early only after an error.
-        chunks.send((id, bytes.to_vec())).or_else(|_| self.finish_writes().map(drop))
+        let send_chunk = |chunk| chunks.send(chunk).is_ok();
+        // Empty messages take the slots for the further mebibytes of a segment.
+        let is_sent = send_chunk(Some((id, bytes.to_vec())))
+            && (1..bytes.len() / MAX_CHUNK_SIZE).all(|_| send_chunk(None));
+        drop(chunks);
+        if is_sent { Ok(()) } else { self.finish_writes().map(drop) }
     }
 
     fn read_ranges(

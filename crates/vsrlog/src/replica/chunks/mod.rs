@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
+use vsrlog_core::history_store::{SegmentId, TieredStore};
 
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
@@ -27,14 +28,18 @@ use super::protocol_runner::ProtocolRunner;
 
 /// How long a read waits for a repair. Its failure makes a restore or a snapshot start over.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a read of cold history waits for the peers before it tries the archive.
+const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What all [`ManagedStore`]s of a replica share.
 pub(super) struct StoreContext {
     pub(super) lifecycle: Arc<Lifecycle>,
-    pub(super) store: Arc<dyn ChunkStore>,
+    pub(super) store: Arc<TieredStore>,
     pub(super) protocol: Arc<ProtocolRunner>,
     pub(super) read_pool: ReadPool,
+    /// Its threads may wait for the archive, so no request shares them.
+    pub(super) cold_read_pool: ReadPool,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
     pub(super) restore_pacer: Mutex<Pacer>,
@@ -78,7 +83,27 @@ impl ManagedStore {
         }
     }
 
-    fn read_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
+    /// Asks the source that is likely to have the segment first, and then the other.
+    fn read_cold_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
+        let store = &self.context.store;
+        let is_unavailable = |result: &_| matches!(result, Err(CheckpointError::Unavailable(_)));
+        if !SegmentId::from_chunk_id(range.0).is_some_and(|id| store.prefers_archive(id.number)) {
+            let result = self.read_range(range, PEER_TIMEOUT);
+            if !is_unavailable(&result) {
+                return result;
+            }
+        }
+        match store.read_cold_ranges(std::slice::from_ref(range)) {
+            Err(CheckpointError::Unavailable(_)) => self.read_range(range, REPAIR_TIMEOUT),
+            result => Ok(result?.swap_remove(0)),
+        }
+    }
+
+    fn read_range(
+        &self,
+        range: &(ChunkId, Range<usize>),
+        repair_timeout: Duration,
+    ) -> Result<Bytes, CheckpointError> {
         let StoreContext { lifecycle, store, protocol, disk_load, restore_pacer, .. } =
             &*self.context;
         // An idle log has no writes to protect, and clients may be waiting for the restore itself.
@@ -96,7 +121,7 @@ impl ManagedStore {
             // The chunks of a superseded job are freed everywhere, and must not be reported.
             self.check_active()?;
             protocol.send_event(Event::Chunk(ChunkEvent::Damaged(id)));
-            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
+            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + repair_timeout);
             loop {
                 lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);
                 self.check_active()?;
@@ -126,7 +151,17 @@ impl ChunkStore for ManagedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let store = self.clone();
-        self.context.read_pool.read_ranges(ranges, move |range| store.read_range(range))
+        self.context
+            .read_pool
+            .read_ranges(ranges, move |range| store.read_range(range, REPAIR_TIMEOUT))
+    }
+
+    fn read_cold_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let store = self.clone();
+        self.context.cold_read_pool.read_ranges(ranges, move |range| store.read_cold_range(range))
     }
 
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
@@ -141,8 +176,8 @@ impl ChunkStore for ManagedStore {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::checkpoint::MemoryChunkStore;
     use vsrlog_core::types::{OpNumber, ReplicaId};
+    use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
     use super::*;
     use crate::replica::lifecycle::ThreadGroup;
@@ -152,10 +187,14 @@ mod tests {
     fn cancelled_job_fails_without_a_fatal_error() {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
         let mut threads = ThreadGroup::new(&lifecycle);
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let storage = DirectoryMetadata::read_from(disk).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
-            store: Arc::new(MemoryChunkStore::default()),
+            store: Arc::new(TieredStore::open(storage.chunks, storage.segments, None).unwrap()),
             protocol: ProtocolRunner::new(&lifecycle),
             read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
+            cold_read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
             disk_load: Arc::default(),
             checkpoint_rate_mib_s: 64,
             restore_pacer: Mutex::new(Pacer::with_fixed_rate(64)),

@@ -1,0 +1,183 @@
+//! The tasks that keep the archive, in the order of their priority.
+//!
+//! The primary uploads each segment and reads it back, and its heartbeats tell the others how far it is.
+//! A replica that frees its own copy reads the object once more, and replaces it if it is damaged.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::archive::{Archive, ArchiveError};
+use super::piece::Piece;
+use super::segment::SegmentId;
+use super::segment_table::SegmentEntry;
+use super::store::{SharedState, record_damage};
+use super::worker::{HistoryWorker, Step, StepOutcome, Task, TaskResult};
+
+fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
+    let lineage_hash = u64::from_le_bytes(std::array::from_fn(|index| id.hash[8 + index]));
+    state.holdings.archive.fingerprint ^ lineage_hash
+}
+
+fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
+    let tag = compute_tag(state, entry.id);
+    (state.holdings.archive.archived_end, state.holdings.archive.tag) = (entry.range.end, tag);
+}
+
+impl HistoryWorker {
+    pub(super) const ARCHIVE_TASKS: [Task; 6] = [
+        Self::adopt_archive_hint,
+        Self::delete_objects,
+        Self::verify_evicted_segment,
+        Self::replace_damaged_object,
+        Self::upload_segment,
+        Self::scrub_object,
+    ];
+
+    fn get_archive(&self) -> Arc<dyn Archive> {
+        self.store.archive.clone().expect("the lane runs only with an archive")
+    }
+
+    /// Calls `update` unless the holdings have been discarded during the step.
+    fn update_state(&self, step: &Step<'_>, update: impl FnOnce(&mut SharedState)) -> TaskResult {
+        let state = &mut *self.store.lock_state();
+        if state.generation == step.generation {
+            update(state);
+        }
+        Ok(StepOutcome::Progressed)
+    }
+
+    /// A peer's report counts only if it has the same archive and the same history.
+    fn adopt_archive_hint(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let hint = step.command.archive_hint;
+        let archived_end = self.store.lock_state().holdings.archive.archived_end;
+        if hint.archived_end > archived_end.number
+            && !self.has_task_failed()
+            && let Some(entry) = step.history.find_segment(hint.archived_end - 1)?
+            && hint.archive_tag == compute_tag(&self.store.lock_state(), entry.id)
+        {
+            return self.update_state(step, |state| record_archived(state, &entry));
+        }
+        Ok(StepOutcome::Idle)
+    }
+
+    /// One replica's checkpoint may be wrong or get lost, so a deletion waits for those of a quorum.
+    fn delete_objects(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let (end, deleted_end) = {
+            let holdings = &self.store.lock_state().holdings;
+            (holdings.start.number.min(step.command.deleted_end), holdings.archive.deleted_end)
+        };
+        if end <= deleted_end {
+            return Ok(StepOutcome::Idle);
+        }
+        self.get_archive().delete_segments_before(end)?;
+        step.has_reached_archive = true;
+        self.update_state(step, |state| state.holdings.archive.deleted_end = end)
+    }
+
+    fn verify_evicted_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let position = {
+            let state = self.store.lock_state();
+            let range = state.holdings.local.iter().find(|range| range.end > state.verified_end);
+            let position = range.map(|range| range.start.max(state.verified_end));
+            position.filter(|&position| position < state.get_eviction_limit())
+        };
+        let Some(entry) = self.ensure_archived(step, position.map(|it| it.number))? else {
+            return Ok(StepOutcome::Idle);
+        };
+        self.update_state(step, |state| state.verified_end = entry.range.end)
+    }
+
+    fn replace_damaged_object(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let damaged = self.store.lock_state().damaged_in_archive.clone();
+        let number = self.choose_segment(|end| damaged.range(..end).next_back().copied());
+        Ok(self
+            .ensure_archived(step, number)?
+            .map_or(StepOutcome::Idle, |_| StepOutcome::Progressed))
+    }
+
+    fn upload_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let number = {
+            let holdings = &self.store.lock_state().holdings;
+            holdings.archive.archived_end.max(holdings.start).number
+        };
+        let Some(entry) = self.ensure_archived(step, step.command.is_primary.then_some(number))?
+        else {
+            return Ok(StepOutcome::Idle);
+        };
+        self.update_state(step, |state| record_archived(state, &entry))
+    }
+
+    /// Reads only the last block of an object, because an archive charges for each byte. That finds
+    /// missing and truncated objects; the archive's own checksums, and each read, guard the rest.
+    fn scrub_object(&mut self, step: &mut Step<'_>) -> TaskResult {
+        if !step.command.may_scrub || !step.command.is_primary {
+            return Ok(StepOutcome::Idle);
+        }
+        let (number, end) = {
+            let holdings = &self.store.lock_state().holdings;
+            let archive = &holdings.archive;
+            (archive.next_scrubbed_number.max(holdings.start.number), archive.archived_end.number)
+        };
+        let next_number = if number < end { number + 1 } else { 0 };
+        self.update_state(step, |state| state.holdings.archive.next_scrubbed_number = next_number)?;
+        let entry = if number < end { step.history.find_segment(number)? } else { None };
+        let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
+        let block_count = Piece::cover_segment(id).blocks.end;
+        if !self.is_piece_archived(step, id, &Piece::new(id, block_count - 1..block_count))? {
+            self.update_state(step, |state| record_damage(&mut state.damaged_in_archive, number))?;
+        }
+        Ok(StepOutcome::Scrubbed(Some(id.get_object_size())))
+    }
+
+    /// Reads the object of segment `number`, after an upload if it is missing or damaged. Returns `None`
+    /// if there is no such segment.
+    fn ensure_archived(
+        &self,
+        step: &mut Step<'_>,
+        number: Option<u64>,
+    ) -> Result<Option<SegmentEntry>, StepOutcome> {
+        let Some(number) = number else { return Ok(None) };
+        let Some(entry) = step.history.find_segment(number)? else { return Ok(None) };
+        let (id, whole) = (entry.id, Piece::cover_segment(entry.id));
+        if !self.is_piece_archived(step, id, &whole)? {
+            self.get_archive().put_segment(id, self.assemble_object(step, id)?)?;
+            if !self.is_piece_archived(step, id, &whole)? {
+                let location = self.get_archive().get_location();
+                let message = format!("object {id} in {location} differs from what was uploaded");
+                return Err(ArchiveError(message).into());
+            }
+        }
+        self.store.lock_state().damaged_in_archive.remove(&number);
+        Ok(Some(entry))
+    }
+
+    fn is_piece_archived(
+        &self,
+        step: &mut Step<'_>,
+        id: SegmentId,
+        piece: &Piece,
+    ) -> Result<bool, ArchiveError> {
+        let range = piece.get_byte_range();
+        let bytes = self.get_archive().read_segment(id, range.start as u64..range.end as u64)?;
+        step.has_reached_archive = true;
+        Ok(bytes.is_some_and(|bytes| piece.matches_bytes(&bytes)))
+    }
+
+    /// Takes each block from the local disk, from a peer, or from the damaged object.
+    fn assemble_object(&self, step: &mut Step<'_>, id: SegmentId) -> Result<Bytes, StepOutcome> {
+        let whole = Piece::cover_segment(id);
+        let mut object = Vec::with_capacity(whole.get_size());
+        for part in whole.iter_parts() {
+            (step.pace)(part.get_size());
+            object.extend(self.store.read_piece(&part)?.0);
+        }
+        if !whole.matches_bytes(&object) {
+            let missing = self.store.complete_from_archive(id, &whole, &mut object);
+            if !missing.is_empty() {
+                return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
+            }
+        }
+        Ok(object.into())
+    }
+}

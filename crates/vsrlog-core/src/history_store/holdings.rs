@@ -1,0 +1,105 @@
+//! Which segments a replica holds, as a few ranges, and the file that remembers it.
+//!
+//! The file only saves work: it is written after what it describes, and without it the replica verifies its
+//! segments again. Opening the history therefore reads two blocks.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::segment::SegmentId;
+use crate::checkpoint::ChunkId;
+use crate::checkpoint::block::{BLOCK_SIZE, decode_block, encode_block};
+
+/// So many ranges fit in a block. Each state transfer can add one.
+const MAX_RANGE_COUNT: usize = 64;
+/// Salts the checksums of the file's blocks.
+const FILE_ID: ChunkId = ChunkId { hash: *b"the segments that are held, v1. ", size: 0 };
+
+/// A boundary between two segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Position {
+    /// The number of the segment after it.
+    pub(super) number: u64,
+    /// The size of the objects of all segments before it.
+    pub(super) offset: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    /// The last segment of the history to which the other fields refer.
+    pub(super) last_segment: Option<SegmentId>,
+    /// The first segment that a deletion up to `deleted_stamp` leaves.
+    pub(super) start: Position,
+    pub(super) deleted_stamp: u64,
+    /// The segments whose files were complete when they were last read or written.
+    #[serde(skip)]
+    pub(super) local: RangeSet<Position>,
+    /// No segment below this number has a file.
+    pub(super) unlinked_end: u64,
+    pub(super) next_scrubbed_number: u64,
+    pub(super) archive: ArchiveHoldings,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ArchiveHoldings {
+    /// The hash of the archive's location, or zero without an archive.
+    pub(super) fingerprint: u64,
+    /// Some replica has read the segments before this position back from the archive.
+    pub(super) archived_end: Position,
+    /// Identifies the archive, and the history up to `archived_end`.
+    pub(super) tag: u64,
+    /// This replica relies on the archive for the segments before this position.
+    pub(super) evicted_end: Position,
+    /// This replica has deleted the objects below this number.
+    pub(super) deleted_end: u64,
+    pub(super) next_scrubbed_number: u64,
+}
+
+impl Holdings {
+    /// Returns the first position from which the replica is meant to hold segments itself.
+    pub(super) fn get_kept_start(&self) -> Position {
+        self.start.max(self.archive.evicted_end)
+    }
+
+    /// Returns the end of the prefix whose segments are deleted, evicted or local.
+    pub(super) fn get_complete_end(&self) -> Position {
+        let start = self.get_kept_start();
+        self.local.get(&start).map_or(start, |range| range.end)
+    }
+
+    pub(super) fn is_local(&self, number: u64) -> bool {
+        self.local.iter().any(|range| (range.start.number..range.end.number).contains(&number))
+    }
+
+    pub(super) fn insert_local(&mut self, range: Range<Position>) {
+        self.local.insert(range);
+        if self.local.len() > MAX_RANGE_COUNT {
+            let ranges = self.local.iter().skip(1).cloned();
+            let shortest = ranges.min_by_key(|range| range.end.number - range.start.number);
+            self.local.remove(shortest.expect("there are several ranges"));
+        }
+    }
+
+    /// Returns the block to write for version `sequence` of the file, and its index. Versions alternate
+    /// between two blocks.
+    pub(super) fn encode(&self, sequence: u64) -> (usize, [u8; BLOCK_SIZE]) {
+        let ranges: Vec<_> = self.local.iter().collect();
+        let bytes = postcard::to_stdvec(&(sequence, self, ranges)).expect("integers are encodable");
+        let mut block = [0; BLOCK_SIZE];
+        encode_block(FILE_ID, &bytes, 0, &mut block);
+        ((sequence % 2) as usize, block)
+    }
+
+    /// Returns the latest intact version in `file`, and its sequence number.
+    pub(super) fn decode(file: &[u8]) -> (u64, Self) {
+        let decode_version = |block| {
+            let (sequence, holdings, ranges): (u64, Self, Vec<Range<Position>>) =
+                postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
+            Some((sequence, Self { local: ranges.into_iter().collect(), ..holdings }))
+        };
+        let versions = file.as_chunks().0.iter().filter_map(decode_version);
+        versions.max_by_key(|&(sequence, _)| sequence).unwrap_or_default()
+    }
+}

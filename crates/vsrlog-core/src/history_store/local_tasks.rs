@@ -1,0 +1,221 @@
+//! The tasks that keep the segments on the local disk, in the order of their priority.
+
+use std::sync::Arc;
+
+use super::holdings::{ArchiveHoldings, Holdings, Position};
+use super::piece::Piece;
+use super::segment::SegmentId;
+use super::store::SharedState;
+use super::worker::{HistoryWorker, Step, StepOutcome, Task, TaskResult};
+
+/// A step deletes one file, but looks for it under this many numbers.
+const MAX_UNLINK_COUNT: u64 = 4096;
+
+impl HistoryWorker {
+    pub(super) const LOCAL_TASKS: [Task; 9] = [
+        Self::adopt_root,
+        Self::apply_deletion,
+        Self::divide_budget,
+        Self::evict_segments,
+        Self::delete_file,
+        Self::copy_newest_segment,
+        Self::repair_segment,
+        Self::copy_older_segment,
+        Self::scrub_segment,
+    ];
+
+    /// Makes the holdings refer to the command's root. They are kept only if it continues their history,
+    /// which an old disk or a nondeterministic state machine can prevent.
+    fn adopt_root(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let root = &step.command.root;
+        if self.has_adopted(root) {
+            return Ok(StepOutcome::Idle);
+        }
+        let (last_segment, written) = {
+            let state = self.store.lock_state();
+            (state.holdings.last_segment, state.written.clone())
+        };
+        let (mut is_continued, mut new_ranges) = (last_segment.is_none(), Vec::new());
+        let first_new_number = last_segment.map_or(0, |id| id.number + 1);
+        if !self.has_task_failed() {
+            if let Some(id) = last_segment {
+                is_continued = step.history.find_segment(id.number)?.is_some_and(|it| it.id == id);
+            }
+            for id in
+                written.into_iter().filter(|id| !is_continued || id.number >= first_new_number)
+            {
+                let entry = step.history.find_segment(id.number)?;
+                new_ranges.extend(entry.filter(|entry| entry.id == id).map(|entry| entry.range));
+            }
+        }
+        let state = &mut *self.store.lock_state();
+        if !is_continued {
+            let Holdings { unlinked_end, archive, .. } = state.holdings;
+            let archive =
+                ArchiveHoldings { fingerprint: archive.fingerprint, ..Default::default() };
+            *state = SharedState {
+                holdings: Holdings { unlinked_end, archive, ..Default::default() },
+                generation: state.generation + 1,
+                ..Default::default()
+            };
+        }
+        let holdings = &mut state.holdings;
+        // The new segments may be deleted from the start.
+        if holdings.start.number == first_new_number {
+            holdings.deleted_stamp = 0;
+        }
+        holdings.last_segment = root.last_segment;
+        new_ranges.into_iter().for_each(|range| holdings.insert_local(range));
+        Ok(StepOutcome::Idle)
+    }
+
+    fn apply_deletion(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let deleted_stamp = step.command.root.deleted_stamp;
+        if self.store.lock_state().holdings.deleted_stamp != deleted_stamp {
+            let start = step.history.find_position(deleted_stamp, 0)?;
+            let state = &mut *self.store.lock_state();
+            (state.holdings.start, state.holdings.deleted_stamp) = (start, deleted_stamp);
+            state.remove_local_before(start);
+            state.damaged_in_archive.retain(|&number| number >= start.number);
+        }
+        Ok(StepOutcome::Idle)
+    }
+
+    /// The resident segments stay whatever their size, and then the newest released ones that fit.
+    fn divide_budget(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let root = &step.command.root;
+        if self.plan.as_ref().is_some_and(|(planned, _)| Arc::ptr_eq(planned, root)) {
+            return Ok(StepOutcome::Idle);
+        }
+        let mut start = Position::default();
+        if let Some(budget_bytes) =
+            step.command.budget_bytes.filter(|_| self.store.archive.is_some())
+        {
+            let resident_start = step.history.find_position(root.released_stamp, 0)?;
+            // The resident segments are copied even if the next search fails.
+            self.plan = Some((Arc::default(), resident_start));
+            let lowest_offset = root.end_offset.saturating_sub(budget_bytes);
+            start = resident_start;
+            if lowest_offset < resident_start.offset {
+                start = step.history.find_position(root.deleted_stamp, lowest_offset)?;
+            }
+        }
+        self.store.lock_state().budget_start = start;
+        self.plan = Some((Arc::clone(root), start));
+        Ok(StepOutcome::Idle)
+    }
+
+    /// Gives up the local segments that the archive lane has verified, and those that were never copied.
+    fn evict_segments(&mut self, _: &mut Step<'_>) -> TaskResult {
+        let state = &mut *self.store.lock_state();
+        let limit = state.get_eviction_limit();
+        state.remove_local_before(limit.min(state.verified_end));
+        let holdings = &mut state.holdings;
+        let end = holdings.local.first().map_or(limit, |range| range.start.min(limit));
+        holdings.archive.evicted_end = holdings.archive.evicted_end.max(end);
+        Ok(StepOutcome::Idle)
+    }
+
+    fn delete_file(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let numbers = {
+            let SharedState { holdings, budget_start, .. } = &*self.store.lock_state();
+            let end = holdings.archive.evicted_end.min(*budget_start);
+            let end = holdings.local.first().map_or(end, |range| range.start.min(end));
+            holdings.unlinked_end..end.max(holdings.start).number
+        };
+        if numbers.is_empty() {
+            return Ok(StepOutcome::Idle);
+        }
+        for number in numbers.take(MAX_UNLINK_COUNT as usize) {
+            let size = self.store.files.delete_segment(number)?;
+            self.store.lock_state().holdings.unlinked_end = number + 1;
+            if size > 0 {
+                // Freeing blocks can occupy a disk as long as writing them.
+                (step.pace)(size as usize);
+                break;
+            }
+        }
+        Ok(StepOutcome::Progressed)
+    }
+
+    /// Returns the highest number below `end` whose segment the replica should hold and does not.
+    fn find_missing_number(&self, step: &Step<'_>) -> impl Fn(u64) -> Option<u64> + use<> {
+        let (holdings, root_end) = (&self.store.lock_state().holdings, step.command.root.get_end());
+        let start = self.plan.as_ref().map_or(root_end, |&(_, start)| start.max(holdings.start));
+        let gaps: Vec<_> = holdings.local.gaps(&(start..root_end)).collect();
+        move |end| {
+            let gap = gaps.iter().rfind(|gap| gap.start.number < end)?;
+            Some(gap.end.number.min(end) - 1)
+        }
+    }
+
+    /// The newest segments are the resident ones, and the ones with the fewest copies.
+    fn copy_newest_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let number = self.find_missing_number(step)(u64::MAX);
+        self.complete_segment(step, number)
+    }
+
+    fn copy_older_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let number = self.choose_segment(self.find_missing_number(step));
+        self.complete_segment(step, number)
+    }
+
+    fn repair_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let damaged = self.store.lock_state().damaged.clone();
+        let number = self.choose_segment(|end| damaged.range(..end).next_back().copied());
+        self.complete_segment(step, number)
+    }
+
+    /// Returns the pieces that the file of segment `number` lacks, or records that it is complete.
+    fn complete_segment(&mut self, step: &mut Step<'_>, number: Option<u64>) -> TaskResult {
+        let Some(number) = number else { return Ok(StepOutcome::Idle) };
+        let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };
+        self.store.allocate_segment(entry.id)?;
+        let mut missing = self.store.list_missing_pieces(entry.id, step.pace)?;
+        if self.prefers_archive && !missing.is_empty() {
+            self.download_segment(step, entry.id)?;
+            missing = self.store.list_missing_pieces(entry.id, step.pace)?;
+        }
+        if !missing.is_empty() {
+            return Err(StepOutcome::Missing(missing));
+        }
+        let state = &mut *self.store.lock_state();
+        state.damaged.remove(&number);
+        state.holdings.insert_local(entry.range);
+        Ok(StepOutcome::Progressed)
+    }
+
+    /// Writes the blocks of segment `id` that are intact in the archive and not in its file.
+    fn download_segment(&self, step: &mut Step<'_>, id: SegmentId) -> Result<(), StepOutcome> {
+        let whole = Piece::cover_segment(id);
+        let (mut object, missing) = self.store.read_piece(&whole)?;
+        self.store.complete_from_archive(id, &whole, &mut object);
+        for part in missing {
+            (step.pace)(part.get_size());
+            let bytes = &object[part.get_byte_range()];
+            for valid in part.find_valid_parts(bytes) {
+                let bytes = &object[valid.get_byte_range()];
+                self.store.files.write_blocks(id.number, valid.blocks.start, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn scrub_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        if !step.command.may_scrub {
+            return Ok(StepOutcome::Idle);
+        }
+        let number = {
+            let holdings = &mut self.store.lock_state().holdings;
+            let next_number = holdings.next_scrubbed_number;
+            let range = holdings.local.iter().find(|range| range.end.number > next_number);
+            let number = range.map(|range| range.start.number.max(next_number));
+            holdings.next_scrubbed_number = number.map_or(0, |number| number + 1);
+            number
+        };
+        let Some(number) = number else { return Ok(StepOutcome::Scrubbed(None)) };
+        let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };
+        self.store.list_missing_pieces(entry.id, step.pace)?;
+        Ok(StepOutcome::Scrubbed(Some(entry.id.get_object_size())))
+    }
+}

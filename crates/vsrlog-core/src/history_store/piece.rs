@@ -1,0 +1,152 @@
+//! A *piece* is a run of blocks of a segment, with their checksums. It is what replicas fetch from each
+//! other, so a repair moves only the damaged blocks, and a receiver verifies them as a reader does.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::segment::SegmentId;
+use crate::checkpoint::ChunkId;
+use crate::checkpoint::block::{BLOCK_SIZE, decode_block};
+
+const PIECE_MARKER: [u8; 8] = *b"\xffapiece\xff";
+/// The most blocks in a piece, and in one read or write of a segment's file.
+const MAX_PIECE_BLOCK_COUNT: usize = 64;
+/// The cache holds a whole segment, which an upload without a local copy needs, and other reads beside it.
+const MAX_CACHED_BYTES: usize = 32 << 20;
+const MAX_CACHED_PIECE_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Piece {
+    /// Its `size` is zero, because the checksums of blocks do not depend on it.
+    segment: SegmentId,
+    pub(super) blocks: Range<usize>,
+}
+
+impl Piece {
+    pub(super) fn new(segment: SegmentId, blocks: Range<usize>) -> Self {
+        Self { segment: SegmentId { size: 0, ..segment }, blocks }
+    }
+
+    pub(super) fn cover_segment(segment: SegmentId) -> Self {
+        Self::new(segment, 0..segment.get_object_size() as usize / BLOCK_SIZE)
+    }
+
+    pub(super) fn get_number(&self) -> u64 {
+        self.segment.number
+    }
+
+    pub(super) fn get_size(&self) -> usize {
+        self.blocks.len() * BLOCK_SIZE
+    }
+
+    /// Returns the range of the piece in its segment's object.
+    pub(super) fn get_byte_range(&self) -> Range<usize> {
+        self.blocks.start * BLOCK_SIZE..self.blocks.end * BLOCK_SIZE
+    }
+
+    /// Divides the piece into ones that may be fetched.
+    pub(super) fn iter_parts(&self) -> impl Iterator<Item = Self> + use<> {
+        let (segment, Range { start, end }) = (self.segment, self.blocks.clone());
+        let starts = (start..end).step_by(MAX_PIECE_BLOCK_COUNT);
+        starts.map(move |start| Self::new(segment, start..end.min(start + MAX_PIECE_BLOCK_COUNT)))
+    }
+
+    pub(super) fn to_chunk_id(&self) -> ChunkId {
+        let mut hash = self.segment.to_chunk_id().hash;
+        hash[22..24].copy_from_slice(&(self.blocks.start as u16).to_le_bytes());
+        hash[24..].copy_from_slice(&PIECE_MARKER);
+        ChunkId { hash, size: self.get_size() as u64 }
+    }
+
+    pub(super) fn from_chunk_id(id: ChunkId) -> Option<Self> {
+        let start = usize::from(u16::from_le_bytes([id.hash[22], id.hash[23]]));
+        let block_count = (id.size / BLOCK_SIZE as u64).min(MAX_PIECE_BLOCK_COUNT as u64) as usize;
+        let piece = Self::new(SegmentId::parse_name(id), start..start + block_count);
+        (piece.to_chunk_id() == id).then_some(piece)
+    }
+
+    /// Returns the runs of blocks of `bytes`, which has the size of the piece, that are not the piece's.
+    pub(super) fn find_invalid_parts(&self, bytes: &[u8]) -> Vec<Self> {
+        self.find_parts(bytes, false)
+    }
+
+    pub(super) fn find_valid_parts(&self, bytes: &[u8]) -> Vec<Self> {
+        self.find_parts(bytes, true)
+    }
+
+    fn find_parts(&self, bytes: &[u8], is_valid: bool) -> Vec<Self> {
+        let (id, mut runs) = (self.segment.to_chunk_id(), Vec::<Self>::new());
+        for (index, block) in self.blocks.clone().zip(bytes.as_chunks().0) {
+            match runs.last_mut() {
+                _ if decode_block(id, index, block).is_some() != is_valid => {}
+                Some(run) if run.blocks.end == index => run.blocks.end += 1,
+                _ => runs.push(Self::new(self.segment, index..index + 1)),
+            }
+        }
+        runs.iter().flat_map(Self::iter_parts).collect()
+    }
+
+    pub(super) fn matches_bytes(&self, bytes: &[u8]) -> bool {
+        bytes.len() == self.get_size() && self.find_invalid_parts(bytes).is_empty()
+    }
+
+    /// Copies the blocks that this piece shares with `target` from `bytes` to `target_bytes`.
+    pub(super) fn copy_into(&self, bytes: &[u8], target: &Self, target_bytes: &mut [u8]) {
+        let (source_range, target_range) = (self.get_byte_range(), target.get_byte_range());
+        let start = source_range.start.max(target_range.start);
+        let end = source_range.end.min(target_range.end);
+        if self.segment == target.segment && start < end {
+            target_bytes[start - target_range.start..end - target_range.start]
+                .copy_from_slice(&bytes[start - source_range.start..end - source_range.start]);
+        }
+    }
+}
+
+impl ChunkId {
+    /// Returns whether this names a run of blocks of a segment of the history. A read of a segment reports
+    /// such a piece as [unavailable](crate::checkpoint::CheckpointError::Unavailable).
+    pub fn is_piece(&self) -> bool {
+        Piece::from_chunk_id(*self).is_some()
+    }
+
+    /// Returns whether `bytes`, which a peer has sent, are the chunk or the piece with this name.
+    pub(crate) fn matches_bytes(&self, bytes: &[u8]) -> bool {
+        match Piece::from_chunk_id(*self) {
+            Some(piece) => piece.matches_bytes(bytes),
+            None => Self::compute(bytes) == *self,
+        }
+    }
+}
+
+/// The pieces that were last fetched from peers.
+#[derive(Default)]
+pub(super) struct PieceCache {
+    pieces: VecDeque<(Piece, Bytes)>,
+    total_bytes: usize,
+}
+
+impl PieceCache {
+    pub(super) fn insert_piece(&mut self, piece: Piece, bytes: Bytes) {
+        self.total_bytes += bytes.len();
+        self.pieces.push_back((piece, bytes));
+        while self.total_bytes > MAX_CACHED_BYTES || self.pieces.len() > MAX_CACHED_PIECE_COUNT {
+            self.total_bytes -= self.pieces.pop_front().map_or(0, |(_, bytes)| bytes.len());
+        }
+    }
+
+    pub(super) fn contains_piece(&self, piece: &Piece) -> bool {
+        self.pieces.iter().any(|(other, _)| other == piece)
+    }
+
+    /// Copies the cached blocks of `target` into `bytes`.
+    pub(super) fn copy_into(&self, target: &Piece, bytes: &mut [u8]) {
+        self.pieces.iter().for_each(|(piece, cached)| piece.copy_into(cached, target, bytes));
+    }
+
+    pub(super) fn remove_segment(&mut self, number: u64) {
+        self.pieces.retain(|(piece, _)| piece.get_number() != number);
+        self.total_bytes = self.pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+    }
+}

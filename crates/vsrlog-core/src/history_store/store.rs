@@ -1,0 +1,346 @@
+//! The store of a replica: ordinary chunks, the segments on its own disk, and those in the archive.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+
+use super::archive::Archive;
+use super::holdings::{ArchiveHoldings, Holdings, Position};
+use super::piece::{Piece, PieceCache};
+use super::segment::SegmentId;
+use crate::checkpoint::block::{BLOCK_SIZE, PAYLOAD_SIZE};
+use crate::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+
+/// The number of the file that lists the segments that a replica holds.
+pub const HOLDINGS_FILE_NUMBER: u64 = u64::MAX;
+/// Further damage is forgotten, and found again by the scrubber.
+const MAX_DAMAGED_COUNT: usize = 1024;
+/// The segments of a larger checkpoint are read back before they count as held.
+const MAX_WRITTEN_COUNT: usize = 1024;
+
+/// Numbered files of blocks on the local disk, one per segment. Calls block, and come from several threads.
+pub trait SegmentFiles: Send + Sync {
+    /// Creates or extends file `number`, and makes its name, its size and its content durable.
+    fn allocate_segment(&self, number: u64, size: u64) -> Result<(), CheckpointError>;
+
+    /// Reads `blocks` of file `number`. Missing and unreadable blocks have arbitrary content.
+    fn read_blocks(&self, number: u64, blocks: Range<usize>) -> Result<Vec<u8>, CheckpointError>;
+
+    /// Durably writes the whole blocks `bytes`. Does nothing if file `number` is missing or too short.
+    fn write_blocks(
+        &self,
+        number: u64,
+        first_block: usize,
+        bytes: &[u8],
+    ) -> Result<(), CheckpointError>;
+
+    /// Durably deletes file `number`, and returns its former size, or zero if it was missing.
+    fn delete_segment(&self, number: u64) -> Result<u64, CheckpointError>;
+}
+
+/// Is called with the size of each bulk read or write of the local disk before it, and may wait.
+pub type PaceFn<'a> = &'a mut dyn FnMut(usize);
+
+/// What the threads of a replica share. It is never locked during I/O.
+#[derive(Default)]
+pub(super) struct SharedState {
+    pub(super) holdings: Holdings,
+    /// Rises when the holdings are discarded.
+    pub(super) generation: u64,
+    /// The position before which the budget leaves no room for released segments.
+    pub(super) budget_start: Position,
+    /// The position before which the local segments have just been read back from the archive.
+    pub(super) verified_end: Position,
+    /// The numbers of the segments that should be in `holdings.local` or the archive, and failed a read.
+    pub(super) damaged: BTreeSet<u64>,
+    pub(super) damaged_in_archive: BTreeSet<u64>,
+    /// The segments that this process has last written whole.
+    pub(super) written: VecDeque<SegmentId>,
+    /// Whether the last read of the archive for a reader or a copy has failed.
+    pub(super) has_archive_failed: bool,
+}
+
+impl SharedState {
+    /// Returns the position before which the replica may rely on the archive.
+    pub(super) fn get_eviction_limit(&self) -> Position {
+        self.budget_start.min(self.holdings.archive.archived_end)
+    }
+
+    pub(super) fn remove_local_before(&mut self, end: Position) {
+        if end > Position::default() {
+            self.holdings.local.remove(Position::default()..end);
+            self.damaged.retain(|&number| number >= end.number);
+        }
+    }
+}
+
+/// A [`ChunkStore`] that also holds the segments of the history.
+///
+/// A read of a segment fails with [`CheckpointError::Unavailable`] for a [piece](ChunkId::is_piece). That
+/// piece can be read from another replica's store and written to this one, like a chunk.
+pub struct TieredStore {
+    chunks: Arc<dyn ChunkStore>,
+    pub(super) files: Arc<dyn SegmentFiles>,
+    pub(super) archive: Option<Arc<dyn Archive>>,
+    state: Mutex<SharedState>,
+    fetched_pieces: Mutex<PieceCache>,
+    /// The last version of the holdings on disk, and its sequence number.
+    saved_holdings: Mutex<(u64, Holdings)>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+pub(super) fn record_damage(numbers: &mut BTreeSet<u64>, number: u64) {
+    if numbers.len() < MAX_DAMAGED_COUNT {
+        numbers.insert(number);
+    }
+}
+
+impl TieredStore {
+    /// Reads two blocks, however long the history is. Only a write to the store, and a
+    /// [`HistoryWorker`](super::HistoryWorker), change the disk or the archive.
+    pub fn open(
+        chunks: Arc<dyn ChunkStore>,
+        files: Arc<dyn SegmentFiles>,
+        archive: Option<Arc<dyn Archive>>,
+    ) -> Result<Self, CheckpointError> {
+        let saved = Holdings::decode(&files.read_blocks(HOLDINGS_FILE_NUMBER, 0..2)?);
+        let fingerprint = archive.as_ref().map_or(0, |archive| {
+            let hash = blake3::hash(archive.get_location().as_bytes());
+            u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) | 1
+        });
+        let mut holdings = saved.1.clone();
+        if holdings.archive.fingerprint != fingerprint {
+            holdings.archive = ArchiveHoldings { fingerprint, ..Default::default() };
+        }
+        let state = Mutex::new(SharedState { holdings, ..Default::default() });
+        let (fetched_pieces, saved_holdings) = (Mutex::default(), Mutex::new(saved));
+        Ok(Self { chunks, files, archive, state, fetched_pieces, saved_holdings })
+    }
+
+    /// Returns whether a reader of segment `number` should try the archive before it asks the peers.
+    pub fn prefers_archive(&self, number: u64) -> bool {
+        let state = self.lock_state();
+        number < state.holdings.archive.evicted_end.number && !state.has_archive_failed
+    }
+
+    /// Does what [`ChunkStore::write_chunk`] does for a segment, and calls `pace` before each write.
+    pub fn write_segment(
+        &self,
+        id: SegmentId,
+        content: &[u8],
+        pace: PaceFn<'_>,
+    ) -> Result<(), CheckpointError> {
+        let object = id.encode_object(content);
+        self.allocate_segment(id)?;
+        for part in Piece::cover_segment(id).iter_parts() {
+            pace(part.get_size());
+            self.files.write_blocks(
+                id.number,
+                part.blocks.start,
+                &object[part.get_byte_range()],
+            )?;
+        }
+        let written = &mut self.lock_state().written;
+        written.truncate(MAX_WRITTEN_COUNT - 1);
+        written.push_front(id);
+        Ok(())
+    }
+
+    pub(super) fn allocate_segment(&self, id: SegmentId) -> Result<(), CheckpointError> {
+        {
+            let holdings = &mut self.lock_state().holdings;
+            holdings.unlinked_end = holdings.unlinked_end.min(id.number);
+        }
+        self.files.allocate_segment(id.number, id.get_object_size())
+    }
+
+    /// Reads the file of segment `id`, and returns the pieces that it lacks.
+    pub(super) fn list_missing_pieces(
+        &self,
+        id: SegmentId,
+        pace: PaceFn<'_>,
+    ) -> Result<Vec<ChunkId>, CheckpointError> {
+        let mut missing = Vec::new();
+        for part in Piece::cover_segment(id).iter_parts() {
+            pace(part.get_size());
+            missing.extend(self.read_file(&part)?.1.iter().map(Piece::to_chunk_id));
+        }
+        if missing.is_empty() {
+            lock(&self.fetched_pieces).remove_segment(id.number);
+        }
+        Ok(missing)
+    }
+
+    /// Returns the blocks of `piece` in its file, and the invalid ones among them.
+    fn read_file(&self, piece: &Piece) -> Result<(Vec<u8>, Vec<Piece>), CheckpointError> {
+        let number = piece.get_number();
+        let bytes = self.files.read_blocks(number, piece.blocks.clone())?;
+        let invalid = piece.find_invalid_parts(&bytes);
+        if !invalid.is_empty() {
+            let state = &mut *self.lock_state();
+            state.written.retain(|id| id.number != number);
+            if state.holdings.is_local(number) {
+                record_damage(&mut state.damaged, number);
+            }
+        }
+        Ok((bytes, invalid))
+    }
+
+    /// Does the same, and replaces invalid blocks with those that peers have sent.
+    pub(super) fn read_piece(
+        &self,
+        piece: &Piece,
+    ) -> Result<(Vec<u8>, Vec<Piece>), CheckpointError> {
+        let (mut bytes, mut invalid) = self.read_file(piece)?;
+        if !invalid.is_empty() {
+            lock(&self.fetched_pieces).copy_into(piece, &mut bytes);
+            invalid = piece.find_invalid_parts(&bytes);
+        }
+        Ok((bytes, invalid))
+    }
+
+    /// Replaces the invalid blocks of `bytes`, which stand for `piece`, with the archive's. Returns the
+    /// blocks that are still invalid.
+    pub(super) fn complete_from_archive(
+        &self,
+        id: SegmentId,
+        piece: &Piece,
+        bytes: &mut [u8],
+    ) -> Vec<Piece> {
+        let (invalid, Range { start, end }) =
+            (piece.find_invalid_parts(bytes), piece.get_byte_range());
+        let result = self.archive.as_ref().map(|it| it.read_segment(id, start as u64..end as u64));
+        self.lock_state().has_archive_failed = matches!(result, Some(Err(_)));
+        let Some(Ok(archived)) = result else { return invalid };
+        let mut archived = archived.map(Vec::from).unwrap_or_default();
+        archived.resize(piece.get_size(), 0);
+        if !piece.matches_bytes(&archived) {
+            let state = &mut *self.lock_state();
+            if (state.holdings.start.number..state.holdings.archive.archived_end.number)
+                .contains(&id.number)
+            {
+                record_damage(&mut state.damaged_in_archive, id.number);
+            }
+        }
+        for part in &invalid {
+            let range = part.get_byte_range();
+            part.copy_into(&archived[range.start - start..range.end - start], piece, bytes);
+        }
+        piece.find_invalid_parts(bytes)
+    }
+
+    fn read_range(
+        &self,
+        (id, range): &(ChunkId, Range<usize>),
+        uses_archive: bool,
+    ) -> Result<Bytes, CheckpointError> {
+        if let Some(piece) = Piece::from_chunk_id(*id) {
+            let (bytes, invalid) = self.read_piece(&piece)?;
+            let bytes = invalid.is_empty().then(|| Bytes::from(bytes).slice(range.clone()));
+            return bytes.ok_or(CheckpointError::Unavailable(*id));
+        }
+        let Some(segment) = SegmentId::from_chunk_id(*id) else {
+            return Ok(self.chunks.read_ranges(&[(*id, range.clone())])?.swap_remove(0));
+        };
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let piece =
+            Piece::new(segment, range.start / PAYLOAD_SIZE..range.end.div_ceil(PAYLOAD_SIZE));
+        let (mut bytes, mut invalid) = self.read_piece(&piece)?;
+        if uses_archive && !invalid.is_empty() {
+            invalid = self.complete_from_archive(segment, &piece, &mut bytes);
+        }
+        if let Some(part) = invalid.first() {
+            return Err(CheckpointError::Unavailable(part.to_chunk_id()));
+        }
+        for index in 0..piece.blocks.len() {
+            let block_end = (index + 1) * BLOCK_SIZE;
+            bytes.copy_within(block_end - PAYLOAD_SIZE..block_end, index * PAYLOAD_SIZE);
+        }
+        let start = range.start % PAYLOAD_SIZE;
+        Ok(Bytes::from(bytes).slice(start..start + range.len()))
+    }
+
+    /// Keeps a piece from a peer in memory, and in its segment's file if there is one.
+    fn write_piece(&self, piece: Piece, bytes: &[u8]) -> Result<(), CheckpointError> {
+        match self.files.write_blocks(piece.get_number(), piece.blocks.start, bytes) {
+            Ok(()) | Err(CheckpointError::DiskFull) => {}
+            Err(error) => return Err(error),
+        }
+        lock(&self.fetched_pieces).insert_piece(piece, Bytes::copy_from_slice(bytes));
+        Ok(())
+    }
+
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, SharedState> {
+        lock(&self.state)
+    }
+
+    /// Returns the holdings as they are on disk, whichever archive they refer to.
+    pub(super) fn get_saved_holdings(&self) -> Holdings {
+        lock(&self.saved_holdings).1.clone()
+    }
+
+    /// Writes the holdings if they have changed.
+    pub(super) fn save_holdings(&self) -> Result<(), CheckpointError> {
+        let saved = &mut *lock(&self.saved_holdings);
+        let holdings = self.lock_state().holdings.clone();
+        if holdings != saved.1 {
+            let (index, block) = holdings.encode(saved.0 + 1);
+            self.files.allocate_segment(HOLDINGS_FILE_NUMBER, 2 * BLOCK_SIZE as u64)?;
+            self.files.write_blocks(HOLDINGS_FILE_NUMBER, index, &block)?;
+            *saved = (saved.0 + 1, holdings);
+        }
+        Ok(())
+    }
+}
+
+impl ChunkStore for TieredStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        if let Some(piece) = Piece::from_chunk_id(id) {
+            lock(&self.fetched_pieces).contains_piece(&piece)
+        } else if let Some(segment) = SegmentId::from_chunk_id(id) {
+            self.lock_state().written.contains(&segment)
+        } else {
+            self.chunks.contains_chunk(id)
+        }
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        if let Some(piece) = Piece::from_chunk_id(id) {
+            self.write_piece(piece, bytes)
+        } else if let Some(segment) = SegmentId::from_chunk_id(id) {
+            self.write_segment(segment, bytes, &mut drop)
+        } else {
+            self.chunks.write_chunk(id, bytes)
+        }
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        ranges.iter().map(|range| self.read_range(range, false)).collect()
+    }
+
+    fn read_cold_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        ranges.iter().map(|range| self.read_range(range, true)).collect()
+    }
+
+    /// A segment is durable when it is written.
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        self.chunks.sync_chunks()
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.chunks.retain_chunks(retained)
+    }
+}

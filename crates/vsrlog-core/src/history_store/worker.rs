@@ -1,0 +1,312 @@
+//! The background work on the history, one segment at a time.
+//!
+//! It runs in two *lanes*, each meant for its own thread, so that a slow archive does not delay the copy
+//! from peers. A step performs the first task of its lane that has something to do. A task that lacks
+//! pieces returns them; the replica fetches them and asks for another step. A task that fails is passed
+//! over for a while, so that it does not block the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::archive::ArchiveError;
+use super::holdings::Position;
+use super::index::HistoryRoot;
+use super::node_cache::NodeCache;
+use super::reader::History;
+use super::store::{PaceFn, TieredStore};
+use crate::checkpoint::{CheckpointError, ChunkId};
+
+/// A failed task is attempted again after this many steps, or when no other task has work.
+const RETRY_STEP_COUNT: u32 = 64;
+
+/// One of the two sequences of background work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryLane {
+    /// Copies, repairs, scrubs and frees the segments on the local disk.
+    Local,
+    /// Uploads, verifies and deletes the objects in the archive.
+    Archive,
+}
+
+/// What a replica tells its peers about its history, in numbers of segments.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct HistorySummary {
+    /// The segments below are deleted.
+    pub deleted_end: u64,
+    /// The sender relies on the archive for the segments below.
+    pub evicted_end: u64,
+    /// The segments below are deleted, evicted, or on the sender's disk.
+    pub complete_end: u64,
+    /// The segments below have been read back from the archive.
+    pub archived_end: u64,
+    /// Identifies that archive and those segments.
+    pub archive_tag: u64,
+}
+
+/// The state of a replica's history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct HistoryStatus {
+    /// The size of the history as of the replica's latest checkpoint, without what was deleted.
+    pub total_bytes: u64,
+    /// The part of it that is on the replica's disk.
+    pub local_bytes: u64,
+    /// The part that the replica has neither on its disk nor left to the archive. It is being copied.
+    pub missing_bytes: u64,
+    /// The part that has been read back from the archive, if there is an archive.
+    pub archived_bytes: Option<u64>,
+    /// The number of segments on the replica's disk that are damaged and not yet repaired.
+    pub damaged_segment_count: usize,
+    /// The number of objects that it found missing or damaged in the archive, and has not yet replaced.
+    pub damaged_object_count: usize,
+    /// The error of its last request to the archive, if that failed.
+    pub archive_error: Option<String>,
+    /// The number of replicas, among this one and those linked to it, that lack no segment.
+    pub copy_count: usize,
+}
+
+/// Asks a [`HistoryWorker`] for one step, which one [`HistoryEvent`] answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryCommand {
+    /// The lane whose worker performs it.
+    pub lane: HistoryLane,
+    /// The history of the saved checkpoint, which the executor uses too.
+    pub(crate) root: Arc<HistoryRoot>,
+    pub(crate) budget_bytes: Option<u64>,
+    pub(crate) is_primary: bool,
+    /// The summary of the peer that reports the most archived segments of `root`.
+    pub(crate) archive_hint: HistorySummary,
+    /// A replication quorum has deleted the segments below this number.
+    pub(crate) deleted_end: u64,
+    pub(crate) may_scrub: bool,
+    /// Whether no peer has supplied the pieces that the previous step lacked.
+    pub(crate) has_fetch_failed: bool,
+}
+
+/// How a step ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum StepOutcome {
+    Idle,
+    Progressed,
+    /// The scrubber has covered this many bytes, or has ended its pass.
+    Scrubbed(Option<u64>),
+    /// The step needs these pieces from peers.
+    Missing(Vec<ChunkId>),
+    /// The local disk is full.
+    DiskFull,
+    ArchiveFailed(ArchiveError),
+    /// The replica stops with this message.
+    Fatal(String),
+}
+
+impl From<CheckpointError> for StepOutcome {
+    fn from(error: CheckpointError) -> Self {
+        match error {
+            CheckpointError::Unavailable(id) => Self::Missing(vec![id]),
+            CheckpointError::DiskFull => Self::DiskFull,
+            CheckpointError::Fatal(message) => Self::Fatal(message),
+        }
+    }
+}
+
+impl From<ArchiveError> for StepOutcome {
+    fn from(error: ArchiveError) -> Self {
+        Self::ArchiveFailed(error)
+    }
+}
+
+/// The result of a task. An error is an outcome too, but the task has not finished its work.
+pub(super) type TaskResult = Result<StepOutcome, StepOutcome>;
+pub(super) type Task = fn(&mut HistoryWorker, &mut Step<'_>) -> TaskResult;
+
+/// A report for [`Replica::handle_history_event`](crate::Replica).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryEvent {
+    pub(crate) lane: HistoryLane,
+    pub(crate) outcome: StepOutcome,
+    /// The holdings. The local lane reports them, once they refer to the root of the command.
+    pub(crate) report: Option<(HistorySummary, HistoryStatus)>,
+    /// Whether the step has made a successful request to the archive.
+    pub(crate) has_reached_archive: bool,
+}
+
+/// The inputs of a task.
+pub(super) struct Step<'a> {
+    pub(super) command: &'a HistoryCommand,
+    pub(super) history: History,
+    pub(super) pace: PaceFn<'a>,
+    /// That of the holdings at the start of the step.
+    pub(super) generation: u64,
+    pub(super) has_reached_archive: bool,
+}
+
+/// Performs the steps of one lane.
+pub struct HistoryWorker {
+    pub(super) store: Arc<TieredStore>,
+    node_cache: Arc<NodeCache>,
+    /// The task of the previous step, and the pieces that it lacked.
+    last_task_index: usize,
+    last_missing: Vec<ChunkId>,
+    failed_task_indexes: BTreeSet<usize>,
+    step_count: u32,
+    /// Whether missing pieces are read from the archive, because peers have lacked the last ones.
+    pub(super) prefers_archive: bool,
+    /// The segment on which the running task works, and the last one on which each task has failed.
+    pub(super) attempted_number: Option<u64>,
+    failed_numbers: BTreeMap<usize, u64>,
+    /// The root for which the budget was last divided, and the first position that the replica copies.
+    pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
+}
+
+impl HistoryWorker {
+    /// Creates a worker for `store`. Each lane has its own.
+    pub fn new(store: Arc<TieredStore>) -> Self {
+        Self {
+            store,
+            node_cache: Arc::default(),
+            last_task_index: 0,
+            last_missing: Vec::new(),
+            failed_task_indexes: BTreeSet::new(),
+            step_count: 0,
+            prefers_archive: false,
+            attempted_number: None,
+            failed_numbers: BTreeMap::new(),
+            plan: None,
+        }
+    }
+
+    /// Performs one step.
+    pub fn handle_command(&mut self, command: &HistoryCommand, pace: PaceFn<'_>) -> HistoryEvent {
+        let (is_local, has_archive) =
+            (command.lane == HistoryLane::Local, self.store.archive.is_some());
+        if command.has_fetch_failed {
+            // The task gets a second attempt, with the archive as its source.
+            self.prefers_archive = is_local && has_archive && !self.prefers_archive;
+            self.last_missing.clear();
+            if !self.prefers_archive {
+                self.record_failure();
+            }
+        }
+        let history = History {
+            store: Arc::clone(&self.store) as _,
+            root: Arc::clone(&command.root),
+            cache: Arc::clone(&self.node_cache),
+            lowest_stamp: command.root.deleted_stamp,
+            uses_archive: !is_local || self.prefers_archive,
+        };
+        let generation = self.store.lock_state().generation;
+        let mut step = Step { command, history, pace, generation, has_reached_archive: false };
+        let mut outcome = match command.lane {
+            HistoryLane::Local => self.run_first_task(&Self::LOCAL_TASKS, &mut step),
+            HistoryLane::Archive if has_archive && self.has_adopted(&command.root) => {
+                self.run_first_task(&Self::ARCHIVE_TASKS, &mut step)
+            }
+            HistoryLane::Archive => StepOutcome::Idle,
+        };
+        if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_holdings() {
+            outcome = error.into();
+        }
+        HistoryEvent {
+            lane: command.lane,
+            outcome,
+            report: (is_local && self.has_adopted(&command.root))
+                .then(|| self.describe_holdings(&command.root)),
+            has_reached_archive: step.has_reached_archive,
+        }
+    }
+
+    fn run_first_task(&mut self, tasks: &[Task], step: &mut Step<'_>) -> StepOutcome {
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(RETRY_STEP_COUNT) {
+            self.failed_task_indexes.clear();
+        }
+        for (index, task) in tasks.iter().enumerate() {
+            // The first task of a lane is the precondition of the others, and handles its own failure.
+            if index > 0 && self.failed_task_indexes.contains(&index) {
+                continue;
+            }
+            (self.last_task_index, self.attempted_number) = (index, None);
+            let outcome = task(self, step).unwrap_or_else(|outcome| outcome);
+            let missing = match &outcome {
+                StepOutcome::Idle => continue,
+                StepOutcome::Missing(ids) => ids.clone(),
+                _ => Vec::new(),
+            };
+            // The fetched pieces did not stay, for example because the disk is full.
+            let is_repeated = !missing.is_empty() && missing == self.last_missing;
+            self.last_missing = missing;
+            if is_repeated
+                || matches!(outcome, StepOutcome::DiskFull | StepOutcome::ArchiveFailed(_))
+            {
+                self.record_failure();
+            }
+            return outcome;
+        }
+        self.failed_task_indexes.clear();
+        self.prefers_archive = false;
+        StepOutcome::Idle
+    }
+
+    fn record_failure(&mut self) {
+        self.failed_task_indexes.insert(self.last_task_index);
+        self.failed_numbers.extend(self.attempted_number.map(|it| (self.last_task_index, it)));
+    }
+
+    /// Returns whether the running task has failed since failures were last forgotten.
+    pub(super) fn has_task_failed(&self) -> bool {
+        self.failed_task_indexes.contains(&self.last_task_index)
+    }
+
+    /// Chooses the segment of the running task. `find_below` returns the highest candidate below a
+    /// number. The candidates take turns, so that one that always fails does not block the others.
+    pub(super) fn choose_segment(
+        &mut self,
+        find_below: impl Fn(u64) -> Option<u64>,
+    ) -> Option<u64> {
+        let failed_number = self.failed_numbers.get(&self.last_task_index);
+        self.attempted_number = failed_number.and_then(|&number| find_below(number));
+        if self.attempted_number.is_none() {
+            self.failed_numbers.remove(&self.last_task_index);
+            self.attempted_number = find_below(u64::MAX);
+        }
+        self.attempted_number
+    }
+
+    /// Returns whether the holdings refer to `root`.
+    pub(super) fn has_adopted(&self, root: &HistoryRoot) -> bool {
+        self.store.lock_state().holdings.last_segment == root.last_segment
+    }
+
+    fn describe_holdings(&self, root: &HistoryRoot) -> (HistorySummary, HistoryStatus) {
+        let state = self.store.lock_state();
+        let (holdings, archive) = (&state.holdings, &state.holdings.archive);
+        let count_bytes =
+            |range: Range<Position>| range.end.offset.saturating_sub(range.start.offset);
+        let kept_range = holdings.get_kept_start()..root.get_end();
+        let summary = HistorySummary {
+            deleted_end: holdings.start.number,
+            evicted_end: archive.evicted_end.number,
+            complete_end: holdings.get_complete_end().number,
+            archived_end: archive.archived_end.number,
+            archive_tag: archive.tag,
+        };
+        let status = HistoryStatus {
+            total_bytes: count_bytes(holdings.start..root.get_end()),
+            local_bytes: holdings.local.iter().cloned().map(count_bytes).sum(),
+            missing_bytes: holdings.local.gaps(&kept_range).map(count_bytes).sum(),
+            archived_bytes: (self.store.archive.as_ref())
+                .map(|_| count_bytes(holdings.start..archive.archived_end)),
+            damaged_segment_count: state.damaged.len(),
+            damaged_object_count: state.damaged_in_archive.len(),
+            ..Default::default()
+        };
+        (summary, status)
+    }
+}

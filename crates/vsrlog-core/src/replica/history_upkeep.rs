@@ -1,0 +1,237 @@
+//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s, and decides how much of the history
+//! a state transfer must fetch.
+//!
+//! A checkpoint takes the place of log entries, and its new segments are part of it. So a replica that
+//! installs a peer's checkpoint may leave a segment to the background only if a replication quorum of other
+//! voters holds it, or the archive does. Otherwise its own log or its erased disk may have been one of the
+//! copies that a reply promised, and it fetches the segment before it acknowledges anything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Replica;
+use super::action::{Action, FatalError, TraceEvent};
+use super::chunks::ChunkFetcher;
+use crate::checkpoint::ChunkId;
+use crate::history_store::{HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
+use crate::history_store::{HistoryStatus, HistorySummary, StepOutcome};
+use crate::message::Role;
+use crate::operator::ChangeRefusal;
+use crate::quorum::Membership;
+use crate::types::{Instant, ReplicaId};
+
+/// The pause of a lane without work, and after an error, in suspicion timeouts.
+const IDLE_TIMEOUTS: u32 = 2;
+const ERROR_TIMEOUTS: u32 = 16;
+/// A lane uses this part of the transfer window, so that a read for a request waits behind little.
+const LANE_WINDOW_DIVISOR: usize = 4;
+/// The most chunks and pieces that are fetched for readers at a time.
+const MAX_DEMANDED_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+struct Lane {
+    /// The root of the running step.
+    running_root: Option<Arc<HistoryRoot>>,
+    next_step_at: Instant,
+    next_scrub_at: Instant,
+    fetcher: ChunkFetcher,
+    has_fetch_failed: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct HistoryUpkeep {
+    /// That of the checkpoint that the executor has last adopted.
+    root: Arc<HistoryRoot>,
+    is_restoring: bool,
+    /// Whether `status` describes a checkpoint from before the last restore.
+    is_outdated: bool,
+    lanes: [Lane; 2],
+    /// What readers wait for. They give up, and what they ask for may have been freed everywhere.
+    demanded: ChunkFetcher,
+    pub(super) summary: HistorySummary,
+    status: HistoryStatus,
+    archive_error: Option<String>,
+}
+
+impl HistoryUpkeep {
+    pub(super) fn iter_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
+        self.lanes.iter_mut().map(|lane| &mut lane.fetcher).chain([&mut self.demanded])
+    }
+
+    pub(super) fn begin_restore(&mut self) {
+        (self.is_restoring, self.is_outdated) = (true, true);
+    }
+
+    pub(super) fn adopt_root(&mut self, root: Arc<HistoryRoot>) {
+        self.is_restoring = false;
+        self.is_outdated &= root.count_segments() > 0;
+        self.root = root;
+        self.lanes[HistoryLane::Local as usize].next_step_at = Instant(0);
+    }
+}
+
+impl Replica {
+    /// Handles the result of a step of a history worker.
+    pub fn handle_history_event(&mut self, event: HistoryEvent) {
+        self.has_new_events = true;
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let history = &mut self.history;
+        let lane = &mut history.lanes[event.lane as usize];
+        let root = lane.running_root.take().expect("each step has one event");
+        let is_current = Arc::ptr_eq(&root, &history.root);
+        if let Some(report) = event.report {
+            (history.summary, history.status) = report;
+            history.is_outdated &= !is_current || history.is_restoring;
+        }
+        if event.has_reached_archive {
+            history.archive_error = None;
+        }
+        match event.outcome {
+            StepOutcome::Idle if is_current => lane.next_step_at = now + timeout * IDLE_TIMEOUTS,
+            StepOutcome::Idle | StepOutcome::Progressed => {}
+            StepOutcome::Scrubbed(bytes) => {
+                let rate = self.config.scrub_bytes_per_s as u64;
+                let pause_ms = bytes.map_or(self.config.scrub_interval_ms, |it| it * 1000 / rate);
+                lane.next_scrub_at = now + Duration::from_millis(pause_ms);
+            }
+            StepOutcome::Missing(ids) => {
+                ids.into_iter().for_each(|id| _ = lane.fetcher.add_chunk(id, now));
+            }
+            StepOutcome::DiskFull => lane.next_step_at = now + timeout * ERROR_TIMEOUTS,
+            StepOutcome::ArchiveFailed(error) => {
+                lane.next_step_at = now + timeout * ERROR_TIMEOUTS;
+                history.archive_error = Some(error.0);
+                self.trace_event(TraceEvent::ArchiveFailed);
+            }
+            StepOutcome::Fatal(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+            }
+        }
+    }
+
+    /// Fetches a chunk or a piece for a reader, which polls the store for it.
+    pub(super) fn demand_chunk(&mut self, id: ChunkId) {
+        if self.history.demanded.count_missing() < MAX_DEMANDED_COUNT {
+            self.history.demanded.add_chunk(id, self.clock.get_running_time());
+        }
+    }
+
+    pub(super) fn advance_history(&mut self) {
+        if self.history.demanded.count_missing() > 0 {
+            let fetcher = std::mem::take(&mut self.history.demanded);
+            let window_bytes = self.config.transfer_window_bytes;
+            self.history.demanded = self.advance_fetcher(fetcher, window_bytes).unwrap_or_default();
+        }
+        if self.history.root.count_segments() > 0 {
+            self.advance_lane(HistoryLane::Local);
+            self.advance_lane(HistoryLane::Archive);
+        }
+    }
+
+    /// Returns `fetcher`, unless it has failed.
+    fn advance_fetcher(
+        &mut self,
+        mut fetcher: ChunkFetcher,
+        window_bytes: usize,
+    ) -> Option<ChunkFetcher> {
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let is_alone = self.peers.get_linked().count_replicas() == 0;
+        if fetcher.has_failed(now, timeout) || is_alone && fetcher.get_idle_time(now) > timeout {
+            self.trace_event(TraceEvent::AbandonedHistoryFetch);
+            return None;
+        }
+        self.request_chunks(&mut fetcher, self.log.get_checkpoint().head.op, window_bytes);
+        Some(fetcher)
+    }
+
+    fn advance_lane(&mut self, name: HistoryLane) {
+        let (now, index) = (self.get_now(), name as usize);
+        if self.history.lanes[index].fetcher.count_missing() > 0 {
+            let fetcher = std::mem::take(&mut self.history.lanes[index].fetcher);
+            let window_bytes = self.config.transfer_window_bytes.div_ceil(LANE_WINDOW_DIVISOR);
+            match self.advance_fetcher(fetcher, window_bytes) {
+                Some(fetcher) => return self.history.lanes[index].fetcher = fetcher,
+                None => self.history.lanes[index].has_fetch_failed = true,
+            }
+        }
+        let Lane { running_root: None, next_step_at, next_scrub_at, has_fetch_failed, .. } =
+            self.history.lanes[index]
+        else {
+            return;
+        };
+        let has_archive = self.history.status.archived_bytes.is_some();
+        if now < next_step_at || name == HistoryLane::Archive && !has_archive {
+            return;
+        }
+        let root = Arc::clone(&self.history.root);
+        let hints = self.iter_peer_histories().map(|(_, summary)| summary);
+        let hint = hints.filter(|it| it.archived_end <= root.count_segments());
+        let own_history = [(self.id, self.history.summary)];
+        let deleted_ends = self.iter_peer_histories().chain(own_history);
+        let command = HistoryCommand {
+            lane: name,
+            budget_bytes: self.config.history_budget_bytes,
+            is_primary: self.get_role() == Role::Primary,
+            archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
+            deleted_end: (self.membership)
+                .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+            may_scrub: now >= next_scrub_at,
+            has_fetch_failed,
+            root: Arc::clone(&root),
+        };
+        let lane = &mut self.history.lanes[index];
+        (lane.running_root, lane.has_fetch_failed) = (Some(root), false);
+        self.actions.push_back(Action::History(command));
+    }
+
+    fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
+        self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history))
+    }
+
+    /// Returns the number of the first segment that a state transfer may not leave to the background.
+    pub(super) fn find_first_required_segment(&self) -> u64 {
+        let complete_ends = self.iter_peer_histories().map(|(id, it)| (id, it.complete_end));
+        let dropped_ends =
+            self.iter_peer_histories().map(|(_, it)| it.evicted_end.max(it.deleted_end));
+        dropped_ends.fold(self.membership.find_replicated_value(complete_ends), u64::max)
+    }
+
+    /// Returns whether this replica may lack a segment that it has not left to the archive.
+    pub(super) fn lacks_history(&self) -> bool {
+        let HistoryStatus { missing_bytes, damaged_segment_count, .. } = self.history.status;
+        self.history.is_outdated
+            || self.checkpoints.is_installing()
+            || self.state_transfer.is_active()
+            || !self.log.is_complete()
+            || missing_bytes > 0
+            || damaged_segment_count > 0
+    }
+
+    /// Iterates over the linked replicas, this one included, that have a history and lack none of it.
+    fn iter_history_copies(&self) -> impl Iterator<Item = ReplicaId> {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history, it.history));
+        (peers.chain([(self.id, self.lacks_history(), self.history.summary)]))
+            .filter(|(_, lacks_history, summary)| !lacks_history && summary.complete_end > 0)
+            .map(|(replica, ..)| replica)
+    }
+
+    /// Refuses to remove a copy of the history while too few of the `next` voters have one.
+    pub(super) fn check_history_copies(&self, next: &Membership) -> Result<(), ChangeRefusal> {
+        let copy_count = next.count_voters(self.iter_history_copies());
+        let required_count = next.get_replication_quorum();
+        match self.iter_history_copies().find(|&replica| !next.contains(replica)) {
+            Some(replica) if copy_count < required_count => {
+                Err(ChangeRefusal::HistoryNotCopied { replica, copy_count, required_count })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn get_history_status(&self) -> Option<HistoryStatus> {
+        (self.history.root.count_segments() > 0).then(|| HistoryStatus {
+            copy_count: self.iter_history_copies().count(),
+            archive_error: self.history.archive_error.clone(),
+            ..self.history.status
+        })
+    }
+}
