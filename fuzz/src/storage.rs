@@ -46,7 +46,7 @@ static ORIGINAL: LazyLock<Files> = LazyLock::new(|| {
     let checkpoint = CheckpointDescriptor { head, view_start_op: OpNumber(1), manifest };
     let append = |entries, commit| WriteOperation::Append { entries, commit: OpNumber(commit) };
     for operation in [
-        WriteOperation::SaveState(DurableState { view: View(3), is_empty: false }),
+        WriteOperation::SaveState(DurableState { view: View(3), ..Default::default() }),
         append(first.clone(), 0),
         append(truncated, 2),
         append(second, 3),

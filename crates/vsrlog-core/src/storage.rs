@@ -18,6 +18,8 @@ pub struct DurableState {
     pub view: View,
     /// Whether the replica has lost synced data and not yet recovered. It then never votes.
     pub is_empty: bool,
+    /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.
+    pub shared_op: OpNumber,
 }
 
 /// What storage found on disk. Everything described here is synced.

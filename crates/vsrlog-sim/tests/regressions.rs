@@ -463,6 +463,14 @@ fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
     cluster.run_for(cluster.get_suspicion_timeout());
 
     assert!(cluster.get_status(B).divergence.is_some());
+
+    // Its own later checkpoint does not make its state one of those that agreed.
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.crash_replica(B);
+    cluster.restart_replica(B);
+    cluster.wait_until(|cluster| cluster.get_status(B).applied_op == cluster.get_commit());
+    cluster.run_for(cluster.get_suspicion_timeout());
+    assert!(cluster.get_status(B).divergence.is_some());
 }
 
 #[test]

@@ -26,7 +26,7 @@
 //! format_directory(&*disk, &identity, DurableState::default())?;
 //!
 //! let mut storage = Storage::open(disk.clone(), &identity, &StorageOptions::default())?;
-//! let state = DurableState { view: View(1), is_empty: false };
+//! let state = DurableState { view: View(1), ..Default::default() };
 //! let operation = WriteOperation::SaveState(state);
 //! let mut queue = VecDeque::from([WriteCommand { id: 1, operation }]);
 //! assert_eq!(storage.writer.write_batch(&mut queue)?, Some(1));

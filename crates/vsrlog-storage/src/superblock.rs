@@ -59,8 +59,9 @@ struct Header {
     start: LogStart,
     /// Empty in version 1.
     state_machine: StateMachineName,
+    shared_op: OpNumber,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 184],
+    unassigned: [u8; 176],
 }
 
 /// A synced state of the log.
@@ -133,6 +134,7 @@ impl Superblock {
             replica: identity.replica,
             is_empty: state.is_empty.into(),
             start: anchor.start,
+            shared_op: state.shared_op,
             state_machine: *state_machine,
             ..Header::new_zeroed()
         };
@@ -175,7 +177,11 @@ impl Superblock {
         let superblock = Self {
             identity: ReplicaIdentity { cluster, replica, membership },
             state_machine: header.state_machine,
-            state: DurableState { view, is_empty: header.is_empty != 0 },
+            state: DurableState {
+                view,
+                is_empty: header.is_empty != 0,
+                shared_op: header.shared_op,
+            },
             salt,
             anchor: Anchor {
                 position,

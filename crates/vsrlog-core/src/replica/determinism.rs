@@ -9,7 +9,8 @@
 //! majority, or of all replicas. Otherwise a wrong replica and its copies would stop the correct one.
 //! A new member may have the only correct state, so its addition requires that confirmation again.
 //! So may a member whose disk is rolled back: an agreement of all replicas proves nothing about the
-//! ops before it, and does not count against a replica that has computed those ops again.
+//! ops before it, and does not count against a replica that has computed those ops again. Its own
+//! checkpoint does not show that after a restart, so the superblock records how far the state was shared.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,7 @@ use super::action::{Action, FatalError, TraceEvent};
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::message::{Heartbeat, ReplyMark};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::storage::StoredState;
 use crate::types::{OpNumber, ReplicaId};
 
 /// The number of recent ops for which reports are kept.
@@ -72,7 +74,7 @@ struct Comparison<T> {
 
 impl<T: Copy + Eq> Comparison<T> {
     /// Records a report, and returns what the reports for `op` say about `own_id`, if that is new.
-    /// Its own state was restored at, or has been agreed up to, `base_op`.
+    /// Its own state was copied at, or has been agreed up to, `base_op`.
     fn record_report(
         &mut self,
         replica: ReplicaId,
@@ -138,7 +140,12 @@ pub(super) struct Determinism {
     checkpoints: Agreement,
     /// The checkpoint that was last restored.
     restored_manifest: Option<ChunkId>,
-    restored_op: OpNumber,
+    /// The checkpoint that the disk had at the boot.
+    boot_manifest: ChunkId,
+    /// The op of the last checkpoint that was copied from a peer, or else the stored shared op.
+    copied_op: OpNumber,
+    /// See [`DurableState::shared_op`](crate::storage::DurableState).
+    pub(super) saved_shared_op: OpNumber,
     /// `restored_manifest`, until the state is confirmed.
     unconfirmed_manifest: Option<ChunkId>,
     /// The op of the agreement of all members on which the confirmation rests, or zero.
@@ -146,6 +153,11 @@ pub(super) struct Determinism {
 }
 
 impl Determinism {
+    pub(super) fn new(stored: &StoredState) -> Self {
+        let (boot_manifest, op) = (stored.checkpoint.manifest, stored.durable_state.shared_op);
+        Self { boot_manifest, copied_op: op, saved_shared_op: op, ..Self::default() }
+    }
+
     pub(super) fn set_own_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
         self.own_marks = [latest, periodic];
     }
@@ -153,7 +165,10 @@ impl Determinism {
     pub(super) fn record_restore(&mut self, checkpoint: CheckpointDescriptor) {
         let manifest = checkpoint.manifest;
         (self.own_marks, self.unconfirmed_manifest) = (Default::default(), Some(manifest));
-        (self.restored_manifest, self.restored_op) = (Some(manifest), checkpoint.head.op);
+        self.restored_manifest = Some(manifest);
+        if manifest != self.boot_manifest {
+            self.copied_op = checkpoint.head.op;
+        }
     }
 
     /// Discards the confirmation and the reports, in which the new member had no part.
@@ -190,7 +205,12 @@ impl Determinism {
 impl Replica {
     /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
     pub(super) fn compare_results(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
-        let base_op = self.determinism.restored_op.max(self.determinism.checkpoints.agreed_op);
+        let base_op = self.determinism.copied_op.max(self.determinism.checkpoints.agreed_op);
+        // The stored value matters only in comparison with such an op, so it is rarely written.
+        if (self.determinism.saved_shared_op + 1..=base_op).contains(&heartbeat.unanimous_op) {
+            self.determinism.saved_shared_op = base_op;
+            self.save_state();
+        }
         let (own, membership, unanimous_op) =
             ((self.id, base_op), &self.membership, heartbeat.unanimous_op);
         let Determinism { marks, manifests, replies, checkpoints, unconfirmed_manifest, .. } =

@@ -207,6 +207,7 @@ impl Replica {
         let ReplicaOptions { id, membership, config, boot_id, trust_disk, .. } = options;
         assert!(id.to_index() < MAX_REPLICA_COUNT && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
+        let determinism = Determinism::new(&stored);
         let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
             id,
@@ -242,7 +243,7 @@ impl Replica {
             chunk_repair: ChunkFetcher::default(),
             served_chunk_counts: Default::default(),
             history: HistoryUpkeep::default(),
-            determinism: Determinism::default(),
+            determinism,
             next_tick_at: now.monotonic,
             heartbeats: HeartbeatSchedule::default(),
             is_heartbeat_due: false,
@@ -493,7 +494,9 @@ impl Replica {
     }
 
     fn save_state(&mut self) {
-        let state = DurableState { view: self.view, is_empty: self.standing == Standing::Empty };
+        let (is_empty, shared_op) =
+            (self.standing == Standing::Empty, self.determinism.saved_shared_op);
+        let state = DurableState { view: self.view, is_empty, shared_op };
         self.log.save_state(state, &mut self.actions);
     }
 

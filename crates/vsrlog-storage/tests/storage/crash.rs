@@ -73,7 +73,7 @@ fn s7_power_loss_during_open_never_tears_the_only_superblock_file() {
             assert_eq!(result.is_ok(), disk.has_power());
             disk.restore_power();
             let state = fixture.open_copy(MemoryDisk::clone(&disk)).storage.stored_state;
-            assert_eq!(state.durable_state, DurableState { view: View(9), is_empty: false });
+            assert_eq!(state.durable_state, DurableState { view: View(9), ..Default::default() });
         }
     }
 }

@@ -36,7 +36,7 @@ fn s2_s3_damage_of_every_block_keeps_the_head_and_is_repairable() {
             let mut fixture = original.open_copy(disk);
             assert_opened_log(&mut fixture.storage, &original.log);
             let state = fixture.storage.stored_state.clone();
-            assert_eq!(state.durable_state, DurableState { view: View(4), is_empty: false });
+            assert_eq!(state.durable_state, DurableState { view: View(4), ..Default::default() });
             assert_eq!(state.commit, OpNumber(10));
             for ops in state.damaged_ranges {
                 fixture.repair_entries(ops);
@@ -305,7 +305,10 @@ fn s6_lost_superblock_does_not_lower_the_view_below_that_of_the_commit() {
     SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| fixture.disk.remove_file(name));
     for _ in 0..2 {
         let state = fixture.restart_and_compare();
-        assert_eq!(state.durable_state, DurableState { view: View(3), is_empty: true });
+        assert_eq!(
+            state.durable_state,
+            DurableState { view: View(3), is_empty: true, ..Default::default() }
+        );
         assert_eq!(state.commit, OpNumber(2));
     }
 }

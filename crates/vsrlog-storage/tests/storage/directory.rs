@@ -76,7 +76,7 @@ fn saved_membership_replaces_the_configured_one_and_refuses_an_old_binary() {
     let record = create_identity().membership.into();
     let membership: Membership =
         MembershipRecord { epoch: Epoch(4), version: 2, ..record }.try_into().unwrap();
-    let state = DurableState { view: View(9), is_empty: false };
+    let state = DurableState { view: View(9), ..Default::default() };
     let operation = WriteOperation::SaveMembership(membership.clone(), state);
     let mut queue = [WriteCommand { id: 1, operation }].into();
     open(2).unwrap().writer.write_batch(&mut queue).unwrap();

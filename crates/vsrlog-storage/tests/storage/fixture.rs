@@ -200,7 +200,7 @@ impl Fixture {
     }
 
     pub(crate) fn save_view(&mut self, view: u32) {
-        let state = DurableState { view: View(view), is_empty: false };
+        let state = DurableState { view: View(view), ..Default::default() };
         write_operation(&mut self.storage.writer, WriteOperation::SaveState(state)).unwrap();
     }
 

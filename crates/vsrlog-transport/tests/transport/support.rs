@@ -189,8 +189,11 @@ fn create_body(number: u32, size: usize) -> Body {
 }
 
 pub(crate) fn create_heartbeat(number: u32) -> Message {
-    let bytes = [1; size_of::<Heartbeat>()];
-    let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
+    let mut bytes = [1; size_of::<Heartbeat>()];
+    // This enum has four bytes.
+    bytes[std::mem::offset_of!(Heartbeat, steady_state)..][1..4].fill(0);
+    let mut heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
+    heartbeat.reserved.fill(0);
     create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
 }
 

@@ -114,7 +114,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         let (epoch, members) =
             (Epoch(head.epoch.0 + 1), config.to_membership()?.get_members().to_vec());
         let membership = Membership::from_members(epoch, members).expect("the members were valid");
-        let state = DurableState { view: head.view, is_empty: false };
+        let state = DurableState { view: head.view, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
         // Until the log is sealed, damage to its last record would pass as a torn write.
         targets.run_on_each(|storage, path| {
