@@ -351,8 +351,8 @@ Fix: the addition of a member, or a skipped epoch, discards the confirmation of 
 three then report a divergence. The same happened to a member that took part in the agreement and whose disk was then
 rolled back to before the error. So heartbeats now carry the op of the agreement of all members on which a confirmation
 rests, and it does not count against a replica whose state starts before that op. One case is left: that replica
-reports the divergence, takes a checkpoint after the op and restarts. It then stops, because no disk records where a
-state came from.
+reports the divergence, takes a checkpoint after the op and restarts. It then stopped, because no disk recorded where a
+state came from. The superblock now does; see `data-directory-identity.md`.
 
 Tests: `copies_that_agreed_before_a_member_was_added_do_not_outvote_it` and
 `copies_that_agreed_with_a_member_do_not_outvote_its_old_disk`.
