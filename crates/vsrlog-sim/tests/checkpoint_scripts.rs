@@ -79,22 +79,3 @@ fn outvoted_replica_stops() {
         assert!(cluster.is_running(A) && cluster.is_running(C));
     }
 }
-
-#[test]
-fn replica_that_goes_wrong_at_a_restart_is_outvoted_by_peers_that_all_restored_once() {
-    let mut cluster = start_three_replicas();
-    let client = cluster.add_client();
-    cluster.commit_checkpoint(client, &[A, B, C]);
-    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
-    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
-    cluster.wait_for_convergence();
-    cluster.run_for(cluster.get_suspicion_timeout());
-    cluster.crash_replica(B);
-    cluster.commit_checkpoint(client, &[A, C]);
-
-    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
-    cluster.restart_replica(B);
-    cluster.wait_until(|cluster| !cluster.is_running(B));
-
-    assert!(matches!(cluster.find_fatal_error(B), Some(FatalError::Diverged(_))));
-}

@@ -474,6 +474,25 @@ fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
 }
 
 #[test]
+fn replica_that_goes_wrong_at_a_restart_is_outvoted_by_peers_that_all_restored_once() {
+    let mut cluster = Cluster::start(create_retaining_options(vec![0, 1, 2]));
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+    cluster.run_for(cluster.get_suspicion_timeout());
+    cluster.crash_replica(B);
+    cluster.commit_checkpoint(client, &[A, C]);
+
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.restart_replica(B);
+    cluster.wait_until(|cluster| !cluster.is_running(B));
+
+    assert!(matches!(cluster.find_fatal_error(B), Some(vsrlog_core::FatalError::Diverged(_))));
+}
+
+#[test]
 fn session_does_not_expire_while_its_entry_waits_for_a_commit() {
     let mut cluster =
         start_three_replicas(ProtocolConfig { session_timeout_ms: 300, ..Default::default() });
