@@ -55,10 +55,24 @@ fn status_and_endpoints_follow_the_loss_of_a_quorum() {
         (table.lines().filter(is_current).count() == 3).then_some(())
     });
 
-    (1..3).for_each(|replica| processes.kill_replica(replica));
+    for (expected_count, expected_line) in [
+        (1, "\n1 more voter can be stopped safely\n"),
+        (0, "\nno further voter can be stopped safely\n"),
+    ] {
+        wait_until(expected_line, || {
+            let (status, table) = (cluster.get_status(), cluster.build_command("status").output());
+            let replicas = status["replicas"].as_array()?.iter();
+            (status["stoppable_voter_count"] == expected_count
+                && replicas.filter(|it| it["is_ready"] == true).count() == expected_count + 2
+                && String::from_utf8_lossy(&table.unwrap().stdout).contains(expected_line))
+            .then_some(())
+        });
+        processes.kill_replica(expected_count + 1);
+    }
     wait_for_response(address, "/ready", 503, "start or reconnect more replicas");
     wait_for_response(address, "/health", 200, "running");
     wait_for_response(address, "/metrics", 200, "vsrlog_ready 0\n");
+    wait_for_response(address, "/metrics", 200, "vsrlog_serving 0\n");
     wait_until("status says why the cluster does not commit", || {
         let explanation = cluster.get_status()["explanation"].to_string();
         (explanation.contains("not committing") && explanation.contains("reachable")).then_some(())
@@ -140,4 +154,10 @@ fn primary_hands_over_by_command_and_on_sigterm() {
     let log = vsrlog::read_log(&cluster.config.replicas[primary].data_directory).unwrap();
     assert!(u64::from(log.get_view().0) > view, "the primary did not vote for its successor");
     cluster.append_record("a");
+    for replica in 0..3 {
+        wait_until("each replica has logged why the view changed", || {
+            let log = std::fs::read_to_string(processes.get_log_path(replica)).unwrap();
+            log.contains("changed, because the primary was shutting down").then_some(())
+        });
+    }
 }

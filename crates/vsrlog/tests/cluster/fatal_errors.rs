@@ -24,6 +24,8 @@ const CHECKPOINT_INTERVAL_BYTES: usize = 256 << 10;
 enum Fault {
     Error(io::ErrorKind),
     Panic,
+    /// Writes block until the fault ends.
+    Hang,
     /// Only the next write of a chunk fails, and the fault then ends.
     ChunkError(io::ErrorKind),
 }
@@ -62,6 +64,12 @@ impl Disk for FaultyDisk {
             }
             None | Some(Fault::ChunkError(_)) => self.inner.write_blocks(name, first_block, blocks),
             Some(Fault::Error(kind)) => Err(io::Error::new(kind, "injected error")),
+            Some(Fault::Hang) => {
+                while self.fault.lock().unwrap().is_some() {
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                self.inner.write_blocks(name, first_block, blocks)
+            }
             Some(Fault::Panic) => panic!("injected panic"),
         }
     }
@@ -122,6 +130,20 @@ async fn failed_write_or_thread_panic_stops_only_that_replica() {
         cluster.start_replica(ReplicaId(0)).unwrap();
         assert_count(&cluster, &client, 20).await;
     }
+}
+
+#[tokio::test]
+async fn idle_replica_is_not_ready_while_its_disk_hangs() {
+    let (cluster, fault) = start_with_faulty_disk(3);
+    cluster.wait_until_ready().unwrap();
+    *fault.lock().unwrap() = Some(Fault::Hang);
+
+    let get_reason = || cluster.get_replica(ReplicaId(0)).get_status().wait_reason;
+    wait_until("the disk is reported", || get_reason() == Some(vsrlog::WaitReason::DiskStalled))
+        .await;
+
+    *fault.lock().unwrap() = None;
+    cluster.wait_until_ready().unwrap();
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ mod local_reads;
 mod membership;
 mod plain_log;
 mod positions;
+mod readiness;
 mod relay;
 mod replication;
 mod roles;

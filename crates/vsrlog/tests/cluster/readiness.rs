@@ -1,0 +1,97 @@
+//! A replica whose threads are stuck is not ready. `fatal_errors` has the test of a hung disk.
+
+use std::sync::{Arc, RwLock};
+
+use vsrlog::testing::TestCluster;
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, Client, ClientError, ReplicaId, Reply,
+    RequestValidator, Snapshot, StateMachine, WaitReason,
+};
+
+use crate::fixture::{RequestCounter, wait_until};
+
+/// The validator, which runs in a protocol step, blocks while this is locked for writing.
+static VALIDATOR_LOCK: RwLock<()> = RwLock::new(());
+
+/// Its queries block while `query_lock` is locked for writing.
+#[derive(Default)]
+struct BlockingMachine {
+    query_lock: Arc<RwLock<()>>,
+    has_validator: bool,
+}
+
+impl StateMachine for BlockingMachine {
+    fn apply(&mut self, _context: &ApplyContext, _request: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn read(&self, _query: &[u8]) -> Vec<u8> {
+        drop(self.query_lock.read());
+        Vec::new()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value()
+    }
+
+    fn get_request_validator(&self) -> Option<RequestValidator> {
+        self.has_validator
+            .then_some(|_, _| VALIDATOR_LOCK.read().map(drop).map_err(|it| it.to_string()))
+    }
+}
+
+/// Starts one replica, blocks it with `start_call` while `lock` is held, and expects a status that
+/// `is_expected`.
+#[expect(clippy::await_holding_lock, reason = "only the replica's threads wait for the lock")]
+async fn check_blocked_replica<F: IntoFuture<Output = Result<Reply, ClientError>>>(
+    machine: BlockingMachine,
+    lock: &RwLock<()>,
+    start_call: impl Fn(&Client) -> F,
+    is_expected: impl Fn(WaitReason) -> bool,
+) {
+    let mut cluster = TestCluster::create(1, BlockingMachine::default).unwrap();
+    cluster.start_replica_with(ReplicaId(0), Default::default(), machine).unwrap();
+    let replica = cluster.get_replica(cluster.wait_until_ready().unwrap());
+    let client = cluster.connect_client().await.unwrap();
+
+    let guard = lock.write().unwrap();
+    let call = start_call(&client);
+    wait_until("the replica is not ready", || {
+        let status = replica.get_status();
+        !status.is_serving && status.wait_reason.is_some_and(&is_expected)
+    })
+    .await;
+    drop(guard);
+
+    call.await.unwrap();
+    cluster.wait_until_ready().unwrap();
+}
+
+#[tokio::test]
+async fn replica_whose_apply_thread_is_stuck_in_a_query_is_not_ready() {
+    let machine = BlockingMachine::default();
+    let lock = Arc::clone(&machine.query_lock);
+    let is_expected = |reason| matches!(reason, WaitReason::ApplyStalled { .. });
+    check_blocked_replica(machine, &lock, |client| client.read("query"), is_expected).await;
+}
+
+#[tokio::test]
+async fn outdated_status_of_a_stuck_protocol_step_is_not_ready() {
+    let machine = BlockingMachine { has_validator: true, ..Default::default() };
+    let is_expected = |reason| reason == WaitReason::Unresponsive;
+    check_blocked_replica(machine, &VALIDATOR_LOCK, |client| client.submit("request"), is_expected)
+        .await;
+}
+
+#[test]
+fn stopped_replica_is_not_ready() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let replica = cluster.get_replica(cluster.wait_until_ready().unwrap());
+    replica.shutdown().unwrap();
+    let status = replica.get_status();
+    assert_eq!((status.wait_reason, status.is_serving), (Some(WaitReason::Stopped), false));
+}
