@@ -46,3 +46,39 @@ hysteresis is the demotion timeout: a replica changes its role at most twice per
 | + total power losses | 933 | 933 (0) | 365 (0) |
 
 The 261 s are the price of the policy: it leaves four voters, and another zone can fail before the promotion.
+
+## Durability, and a hung disk
+
+**Problem.** R was computed from the remaining voters alone. Scripts showed three consequences. Zones of 4 and 2 became one
+zone with R = 2, if the small zone returned for a moment while it was overdue. Five zones went from three copies to two. And with a zone
+down and one more disk hung, the three intact replicas committed the `Reconfigure` entry and then waited for ever for a fourth
+confirmation. The checkers had seen none of it: they took each epoch's quorum as given, and every fault ended before they asked for progress.
+
+| Option for durability | Verdict |
+|---|---|
+| Compute R from the voters and the demoted together | It holds by construction, but a stored membership such as 4 voters with 2 demoted would get R = 5, and raising R shrinks the vote quorum for entries that committed under the old R. |
+| **Refuse a change that lowers R or leaves one zone** | Chosen. It is one check for commands and demotions. Six replicas in three zones still demote a zone, and five in five zones demote nobody. |
+
+| Option for the hung disk | Verdict |
+|---|---|
+| Demote only while V disks respond | The disk can hang between the check and the confirmation. |
+| Keep committing under both quorums until the confirmation | No pause, but the primary answers no probe or read meanwhile, so the state cannot last. |
+| Confirm from memory | A restart would then be a rollback. |
+| **Require min(R, V) confirmations** | Chosen. |
+
+V confirmations were copied from the view change, but they select nothing. They only have to intersect every later view-change quorum, in two
+replicas if one is unverified, and a replication quorum does exactly that. The model check agrees: six voters need three confirmations (22.9 and
+15.3 million states without a violation), and two give a counterexample in 92,426 states.
+
+A handover had the same flaw. With a zone down, a primary whose own disk hung yielded, and the view change waited for its vote. My first fix
+ignored the vote of any disk with a write pending for 400 ms. With two disks that took 600 ms per write, candidates then came and went, and a
+lagging one won. Now 400 ms only prevents a handover, and a vote is ignored after 2 s.
+
+**Promotion** used the replica's rating as a primary. That needs the log applied, which kept four replicas with the whole log waiting for 43 s, and
+it starts as "not lagging" for 400 ms, which promoted replicas 394,000 ops behind after 200 ms. It now uses [the lag of the synced log](readiness.md).
+The delay fell to 20 ms, since a promotion is never worse than fixed membership. The last column of the table above is now 0, 105, 245, 245,
+1,514 (246) and 365.
+
+**What remains** are those 246 s: a zone is demoted, a second fails, and the first returns alone. Accepting four of all six replicas as a second kind
+of quorum would close that, because it intersects three of the four voters. But it does so in one replica, so the four voters would all be needed
+after any restart, which is the outage that demotion exists to survive. Not built.

@@ -53,6 +53,11 @@ impl ClusterStatus {
                 membership.iter_replicas().filter(|id| !results.contains_key(id)).collect();
             results.extend(query_statuses(client, added.into_iter()).await);
         }
+        // The wait for a silent replica has outdated the other answers.
+        if results.values().any(Result::is_err) {
+            let answered: Vec<_> = results.values().flatten().map(|status| status.id).collect();
+            results.extend(query_statuses(client, answered.into_iter()).await);
+        }
         let statuses: Vec<_> = results.values().flatten().collect();
         let commit = statuses.iter().map(|status| status.commit).max().unwrap_or_default();
         let incompatibility =

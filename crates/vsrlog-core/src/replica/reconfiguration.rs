@@ -79,7 +79,12 @@ impl Replica {
     /// The rule for every promotion. A voter only acknowledges and votes, so it needs the log synced, and
     /// not applied.
     fn find_promotable_replicas(&self) -> ReplicaSet {
-        self.select_verified(|it| it.is_log_synced && it.has_space && !it.is_disk_slow)
+        let replicas =
+            self.select_verified(|it| it.is_log_synced && it.has_space && !it.is_disk_slow);
+        // A replica in an earlier view has measured itself against another primary.
+        let is_in_view =
+            |id| id == self.id || self.peers.find_heartbeat_in_view(id, self.view).is_some();
+        replicas.iter().filter(|&replica| is_in_view(replica)).collect()
     }
 
     /// Returns the next membership, unless the cluster could not continue with it.

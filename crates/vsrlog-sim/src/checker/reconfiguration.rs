@@ -21,6 +21,7 @@ struct ReplicaRecord {
     synced_epoch: Epoch,
     /// Over all boots.
     has_been_verified: bool,
+    max_head_view: View,
     max_supported_version: u32,
     /// The remaining fields describe the current boot.
     has_placeholder: bool,
@@ -140,6 +141,7 @@ impl ReconfigurationChecker {
     pub(super) fn check_status(&mut self, status: &ReplicaStatus, epochs: &EpochChecker) {
         let (name, record) = (Node::from(status.id), &mut self.replicas[status.id.to_index()]);
         record.max_supported_version = record.max_supported_version.max(status.supported_version);
+        record.max_head_view = record.max_head_view.max(status.head.view);
         if status.wait_reason == Some(WaitReason::Membership) {
             return;
         }
@@ -185,7 +187,7 @@ impl ReconfigurationChecker {
         match header.kind {
             EntryKind::Reconfigure => {
                 let next = Membership::decode(entry.get_body()).expect("the body is a membership");
-                return self.check_proposal(primary, epochs.get_membership(epoch), &next);
+                return self.check_proposal(primary, view, epochs.get_membership(epoch), &next);
             }
             EntryKind::EpochStart => self.check_continuation(primary, epoch, epochs),
             EntryKind::ViewStart => {}
@@ -227,7 +229,13 @@ impl ReconfigurationChecker {
         );
     }
 
-    fn check_proposal(&self, primary: ReplicaId, current: &Membership, next: &Membership) {
+    fn check_proposal(
+        &self,
+        primary: ReplicaId,
+        view: View,
+        current: &Membership,
+        next: &Membership,
+    ) {
         self.check_durability(current, next);
         let epoch = next.get_epoch();
         let electorate = next.get_voters().iter().chain(current.get_voters().iter()).collect();
@@ -249,7 +257,7 @@ impl ReconfigurationChecker {
                 ),
                 (Some(MemberRole::Voter), _) => {}
                 (role, MemberRole::Voter) => assert!(
-                    role.is_some() && record.has_been_verified,
+                    role.is_some() && record.has_been_verified && record.max_head_view >= view,
                     "epoch {epoch} promotes {name}, which has not caught up as a standby"
                 ),
                 _ => {}

@@ -1,6 +1,6 @@
 //! A replica whose threads are stuck is not ready. `fatal_errors` has the test of a hung disk.
 
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex};
 
 use vsrlog::testing::TestCluster;
 use vsrlog::{
@@ -10,13 +10,13 @@ use vsrlog::{
 
 use crate::fixture::{RequestCounter, wait_until};
 
-/// The validator, which runs in a protocol step, blocks while this is locked for writing.
-static VALIDATOR_LOCK: RwLock<()> = RwLock::new(());
+/// The validator, which runs in a protocol step, blocks while this is locked.
+static VALIDATOR_LOCK: Mutex<()> = Mutex::new(());
 
-/// Its queries block while `query_lock` is locked for writing.
+/// Its queries block while `query_lock` is locked.
 #[derive(Default)]
 struct BlockingMachine {
-    query_lock: Arc<RwLock<()>>,
+    query_lock: Arc<Mutex<()>>,
     has_validator: bool,
 }
 
@@ -26,7 +26,7 @@ impl StateMachine for BlockingMachine {
     }
 
     fn read(&self, _query: &[u8]) -> Vec<u8> {
-        drop(self.query_lock.read());
+        drop(self.query_lock.lock());
         Vec::new()
     }
 
@@ -40,7 +40,7 @@ impl StateMachine for BlockingMachine {
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
         self.has_validator
-            .then_some(|_, _| VALIDATOR_LOCK.read().map(drop).map_err(|it| it.to_string()))
+            .then_some(|_, _| VALIDATOR_LOCK.lock().map(drop).map_err(|it| it.to_string()))
     }
 }
 
@@ -49,7 +49,7 @@ impl StateMachine for BlockingMachine {
 #[expect(clippy::await_holding_lock, reason = "only the replica's threads wait for the lock")]
 async fn check_blocked_replica<F: IntoFuture<Output = Result<Reply, ClientError>>>(
     machine: BlockingMachine,
-    lock: &RwLock<()>,
+    lock: &Mutex<()>,
     start_call: impl Fn(&Client) -> F,
     is_expected: impl Fn(WaitReason) -> bool,
 ) {
@@ -58,7 +58,7 @@ async fn check_blocked_replica<F: IntoFuture<Output = Result<Reply, ClientError>
     let replica = cluster.get_replica(cluster.wait_until_ready().unwrap());
     let client = cluster.connect_client().await.unwrap();
 
-    let guard = lock.write().unwrap();
+    let guard = lock.lock().unwrap();
     let call = start_call(&client);
     wait_until("the replica is not ready", || {
         let status = replica.get_status();
