@@ -165,7 +165,7 @@ fn saturated_cluster_stays_ready() {
 #[test]
 fn cluster_stays_ready_when_it_is_idle_or_loses_packets() {
     let (mut cluster, _) = start_ready_cluster(&[0, 0, 1, 1, 2, 2]);
-    for loss_probability in [0.0, 0.1] {
+    for loss_probability in [0.0, 0.3] {
         cluster.get_network_options_mut().loss_probability = loss_probability;
         assert!(
             !cluster.run_until(DETECTION_TIME * 3, |it| !list_unready(it).is_empty()),
