@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -65,6 +66,22 @@ def test_client_certificate_removes_nothing(log):
         log.set_retention(max_bytes=1, max_age=None)
     assert log.get_bounds()[3:] == (None, None)
     assert next(log.subscribe(1)).body == b"kept"
+
+
+def test_reader_certificate_reads_and_does_not_append(log_cluster, log):
+    log.append(b"kept")
+    arguments = ["certificate", "issue", "--reader=reports", f"--config={log_cluster.config_path}"]
+    subprocess.run([log_cluster.executable, *arguments], check=True)
+    directory = log_cluster.config_path.with_name("certificates")
+    for suffix in ["pem", "key"]:
+        (directory / f"client.{suffix}").write_bytes(
+            (directory / f"reader-reports.{suffix}").read_bytes()
+        )
+    with log_cluster.connect_client(LogClient) as reader:
+        with pytest.raises(NotPermittedError, match="client role") as error:
+            reader.append(b"refused")
+        assert not error.value.may_have_executed
+        assert next(reader.subscribe(1)).body == b"kept"
 
 
 def test_trimmed_position_names_the_first_available_op(log_cluster):

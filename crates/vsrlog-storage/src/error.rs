@@ -27,8 +27,8 @@ pub enum StorageError {
     StaleSuperblock,
     #[error(
         "the superblock and the log have valid checksums, but contradict each other: the checkpoint is at \
-         op {checkpoint_op}, ops up to {trimmed_op} are trimmed, and the log ends at op {head_op}; replace \
-         the data directory with an empty one to recover from the other replicas"
+         op {checkpoint_op}, ops up to {trimmed_op} are trimmed, and the log ends at op {head_op}; erase \
+         the replica to recover it from the others"
     )]
     Inconsistent { checkpoint_op: OpNumber, trimmed_op: OpNumber, head_op: OpNumber },
     #[error("the data directory belongs to cluster {stored}, not to cluster {expected}")]
