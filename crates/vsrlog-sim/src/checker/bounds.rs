@@ -7,12 +7,10 @@ use std::collections::VecDeque;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
 use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::session::Registration;
 use vsrlog_core::state_machine::MAX_PREVIEW_COUNT;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
-
-/// The largest body that does not depend on `max_request_bytes`: that of a `ViewStart` entry.
-const MAX_CONTROL_BODY_BYTES: usize = 128;
 
 /// Four reads for the replica itself, and three for each peer.
 const MAX_READ_COUNT: usize = 4 + 3 * (MAX_REPLICA_COUNT - 1);
@@ -33,15 +31,23 @@ pub(crate) struct QueueSizes {
 
 impl QueueSizes {
     pub(crate) fn add_action(&mut self, action: &Action, config: &ProtocolConfig) {
-        let max_body_bytes = config.max_request_bytes.max(MAX_CONTROL_BODY_BYTES);
+        let max_body_bytes = config.max_request_bytes.max(size_of::<Registration>());
         let max_range_bytes = config.max_range_bytes.max(ENTRY_HEADER_SIZE + max_body_bytes);
+        // A single control entry may be larger than the smallest request limit.
+        let get_range_limit = |entries: &EntryRange| match &entries[..] {
+            [entry] if is_exempt_from_limits(entry.get_header().kind) => {
+                max_range_bytes.max(entry.get_encoded_size())
+            }
+            _ => max_range_bytes,
+        };
         match action {
             Action::SendToReplica(_, message) => {
-                // A single control entry may be larger than the smallest request limit.
-                if let Payload::Prepare(_, entries) = &message.payload
-                    && (entries.len() > 1 || !is_exempt_from_limits(entries[0].get_header().kind))
-                {
-                    check_bound("a Prepare", entries.compute_encoded_size(), max_range_bytes);
+                if let Payload::Prepare(_, entries) = &message.payload {
+                    check_bound(
+                        "a Prepare",
+                        entries.compute_encoded_size(),
+                        get_range_limit(entries),
+                    );
                 }
             }
             Action::Write(command) => {
@@ -60,7 +66,7 @@ impl QueueSizes {
                 check_bound(
                     "the apply queue",
                     self.apply_bytes,
-                    config.max_queue_bytes + max_range_bytes,
+                    config.max_queue_bytes + get_range_limit(entries),
                 );
             }
             Action::Execute(ExecutorCommand::Preview(_)) => {
