@@ -4,10 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::{FirstView, InvalidMembership, Member, Membership, MembershipRecord};
 use crate::types::{Epoch, ReplicaSet};
-use crate::value::{decode_postcard, decode_value, encode_value};
-
-/// Precedes the self-describing encoding. The first format starts with a 32-bit varint, which this is not.
-const PREFIX: [u8; 5] = [0xff; 5];
 
 /// A membership as release 0.1.0 encoded it, with `postcard`.
 #[derive(Serialize, Deserialize)]
@@ -21,8 +17,14 @@ pub(crate) struct FirstFormatMembership {
 
 impl From<Membership> for FirstFormatMembership {
     fn from(membership: Membership) -> Self {
-        let MembershipRecord { epoch, version, members, previous_voters, first_view, .. } =
-            membership.into();
+        let MembershipRecord {
+            epoch,
+            version,
+            members,
+            previous_voters,
+            first_view,
+            rollback_tolerance: _,
+        } = membership.into();
         Self { epoch, version, members, previous_voters, first_view }
     }
 }
@@ -40,19 +42,26 @@ impl TryFrom<FirstFormatMembership> for Membership {
 }
 
 impl Membership {
-    /// Returns the encoding on disk and on the wire: the first format, if that has all of the content.
+    /// Returns the encoding on disk and on the wire: the first format, and then the rollback tolerance
+    /// if there is one.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(&FirstFormatMembership::from(self.clone())).ok();
-        (bytes.filter(|bytes| Self::decode(bytes).as_ref() == Some(self)))
-            .unwrap_or_else(|| encode_value(self, PREFIX.to_vec()).expect("a record is encodable"))
+        let bytes = postcard::to_stdvec(&FirstFormatMembership::from(self.clone()));
+        let mut bytes = bytes.expect("a vector has no size limit");
+        bytes.extend(self.find_rollback_tolerance());
+        bytes
     }
 
     /// Decodes what [`Membership::encode`] returns, or returns `None` if `bytes` are anything else.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes.strip_prefix(&PREFIX) {
-            Some(bytes) => decode_value(bytes).ok(),
-            None => decode_postcard::<FirstFormatMembership>(bytes).ok()?.try_into().ok(),
-        }
+        let (first_format, remainder) =
+            postcard::take_from_bytes::<FirstFormatMembership>(bytes).ok()?;
+        let rollback_tolerance = match *remainder {
+            [] => None,
+            [tolerance] => Some(tolerance),
+            _ => return None,
+        };
+        let record = Self::try_from(first_format).ok()?.into();
+        MembershipRecord { rollback_tolerance, ..record }.try_into().ok()
     }
 }
 

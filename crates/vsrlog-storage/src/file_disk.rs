@@ -4,6 +4,7 @@
 //! cache never holds data that the device does not. The directory itself carries the `flock`. A write
 //! succeeds only if its file is [still under its path](crate::file_identity) afterwards.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -114,13 +115,21 @@ impl FileDisk {
             }
             Err(errno) => return Err(errno.into()),
         };
-        let mut identity = FileIdentity::from_file(&file)?;
+        let (mut identity, path) = (FileIdentity::from_file(&file)?, self.path.join(name));
         if self.access_mode != OFlags::RDONLY && !is_nested(name) {
-            // If this is a replacement, the checks compare it with the original.
-            identity = *self.lock_known_files().entry(name.to_owned()).or_insert(identity);
+            match self.lock_known_files().entry(name.to_owned()) {
+                // If this is a replacement, the checks compare it with the original.
+                Entry::Occupied(entry) => identity = *entry.get(),
+                // Another thread may have recycled a segment that this one is about to read.
+                Entry::Vacant(entry) if identity.check_path(&path).is_ok() => {
+                    entry.insert(identity);
+                }
+                Entry::Vacant(_) => {}
+            }
         }
-        let file = Arc::new(OpenFile { file, path: self.path.join(name), identity });
+        let file = Arc::new(OpenFile { file, path, identity });
         if is_nested(name) {
+            self.record_subdirectory(name)?;
             return Ok(file);
         }
         let mut files = lock_files();
@@ -141,6 +150,18 @@ fn iter_parents(name: &str) -> impl DoubleEndedIterator<Item = &str> {
 }
 
 impl FileDisk {
+    /// Has the outermost directory of the file `name` checked in place of the file.
+    fn record_subdirectory(&self, name: &str) -> io::Result<()> {
+        let mut known_files = self.lock_known_files();
+        let parent = iter_parents(name).next().filter(|parent| !known_files.contains_key(*parent));
+        if let Some(parent) = parent.filter(|_| self.access_mode != OFlags::RDONLY) {
+            let flags = OFlags::PATH | OFlags::CLOEXEC;
+            let directory = rustix::fs::openat(&self.directory, parent, flags, Mode::empty())?;
+            known_files.insert(parent.to_owned(), FileIdentity::from_file(directory)?);
+        }
+        Ok(())
+    }
+
     fn sync_subdirectory(&self, name: &str) -> io::Result<()> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let directory =

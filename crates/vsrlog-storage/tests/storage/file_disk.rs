@@ -10,7 +10,7 @@ use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::storage::{DurableState, WriteOperation};
 use vsrlog_core::types::OpNumber;
-use vsrlog_storage::{FileDisk, LogIterator, Storage, StorageError, format_directory};
+use vsrlog_storage::{Block, Disk, FileDisk, LogIterator, Storage, StorageError, format_directory};
 
 use crate::fixture::*;
 
@@ -115,4 +115,31 @@ fn recycled_segments_and_chunks_survive_reopening() {
     assert!(state.damaged_ranges.is_empty() && !state.has_discarded_tail);
     assert_eq!((state.trimmed_op, count_segments()), (OpNumber(70), segment_count));
     assert_eq!(storage.chunks.read_chunk(id).unwrap(), bytes);
+}
+
+#[test]
+fn check_and_write_fail_for_a_file_that_something_else_has_removed_or_replaced() {
+    type Change = fn(&Path) -> std::io::Result<()>;
+    let changes: [(Change, bool); 4] = [
+        (|path| fs::remove_file(path.join("renamed")), true),
+        (|path| fs::rename(path.join("foreign"), path.join("renamed")), true),
+        (|path| fs::remove_file(path.join("other")), false),
+        (|path| fs::remove_dir_all(path.join("nested")), false),
+    ];
+    for (change_directory, is_write_affected) in changes {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let (disk, blocks) = (FileDisk::open(directory.path()).unwrap(), Block::allocate_zeroed(1));
+        fs::write(directory.path().join("foreign"), [0; 4096]).unwrap();
+        for name in ["first", "other", "nested/a", "nested/b"] {
+            disk.allocate_file(name, 1).unwrap();
+        }
+        disk.rename_file("first", "renamed").unwrap();
+        disk.delete_file("nested/a").unwrap();
+        disk.write_blocks("renamed", 0, &blocks).unwrap();
+        disk.check_files().unwrap();
+
+        change_directory(directory.path()).unwrap();
+        assert!(disk.check_files().is_err());
+        assert_eq!(disk.write_blocks("renamed", 0, &blocks).is_err(), is_write_affected);
+    }
 }
