@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use vsrlog::backup::{
-    BackupOptions, BackupVerification, Repository, create_backup, prune_backups, restore_backup,
+    BackupOptions, BackupVerification, Repository, create_backup, prune_backups,
+    restore_backup_with_archive,
 };
 use vsrlog::{Client, Config, OpNumber, Role, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
-use crate::init::{LayoutArguments, print_new_cluster};
+use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
 use crate::inspect::DirectoryArguments;
 use crate::output::{create_header, format_head, format_mib, format_table};
 use crate::process::{install_logger, run_async};
@@ -60,13 +61,18 @@ pub struct CreateArguments {
     /// Do not ask the cluster what is committed. The backup then lacks the last requests.
     #[arg(long)]
     offline: bool,
+    /// Also read the backup's copy of the whole history, and replace what is missing or damaged.
+    #[arg(long)]
+    repair: bool,
     /// How long to wait for the cluster's answer.
     #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000)]
     timeout_ms: u32,
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Without a layout option, the replicas have the addresses of the old ones.")]
+#[command(
+    after_help = "Without a layout option, the replicas have the addresses of the old ones. Without an archive option, the new cluster has the old one's archive URL, and its own objects there."
+)]
 pub struct RestoreArguments {
     #[command(flatten)]
     pub(crate) repository: RepositoryArguments,
@@ -77,6 +83,11 @@ pub struct RestoreArguments {
     to_op: Option<u64>,
     #[command(flatten)]
     layout: LayoutArguments,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+    /// Put the whole history in the data directories, although the old cluster had an archive.
+    #[arg(long, conflicts_with = "archive")]
+    no_archive: bool,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -93,10 +104,13 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
 
 pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
     install_progress_logger();
-    let RestoreArguments { repository, directory, to_op, layout } = arguments;
+    let RestoreArguments { repository, directory, to_op, layout, archive, no_archive } = arguments;
     let repository = Repository::open(&repository.location)?;
-    let locations = layout.to_locations(Some(&repository.load_config()?))?;
-    let (config, head) = restore_backup(&repository, to_op.map(OpNumber), directory, &locations)?;
+    let previous = repository.load_config()?;
+    let (locations, last_op) = (layout.to_locations(Some(&previous))?, to_op.map(OpNumber));
+    let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
+    let (config, head) =
+        restore_backup_with_archive(&repository, last_op, directory, &locations, archive)?;
     let cluster_id = repository.get_cluster_id();
     let (gaps, head) = (format_gaps(&repository.list_gaps()), format_head(&head));
     writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
@@ -114,7 +128,7 @@ fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
     let (config, data_directory) =
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
     let mut options = BackupOptions::default();
-    options.rate_mib_s = arguments.rate_mib_s;
+    (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;
         let timeout = Duration::from_millis(arguments.timeout_ms.into());
@@ -168,7 +182,7 @@ fn run_verify(repository: &Repository) -> anyhow::Result<String> {
     }
     ensure!(
         damaged_paths.is_empty(),
-        "{} of {file_count} files are missing or damaged; start a new backup directory",
+        "{} of {file_count} files are missing or damaged; run `backup create --repair`, and prune the backups that stay damaged",
         damaged_paths.len()
     );
     Ok(format!("{file_count} files are intact\n"))

@@ -4,7 +4,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use vsrlog::{CONFIG_FILE_NAME, Config, ReplicaConfig, ReplicaLocation, create_cluster};
+use vsrlog::{
+    ArchiveConfig, CONFIG_FILE_NAME, Config, ReplicaConfig, ReplicaLocation,
+    create_cluster_with_archive,
+};
 
 use crate::arguments::{format_command, get_default_directory};
 
@@ -15,6 +18,34 @@ pub struct Arguments {
     directory: PathBuf,
     #[command(flatten)]
     layout: LayoutArguments,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+}
+
+/// The archive of a new cluster.
+#[derive(clap::Args)]
+pub(crate) struct ArchiveArguments {
+    /// Move old history to this directory, or to a URL such as s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "URL", requires = "local_budget_mib")]
+    archive: Option<String>,
+    /// The size of the history above which a replica frees its copies of archived parts.
+    #[arg(long, value_name = "MIB", requires = "archive")]
+    local_budget_mib: Option<u64>,
+}
+
+impl ArchiveArguments {
+    pub(crate) fn to_config(&self) -> anyhow::Result<Option<ArchiveConfig>> {
+        let (Some(url), Some(budget_mib)) = (&self.archive, self.local_budget_mib) else {
+            return Ok(None);
+        };
+        if url.contains("://") {
+            return Ok(Some(ArchiveConfig::new(url, budget_mib)));
+        }
+        let path =
+            std::path::absolute(url).with_context(|| format!("invalid --archive {url:?}"))?;
+        let path = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?;
+        Ok(Some(ArchiveConfig::new(path, budget_mib)))
+    }
 }
 
 /// The replicas of a new cluster.
@@ -41,7 +72,9 @@ pub(crate) struct LayoutArguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let config = create_cluster(&arguments.directory, &arguments.layout.to_locations(None)?)?;
+    let (locations, archive) =
+        (arguments.layout.to_locations(None)?, arguments.archive.to_config()?);
+    let config = create_cluster_with_archive(&arguments.directory, &locations, archive)?;
     print_new_cluster(&arguments.directory, &config)
 }
 
@@ -74,6 +107,9 @@ pub(crate) fn print_new_cluster(directory: &Path, config: &Config) -> anyhow::Re
     writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
     for (id, replica) in config.replicas.iter().enumerate() {
         writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
+    }
+    if let Some(ArchiveConfig { url, local_budget_mib, .. }) = &config.archive {
+        writeln!(output, "  archive: {url}, above {local_budget_mib} MiB of local history")?;
     }
     writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;
     if !config.replicas.iter().all(|replica| replica.address.starts_with("127.")) {

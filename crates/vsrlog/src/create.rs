@@ -12,7 +12,9 @@ use vsrlog_core::storage::DurableState;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
-use crate::config::{CERTIFICATE_DIRECTORY, Config, ConfigError, ReplicaConfig};
+use crate::config::{ArchiveConfig, CERTIFICATE_DIRECTORY, Config, ConfigError, ReplicaConfig};
+use crate::files::create_private_directory;
+use crate::objects::Location;
 
 /// The name of the configuration file that [`create_cluster`] writes.
 pub const CONFIG_FILE_NAME: &str = "cluster.toml";
@@ -66,7 +68,25 @@ pub fn create_cluster(
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
 ) -> Result<Config, CreateError> {
-    create_cluster_with(directory.as_ref(), locations, |_| Ok(()))
+    create_cluster_with_archive(directory, locations, None)
+}
+
+/// Like [`create_cluster`], and sets [`Config::archive`]. An archive's directory is created if it is missing.
+pub fn create_cluster_with_archive(
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+    archive: Option<ArchiveConfig>,
+) -> Result<Config, CreateError> {
+    create_cluster_with(directory.as_ref(), locations, |config| {
+        config.archive = archive;
+        let Some(archive) = &config.archive else { return Ok(()) };
+        match archive.parse_location().map_err(ConfigError::InvalidValue)? {
+            Location::Directory(path) => {
+                create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })
+            }
+            Location::Bucket(_) => Ok(()),
+        }
+    })
 }
 
 /// Like [`create_cluster`], but calls `prepare` before the configuration file is written. It may change

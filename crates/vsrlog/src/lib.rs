@@ -70,8 +70,12 @@ pub use crate::client::{
 };
 pub use vsrlog_transport::ThreadClass;
 
-pub use crate::config::{Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig};
-pub use crate::create::{CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster};
+pub use crate::config::{
+    ArchiveConfig, Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig,
+};
+pub use crate::create::{
+    CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster, create_cluster_with_archive,
+};
 pub use crate::log_reader::{LogReader, Verification, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};

@@ -113,17 +113,20 @@ impl LogReader {
     /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
     /// entries, and leaves the iteration at its end. Damage is a result, not an error.
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
+        let (result, history) = (self.verify_live_data()?, verify_history(&self.metadata)?);
+        let is_whole = history.damaged_segments.is_empty() && history.uncopied_segment_count == 0;
+        let restorable_head = result.restorable_head.filter(|_| is_whole);
+        Ok(Verification { history, restorable_head, ..result })
+    }
+
+    /// Does the same, but takes the history as intact.
+    pub(crate) fn verify_live_data(&mut self) -> Result<Verification, CheckpointError> {
         let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
         let metadata = &self.metadata;
         let (chunk_count, damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
-        let history = verify_history(metadata)?;
-        let is_whole = damaged_chunks.is_empty()
-            && history.damaged_segments.is_empty()
-            && history.uncopied_segment_count == 0;
         let mut result = Verification {
             chunk_count,
-            history,
-            restorable_head: is_whole.then_some(checkpoint.head),
+            restorable_head: damaged_chunks.is_empty().then_some(checkpoint.head),
             damaged_chunks,
             is_empty: state.durable_state.is_empty,
             has_torn_write: state.has_discarded_tail,

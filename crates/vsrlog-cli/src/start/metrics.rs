@@ -36,6 +36,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     ];
     registry.register("replica", "The replica's id, zone and vsrlog version", Info::new(labels));
     let transfer_bytes = status.transfer.map_or(0, |transfer| transfer.remaining_bytes);
+    let history = status.history.clone().unwrap_or_default();
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("primary", "Whether it is the primary", (status.role == Role::Primary).into()),
@@ -54,6 +55,14 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
         ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
         ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
+        ("history_bytes", "The size of the history", history.total_bytes),
+        ("history_local_bytes", "The part of the history that is on its disk", history.local_bytes),
+        ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
+        ("history_copies", "The replicas that lack no part of the history", history.copy_count as u64),
+        ("history_damaged_segments", "The segments on its disk that await repair", history.damaged_segment_count as u64),
+        ("archive_bytes", "The part of the history that is verified in the archive", history.archived_bytes.unwrap_or(0)),
+        ("archive_damaged_objects", "The objects that it found missing or damaged", history.damaged_object_count as u64),
+        ("archive_failing", "Whether its last request to the archive failed", history.archive_error.is_some().into()),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value.cast_signed()));

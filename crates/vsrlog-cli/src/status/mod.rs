@@ -1,5 +1,6 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
+mod history;
 mod redundancy;
 mod report;
 

@@ -9,6 +9,7 @@ use vsrlog::{
     TransferProgress, WaitReason,
 };
 
+use super::history;
 use super::redundancy::count_stoppable_voters;
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
@@ -127,6 +128,8 @@ impl ClusterStatus {
                 notes += &format!("replica {id}: {note}\n");
             }
         }
+        let histories: Vec<_> = self.iter_statuses().flat_map(|it| &it.history).collect();
+        notes += &history::format_summary(&histories, self.replicas.len());
         if self.is_serving {
             notes += &match self.stoppable_voter_count {
                 0 => "no further voter can be stopped safely\n".to_owned(),
@@ -156,6 +159,7 @@ impl ClusterStatus {
                 notes.push(format!("no link to these running replicas: {}", format_list(unlinked)));
             }
             notes.extend(list_storage_notes(status));
+            notes.extend(status.history.iter().flat_map(history::list_notes));
             notes.extend(status.clock.find_warning().map(|warning| format!("warning: {warning}")));
             if let Some(expiry) = status.certificate
                 && SystemTime::now() >= expiry.warning_time

@@ -30,7 +30,8 @@ pub(crate) fn read_new_cluster(replica_count: usize, command: &mut Command) -> S
 
 fn list_chunk_files(directory: &Path) -> Vec<PathBuf> {
     let list = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    list(directory.join("chunks")).flat_map(list).collect()
+    let segments = list(directory.join("history")).flat_map(list).flat_map(list);
+    list(directory.join("chunks")).flat_map(list).chain(segments).collect()
 }
 
 #[test]

@@ -55,10 +55,14 @@ pub(crate) fn send_signal(process_id: u32, signal: Signal) {
     kill_process(Pid::from_raw(process_id.cast_signed()).unwrap(), signal).unwrap();
 }
 
-/// Returns the checksum of each file in `directory`.
+/// Returns the checksum of each file below `directory`.
 pub(crate) fn compute_checksums(directory: &Path) -> BTreeMap<PathBuf, Checksum> {
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| (path.clone(), Checksum::compute(&std::fs::read(path).unwrap()))).collect()
+    let compute = |path: PathBuf| match path.is_dir() {
+        true => compute_checksums(&path),
+        false => [(path.clone(), Checksum::compute(&std::fs::read(path).unwrap()))].into(),
+    };
+    paths.flat_map(compute).collect()
 }
 
 pub(crate) struct TestCluster {

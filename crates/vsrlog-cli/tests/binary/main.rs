@@ -1,6 +1,9 @@
 //! Tests of the `vsrlog` binary, and with it of the operator commands, with real processes on loopback.
 
+mod archive;
+mod archive_fixture;
 mod backup;
+mod backup_history;
 mod backup_store;
 mod certificates;
 mod damage;
@@ -16,6 +19,7 @@ mod positions;
 mod records;
 mod roles;
 mod store_fixture;
+mod upgrade;
 mod verify;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_vsrlog");

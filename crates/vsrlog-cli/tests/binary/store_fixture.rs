@@ -3,8 +3,9 @@
 //! outages of its own.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
@@ -12,6 +13,7 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -31,6 +33,7 @@ pub(crate) struct TestStore {
     objects: Arc<dyn ObjectStore>,
     /// `None` for a directory.
     relay: Option<watch::Sender<Availability>>,
+    uploaded_bytes: Arc<AtomicU64>,
     directory: TempDir,
     runtime: Runtime,
 }
@@ -51,10 +54,10 @@ impl TestStore {
     pub(crate) fn create_in_directory() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("store");
-        std::fs::create_dir(&path).unwrap();
+        fs::create_dir(&path).unwrap();
         let objects = Arc::new(LocalFileSystem::new_with_prefix(&path).unwrap());
         let (url, runtime) = (format!("file://{}", path.display()), Runtime::new().unwrap());
-        Self { url, objects, relay: None, directory, runtime }
+        Self { url, objects, relay: None, uploaded_bytes: Arc::default(), directory, runtime }
     }
 
     /// The product inherits the credentials. Without them it would ask a metadata service.
@@ -71,16 +74,24 @@ impl TestStore {
         let url =
             format!("s3://vsrlog/{prefix}?endpoint=http://{}", listener.local_addr().unwrap());
         let (relay, availability) = watch::channel(Availability::Up);
+        let uploaded_bytes = Arc::<AtomicU64>::default();
+        let counter = Arc::clone(&uploaded_bytes);
         runtime.spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(relay_connection(client, address.clone(), availability.clone()));
+                let (availability, counter) = (availability.clone(), counter.clone());
+                tokio::spawn(relay_connection(client, address.clone(), availability, counter));
             }
         });
-        Self { url, objects, relay: Some(relay), directory, runtime }
+        Self { url, objects, relay: Some(relay), uploaded_bytes, directory, runtime }
     }
 
     pub(crate) fn is_s3(&self) -> bool {
         self.relay.is_some()
+    }
+
+    /// Returns what the product has sent to the S3 server.
+    pub(crate) fn get_uploaded_bytes(&self) -> u64 {
+        self.uploaded_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the URL of `name` in this store.
@@ -128,30 +139,29 @@ impl TestStore {
             relay.send_replace(Availability::Up);
             return result;
         }
-        let [path, saved, hung] =
-            ["store", "saved", "hung"].map(|it| self.directory.path().join(it));
-        let mut fifo_paths = Vec::<PathBuf>::new();
-        if outage == Availability::Hung {
-            fifo_paths.extend(self.list_objects("").into_keys().map(|name| hung.join(name)));
+        let [path, saved] = ["store", "saved"].map(|name| self.directory.path().join(name));
+        if outage == Availability::Down {
+            fs::rename(&path, &saved).unwrap();
+            let result = action();
+            fs::rename(&saved, &path).unwrap();
+            return result;
         }
-        for path in &fifo_paths {
-            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-            // Opening a FIFO blocks until it has a writer.
-            rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
-        }
-        std::fs::rename(&path, &saved).unwrap();
-        if outage == Availability::Hung {
-            std::fs::rename(&hung, &path).unwrap();
+        // Each object becomes a FIFO, and opening that blocks until it has a writer.
+        let objects: Vec<_> = self.list_objects("").into_keys().map(|it| path.join(it)).collect();
+        let get_path =
+            |kind: &str, index: usize| self.directory.path().join(format!("{kind}{index}"));
+        for (index, object) in objects.iter().enumerate() {
+            let (fifo, mode) = (get_path("fifo", index), rustix::fs::Mode::RWXU);
+            rustix::fs::mkfifoat(rustix::fs::CWD, &fifo, mode).unwrap();
+            fs::hard_link(object, get_path("original", index)).unwrap();
+            fs::hard_link(&fifo, &saved).unwrap();
+            fs::rename(&saved, object).unwrap();
         }
         let result = action();
-        if outage == Availability::Hung {
-            std::fs::rename(&path, &hung).unwrap();
-            for path in &fifo_paths {
-                drop(std::fs::File::options().read(true).write(true).open(path).unwrap());
-            }
-            std::fs::remove_dir_all(&hung).unwrap();
+        for (index, object) in objects.iter().enumerate() {
+            fs::rename(get_path("original", index), object).unwrap();
+            drop(fs::File::options().read(true).write(true).open(get_path("fifo", index)).unwrap());
         }
-        std::fs::rename(&saved, &path).unwrap();
         result
     }
 }
@@ -160,10 +170,24 @@ async fn relay_connection(
     mut client: TcpStream,
     server_address: String,
     mut availability: watch::Receiver<Availability>,
+    uploaded_bytes: Arc<AtomicU64>,
 ) {
     let forward = async {
         let mut server = TcpStream::connect(server_address).await?;
-        tokio::io::copy_bidirectional(&mut client, &mut server).await
+        let ((mut requests, mut to_client), (mut replies, mut to_server)) =
+            (client.split(), server.split());
+        let upload = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let size @ 1.. = requests.read(&mut buffer).await? {
+                uploaded_bytes.fetch_add(size as u64, Ordering::Relaxed);
+                to_server.write_all(&buffer[..size]).await?;
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            result = upload => result,
+            result = tokio::io::copy(&mut replies, &mut to_client) => result,
+        }
     };
     tokio::select! {
         biased;

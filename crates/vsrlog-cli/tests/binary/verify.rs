@@ -48,7 +48,8 @@ fn verify_finds_planted_damage_and_neither_command_writes() {
     let head_op = read_log(directory).unwrap().get_head().op;
     let report = expect_success(&mut build_verify());
     assert!(
-        report.starts_with(&format!("{head_op} entries")) && report.lines().count() == 1,
+        report.starts_with(&format!("{head_op} entries"))
+            && report.lines().skip(1).eq(["1 segments of the history are intact"]),
         "{report}"
     );
     let summary =
@@ -84,6 +85,10 @@ fn verify_finds_planted_damage_and_neither_command_writes() {
         flip_bit(&path, offset);
     }
     assert!(chunk_count > 2 && report.contains(&format!(" {chunk_count} chunks")), "{report}");
+    let segment_path = directory.join(vsrlog_storage::format_history_file_name(0));
+    flip_bit(&segment_path, 100);
+    expect_error(&mut build_verify(), "damaged segments of the history: 0 to 0");
+    flip_bit(&segment_path, 100);
     assert_eq!(compute_checksums(directory), checksums);
 
     for name in vsrlog_storage::SUPERBLOCK_FILE_NAMES {

@@ -19,7 +19,7 @@ fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
     state.holdings.archive.fingerprint ^ lineage_hash
 }
 
-fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
+pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
     let tag = compute_tag(state, entry.id);
     (state.holdings.archive.archived_end, state.holdings.archive.tag) = (entry.range.end, tag);
 }

@@ -20,6 +20,7 @@ mod local_tasks;
 mod node_cache;
 mod piece;
 mod reader;
+mod restored;
 mod segment;
 mod segment_table;
 mod store;

@@ -30,6 +30,11 @@ impl HistoryRoot {
 }
 
 impl History {
+    /// Returns the size of the objects of the segments that hold this history.
+    pub fn find_size_bytes(&self) -> Result<u64, CheckpointError> {
+        Ok(self.root.end_offset - self.find_position(self.lowest_stamp, 0)?.offset)
+    }
+
     /// Returns segment `number`, unless it is deleted or does not exist yet.
     pub(super) fn find_segment(
         &self,

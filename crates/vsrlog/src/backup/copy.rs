@@ -1,19 +1,21 @@
-//! Copies a checkpoint and the committed log from the data directory of a running replica.
+//! Copies a checkpoint, its history and the committed log from the data directory of a running replica.
+//! The segments that the replica has freed come from the archive.
 //!
 //! The replica does not know of the backup, so it cannot be delayed by one that hangs. In return it may
 //! free what is being copied. That reads as damage, and the next attempt continues with the replica's
 //! newer checkpoint and keeps the chunks that it has.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId};
 use vsrlog_core::entry::LogHead;
+use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
@@ -21,9 +23,10 @@ use zerocopy::IntoBytes;
 use super::catalog::LogPiece;
 use super::parallel::run_in_parallel;
 use super::repository::STATE_MACHINE_OBJECT_NAME;
+use super::sources::{iter_segments_after, open_checkpoint, read_directories};
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
-use crate::log_reader::list_chunks;
+use crate::objects::SegmentObjects;
 use crate::replica::limit_read_rate;
 
 const LOG_PIECE_BYTES: usize = 8 << 20;
@@ -40,11 +43,18 @@ pub struct BackupOptions {
     /// The `view` and `commit` of any replica's status. The backup then includes that op. Otherwise it
     /// ends at the last op that the directory records as committed, which leaves out the last requests.
     pub commit: Option<(View, OpNumber)>,
+    /// Whether to read the repository's copy of the checkpoint and of the whole history, and to replace
+    /// what is missing or damaged. Otherwise the cost follows only what is new.
+    pub repairs: bool,
 }
 
 impl Default for BackupOptions {
     fn default() -> Self {
-        Self { rate_mib_s: NonZeroU32::new(128).expect("it is not zero"), commit: None }
+        Self {
+            rate_mib_s: NonZeroU32::new(128).expect("it is not zero"),
+            commit: None,
+            repairs: false,
+        }
     }
 }
 
@@ -56,7 +66,7 @@ pub struct BackupSummary {
     pub head: LogHead,
     /// The size of the chunks and entries that were written.
     pub copied_bytes: u64,
-    /// The size of the checkpoint's chunks that the repository already had.
+    /// The size of the checkpoint's chunks and segments that the repository already had.
     pub reused_bytes: u64,
     /// The repository's [gaps](Repository::list_gaps). A backup adds one if the replica has trimmed
     /// entries since the previous backup.
@@ -71,7 +81,8 @@ pub fn create_backup(
     location: impl AsRef<Path>,
     options: &BackupOptions,
 ) -> Result<BackupSummary, BackupError> {
-    let source = Source { config, data_directory: data_directory.as_ref(), options };
+    let archive = SegmentObjects::open_archive(config)?;
+    let source = Source { config, data_directory: data_directory.as_ref(), options, archive };
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
     let stored_config =
         identity.map_or(config.clone(), |it| config.with_stored_values(&it.membership));
@@ -81,8 +92,10 @@ pub fn create_backup(
             .storage
             .write_object(STATE_MACHINE_OBJECT_NAME, state_machine.to_text().into())?;
     }
-    let mut backup =
-        Backup { source, repository, summary: BackupSummary::default(), progress: Progress::new() };
+    let previous = repository.catalog.checkpoints.last().filter(|_| !options.repairs);
+    let last_segment = repository.find_last_segment(&previous.copied().unwrap_or_default())?;
+    let (summary, progress) = (BackupSummary::default(), Progress::new());
+    let mut backup = Backup { source, repository, last_segment, summary, progress };
     let mut attempt_number = 1;
     loop {
         match backup.run_attempt() {
@@ -98,6 +111,7 @@ struct Source<'a> {
     config: &'a Config,
     data_directory: &'a Path,
     options: &'a BackupOptions,
+    archive: Option<Arc<SegmentObjects>>,
 }
 
 impl Source<'_> {
@@ -130,7 +144,7 @@ impl Source<'_> {
 
     fn convert_chunk_error(&self, error: CheckpointError) -> BackupError {
         match error {
-            CheckpointError::Unavailable(_) => self.report_unavailable(error),
+            CheckpointError::Unavailable(_) => self.report_unavailable(BackupError::from(error)),
             _ => error.into(),
         }
     }
@@ -154,13 +168,15 @@ impl Source<'_> {
 struct Backup<'a> {
     source: Source<'a>,
     repository: Repository,
+    /// The repository has the history up to this segment.
+    last_segment: Option<SegmentId>,
     summary: BackupSummary,
     progress: Progress,
 }
 
 impl Backup<'_> {
     fn run_attempt(&mut self) -> Result<(), BackupError> {
-        // The chunks come first, because the log after a checkpoint is retained for longer.
+        // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         let checkpoint = self.copy_checkpoint()?;
         let (log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
@@ -186,23 +202,38 @@ impl Backup<'_> {
     }
 
     fn copy_checkpoint(&mut self) -> Result<CheckpointDescriptor, BackupError> {
-        let DirectoryMetadata { checkpoint, chunks, .. } = self.source.read_metadata()?;
-        let ids =
-            list_chunks(&*chunks, &checkpoint).map_err(|e| self.source.convert_chunk_error(e))?;
-        let reused_bytes = AtomicU64::new(0);
-        run_in_parallel(ids.into_iter().map(Ok), |id| {
-            if self.repository.chunks.has_object(id)? {
-                reused_bytes.fetch_add(id.size, Ordering::Relaxed);
-                return Ok(());
+        let metadata = self.source.read_metadata()?;
+        let descriptor = metadata.checkpoint;
+        let last = self.repository.catalog.checkpoints.last();
+        if last.is_some_and(|last| last.head.op > descriptor.head.op) {
+            return Ok(descriptor);
+        }
+        let to_error = |error| self.source.convert_chunk_error(error);
+        let store = read_directories([&metadata], self.source.archive.clone())?;
+        let checkpoint = open_checkpoint(Arc::clone(&store), &descriptor).map_err(to_error)?;
+        let (history, contents) = (checkpoint.get_history(), &self.repository.contents);
+        // The chunks come first, because the next checkpoint frees them.
+        let chunks: BTreeSet<_> = checkpoint.get_manifest().iter_chunks().collect();
+        let segments = iter_segments_after(&history, self.last_segment).map_err(to_error)?;
+        let chunk_bytes: u64 = chunks.iter().map(|id| id.size).sum();
+        let total_bytes = chunk_bytes + history.find_size_bytes().map_err(to_error)?;
+        let ids = chunks.into_iter().map(Ok).chain(segments).map(|id| id.map_err(to_error));
+        let previous_bytes = self.progress.get_copied_bytes();
+        run_in_parallel(ids, |id| {
+            let is_stored = match self.source.options.repairs {
+                true => contents.read_content(id)?.is_some(),
+                false => contents.has_object(id)?,
+            };
+            if is_stored {
+                Ok(())
+            } else {
+                self.write_content(id, store.read_chunk(id).map_err(to_error)?)
             }
-            let bytes = chunks.read_chunk(id).map_err(|e| self.source.convert_chunk_error(e))?;
-            if ChunkId::compute(&bytes) != id {
-                return Err(self.source.convert_chunk_error(CheckpointError::Unavailable(id)));
-            }
-            self.write_chunk(id, bytes)
         })?;
-        self.summary.reused_bytes = reused_bytes.into_inner();
-        Ok(checkpoint)
+        let copied_bytes = self.progress.get_copied_bytes() - previous_bytes;
+        self.summary.reused_bytes = total_bytes.saturating_sub(copied_bytes);
+        self.last_segment = history.get_last_segment();
+        Ok(descriptor)
     }
 
     /// Copies the entries after `parent`, up to `commit`.
@@ -236,12 +267,12 @@ impl Backup<'_> {
             }))
         };
         let contents = std::iter::from_fn(|| read_piece().transpose());
-        run_in_parallel(contents, |(id, bytes)| self.write_chunk(id, bytes))?;
+        run_in_parallel(contents, |(id, bytes)| self.write_content(id, bytes))?;
         Ok(pieces)
     }
 
-    fn write_chunk(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
-        self.repository.chunks.write_object(id, bytes)?;
+    fn write_content(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
+        self.repository.contents.write_content(id, bytes)?;
         self.progress.record_bytes(id.size);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Backups, and new clusters from a backup or from the survivors of a lost quorum.
 //!
-//! A *repository* is a directory, or a prefix in an object store, with checkpoints and committed entries
-//! of one cluster. Its `location` is a path, or a `file://`, `s3://`, `gs://` or `az://` URL; the last three
+//! A *repository* is a directory, or a prefix in an object store, with checkpoints, the whole history
+//! and committed entries of one cluster. Its `location` is a path, or a `file://`, `s3://`, `gs://` or `az://` URL; the last three
 //! need the feature `cloud`. [`create_backup`] adds what it lacks, from the data directory of a running replica.
 //! [`restore_backup`] and [`Survivors`] always create a cluster with a new id and new certificates, so
 //! no replica or client of the old one can join a history that may differ from its own.
@@ -9,12 +9,13 @@
 //! All functions block. `docs/operations.md` describes the commands that call them.
 
 mod catalog;
-mod chunk_objects;
+mod contents;
 mod copy;
 mod parallel;
 mod prune;
 mod repository;
 mod restore;
+mod sources;
 mod survivors;
 mod verify;
 
@@ -23,6 +24,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::CheckpointError;
+use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::{ClusterId, OpNumber};
 use vsrlog_storage::StorageError;
 
@@ -30,7 +32,7 @@ pub use self::catalog::RestoreRange;
 pub use self::copy::{BackupOptions, BackupSummary, create_backup};
 pub use self::prune::prune_backups;
 pub use self::repository::Repository;
-pub use self::restore::restore_backup;
+pub use self::restore::{restore_backup, restore_backup_with_archive};
 pub use self::survivors::{Survivor, Survivors};
 pub use self::verify::BackupVerification;
 pub use crate::objects::ObjectError;
@@ -51,7 +53,9 @@ pub enum BackupError {
     #[error("storage error in {}: {cause}", data_directory.display())]
     Storage { data_directory: PathBuf, cause: StorageError },
     #[error(transparent)]
-    Checkpoint(#[from] CheckpointError),
+    Checkpoint(CheckpointError),
+    #[error("segment {number:012x} of the history is missing or damaged")]
+    DamagedSegment { number: u64 },
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -79,6 +83,17 @@ pub enum BackupError {
     DuplicateReplica(PathBuf, PathBuf),
     #[error("no data directory has an intact checkpoint; restore a backup")]
     NoUsableSurvivor,
+}
+
+impl From<CheckpointError> for BackupError {
+    fn from(error: CheckpointError) -> Self {
+        match error {
+            CheckpointError::Unavailable(id) if let Some(id) = SegmentId::from_chunk_id(id) => {
+                Self::DamagedSegment { number: id.number }
+            }
+            _ => Self::Checkpoint(error),
+        }
+    }
 }
 
 /// Logs how much a long copy has done. It holds the copied bytes and the time of the last message.

@@ -7,8 +7,8 @@ use super::BackupError;
 const THREAD_COUNT: usize = 8;
 
 /// Calls `action` with each item, until the first error. Items are taken in order and as they are needed.
-pub(super) fn run_in_parallel<T>(
-    items: impl Iterator<Item = Result<T, BackupError>> + Send,
+pub(super) fn run_in_parallel<T, E: Into<BackupError>>(
+    items: impl Iterator<Item = Result<T, E>> + Send,
     action: impl Fn(T) -> Result<(), BackupError> + Sync,
 ) -> Result<(), BackupError> {
     let (items, first_error) = (Mutex::new(items.fuse()), OnceLock::new());
@@ -19,7 +19,7 @@ pub(super) fn run_in_parallel<T>(
                 while first_error.get().is_none()
                     && let Some(item) = take_item()
                 {
-                    if let Err(error) = item.and_then(&action) {
+                    if let Err(error) = item.map_err(E::into).and_then(&action) {
                         let _ = first_error.set(error);
                     }
                 }

@@ -1,5 +1,5 @@
 //! The objects of a repository: `catalog`, a copy of `cluster.toml`, the state machine's name, and
-//! [chunks](super::chunk_objects).
+//! the [contents](super::contents).
 //!
 //! Every object is written atomically, and the catalog last. An interrupted backup therefore leaves only
 //! complete objects, which the next one reuses. Nothing needs direct I/O, so any file system will do.
@@ -8,11 +8,14 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
+use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, RestoreRange};
-use super::chunk_objects::ChunkObjects;
+use super::contents::Contents;
+use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
 use crate::{CONFIG_FILE_NAME, Config, ConfigError};
@@ -24,7 +27,7 @@ pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
 pub struct Repository {
     pub(super) storage: Arc<ObjectStorage>,
     pub(super) catalog: Catalog,
-    pub(super) chunks: Arc<ChunkObjects>,
+    pub(super) contents: Contents,
     /// Held by a writer. A reader needs none, so that it works without the right to write.
     pub(super) lock: Option<WriterLock>,
 }
@@ -72,7 +75,12 @@ impl Repository {
     /// Returns the ops before the last one at which no restore can stop, in ascending order. Their
     /// effects are part of every later state.
     pub fn list_gaps(&self) -> Vec<RangeInclusive<OpNumber>> {
-        let mut gaps = self.catalog.list_gaps(self.catalog.find_head().unwrap_or_default().op);
+        self.list_gaps_of(&self.catalog)
+    }
+
+    /// Does the same for `usable`, a part of the catalog.
+    pub(super) fn list_gaps_of(&self, usable: &Catalog) -> Vec<RangeInclusive<OpNumber>> {
+        let mut gaps = usable.list_gaps(self.catalog.find_head().unwrap_or_default().op);
         // The first checkpoint of a restored cluster is stored above its original op.
         if let (Some(first), Ok(op_gaps)) = (gaps.first_mut(), self.load_op_gaps()) {
             let end_op = op_gaps.to_original_op(*first.end() + 1);
@@ -85,10 +93,16 @@ impl Repository {
         gaps
     }
 
-    /// Reads the ops that earlier restores made the cluster skip.
+    /// Reads the ops that earlier restores made the cluster skip, which each of its checkpoints lists.
     pub(super) fn load_op_gaps(&self) -> Result<OpGaps, BackupError> {
-        let checkpoint = self.catalog.checkpoints.last().copied().unwrap_or_default();
-        Ok(OpGaps::load_from(self.chunks.clone(), &checkpoint)?)
+        let mut result = Ok(OpGaps::default());
+        for checkpoint in self.catalog.checkpoints.iter().rev() {
+            result = OpGaps::load_from(self.contents.to_reader(), checkpoint);
+            if !matches!(result, Err(CheckpointError::Unavailable(_))) {
+                break;
+            }
+        }
+        Ok(result?)
     }
 
     /// Creates or opens the repository of `config`, and excludes other writers.
@@ -123,6 +137,24 @@ impl Repository {
         Ok(Self::new(storage, catalog, Some(lock)))
     }
 
+    pub(super) fn open_checkpoint(
+        &self,
+        descriptor: &CheckpointDescriptor,
+    ) -> Result<Checkpoint, CheckpointError> {
+        open_checkpoint(self.contents.to_reader(), descriptor)
+    }
+
+    /// Returns the end of a checkpoint's history, unless it has none or its manifest is damaged.
+    pub(super) fn find_last_segment(
+        &self,
+        descriptor: &CheckpointDescriptor,
+    ) -> Result<Option<SegmentId>, CheckpointError> {
+        match self.open_checkpoint(descriptor) {
+            Err(CheckpointError::Unavailable(_)) => Ok(None),
+            checkpoint => Ok(checkpoint?.get_history().get_last_segment()),
+        }
+    }
+
     pub(super) fn save_catalog(&self) -> Result<(), BackupError> {
         self.confirm_lock()?;
         Ok(self.storage.write_object(CATALOG_NAME, self.catalog.encode().into())?)
@@ -137,7 +169,7 @@ impl Repository {
     }
 
     fn new(storage: Arc<ObjectStorage>, catalog: Catalog, lock: Option<WriterLock>) -> Self {
-        Self { chunks: Arc::new(ChunkObjects::new(&storage)), storage, catalog, lock }
+        Self { contents: Contents::new(&storage), storage, catalog, lock }
     }
 
     /// Returns the directory to which the paths of the stored configuration are relative.

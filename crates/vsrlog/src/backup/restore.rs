@@ -4,53 +4,98 @@
 //! continue after a [gap](vsrlog_core::op_gaps). One call writes every data directory, because replicas
 //! that were restored to different ops would each take their own log as committed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
+use vsrlog_core::history_store::{Archive, SegmentId, TieredStore};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
 
-use super::{BackupError, Progress, Repository, create_storage_error};
+use super::parallel::run_in_parallel;
+use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
+use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
 use crate::create::create_cluster_with;
-use crate::log_reader::list_chunks;
-use crate::{Config, ReplicaLocation};
+use crate::objects::SegmentObjects;
+use crate::{ArchiveConfig, Config, ReplicaLocation};
 
-/// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state that
-/// `repository` has at `last_op`, or else at its last op. Returns its configuration, which has the old
-/// one's `[protocol]`, `[storage]` and `[network]`, and its last entry.
+/// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state and the
+/// history that `repository` has at `last_op`, or else at its last op. Returns its configuration, which has
+/// the old one's `[protocol]`, `[storage]`, `[network]` and `[archive]`, and its last entry.
+///
+/// Old history goes to the archive, below the new cluster's id, or else to every data directory.
 pub fn restore_backup(
     repository: &Repository,
     last_op: Option<OpNumber>,
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
 ) -> Result<(Config, LogHead), BackupError> {
-    let ranges = repository.list_ranges();
-    let (chunks, gaps) = (&repository.chunks, repository.load_op_gaps()?);
+    let archive = repository.load_config()?.archive;
+    restore_backup_with_archive(repository, last_op, directory, locations, archive)
+}
+
+/// Like [`restore_backup`], with `archive` in place of the old cluster's.
+pub fn restore_backup_with_archive(
+    repository: &Repository,
+    last_op: Option<OpNumber>,
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+    archive: Option<ArchiveConfig>,
+) -> Result<(Config, LogHead), BackupError> {
+    let previous = Config { archive, ..repository.load_config()? };
+    let (ranges, chunks) = (repository.list_ranges(), repository.contents.to_reader());
+    let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
-    let Some(range) = ranges.iter().rfind(|it| (it.checkpoint.head.op..=it.head.op).contains(&op))
-    else {
-        return Err(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges });
-    };
-    let checkpoint = range.checkpoint;
-    let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
-    let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
-        let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
-        let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
-        Ok(entries.slice_ops(checkpoint.head.op + 1, op))
+    let mut usable = ranges.clone();
+    usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
+    let result = use_last_intact(repository, &usable, |&checkpoint| {
+        let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
+        let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
+            let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
+            let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
+            Ok(entries.slice_ops(checkpoint.head.op + 1, op))
+        });
+        let log = log.filter_map(Result::transpose);
+        let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op: op };
+        state.create_cluster(&previous, directory.as_ref(), locations)
     });
-    let log = log.filter_map(Result::transpose);
-    let state_machine = repository.read_state_machine_name()?;
-    let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op: op };
     let (config, head) =
-        state.create_cluster(&repository.load_config()?, directory.as_ref(), locations)?;
+        result.ok_or(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges })??;
     Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))
+}
+
+/// Calls `action` with the checkpoints of `ranges`, last first, until one is not damaged. Returns the
+/// result of the last call.
+fn use_last_intact<T>(
+    repository: &Repository,
+    ranges: &[RestoreRange],
+    action: impl Fn(&CheckpointDescriptor) -> Result<T, BackupError>,
+) -> Option<Result<T, BackupError>> {
+    let may_avoid = |checkpoint, error: &BackupError| match *error {
+        BackupError::DamagedSegment { number } => (repository.find_last_segment(checkpoint))
+            .is_ok_and(|last| last.is_none_or(|last| last.number < number)),
+        BackupError::Checkpoint(CheckpointError::Unavailable(id)) => {
+            !repository.catalog.log_pieces.iter().any(|piece| piece.id == id)
+        }
+        _ => false,
+    };
+    let (last, earlier) = ranges.split_last()?;
+    let mut result = action(&last.checkpoint);
+    for RestoreRange { checkpoint, .. } in earlier.iter().rev() {
+        if let Err(error) = &result
+            && may_avoid(checkpoint, error)
+        {
+            tracing::info!("{error}; trying the checkpoint at op {}", checkpoint.head.op);
+            result = action(checkpoint);
+        }
+    }
+    Some(result)
 }
 
 /// The initial state of a new cluster.
@@ -76,20 +121,27 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             config.protocol = previous.protocol.clone();
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
-            self.write_directories(config).map(|last_entry| head = last_entry)
+            config.archive = previous.archive.clone();
+            let archive = SegmentObjects::open_archive(config)?;
+            let result = self.write_directories(config, archive.as_ref());
+            if let (Err(_), Some(archive)) = (&result, archive) {
+                // The error that caused the removal is the one to report.
+                let _ = archive.delete_segments_before(u64::MAX);
+            }
+            result.map(|last_entry| head = last_entry)
         })?;
         Ok((config, head))
     }
 
-    fn write_directories(self, config: &Config) -> Result<LogHead, BackupError> {
+    fn write_directories(
+        self,
+        config: &Config,
+        archive: Option<&Arc<SegmentObjects>>,
+    ) -> Result<LogHead, BackupError> {
         let Self { state_machine, checkpoint, chunks, log, common_op } = self;
         let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
-        for id in list_chunks(&*chunks, &checkpoint)? {
-            progress.record_bytes(id.size);
-            let bytes = chunks.read_chunk(id)?;
-            targets.run_on_each(|storage, _| Ok(storage.chunks.write_chunk(id, &bytes)?))?;
-        }
+        targets.copy_checkpoint(&chunks, &checkpoint, archive, &progress)?;
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, rand::random())?;
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
@@ -141,6 +193,48 @@ impl<'a> Targets<'a> {
             targets.push((storage.map_err(create_storage_error(path))?, path));
         }
         Ok(Self(targets))
+    }
+
+    /// Writes the chunks and the history. With an `archive`, that gets every segment, and the directories
+    /// get only the resident ones.
+    fn copy_checkpoint(
+        &self,
+        source: &Arc<dyn ChunkStore>,
+        descriptor: &CheckpointDescriptor,
+        archive: Option<&Arc<SegmentObjects>>,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        let open_store = |(it, _): &(Storage, _)| {
+            TieredStore::open(
+                it.chunks.clone(),
+                it.segments.clone(),
+                archive.map(|it| Arc::clone(it) as _),
+            )
+        };
+        let stores = self.0.iter().map(open_store).collect::<Result<Vec<_>, _>>()?;
+        archive.map(|archive| archive.storage.create_directory()).transpose()?;
+        let checkpoint = open_checkpoint(Arc::clone(source), descriptor)?;
+        let chunks: BTreeSet<_> = checkpoint.get_manifest().iter_chunks().collect();
+        let history = checkpoint.get_history();
+        let first_local_number = match archive {
+            Some(_) => find_segment_numbers(&checkpoint.get_resident_history())?.start,
+            None => 0,
+        };
+        let ids = chunks.into_iter().map(Ok).chain(iter_segments_after(&history, None)?);
+        run_in_parallel(ids, |id| {
+            let content = source.read_chunk(id)?;
+            progress.record_bytes(id.size);
+            if let (Some(id), Some(archive)) = (SegmentId::from_chunk_id(id), archive) {
+                archive.write_verified(id, &content)?;
+                if id.number < first_local_number {
+                    return Ok(());
+                }
+            }
+            Ok(stores.iter().try_for_each(|store| store.write_chunk(id, &content))?)
+        })?;
+        Ok(stores
+            .iter()
+            .try_for_each(|store| store.record_restore(&history, first_local_number))?)
     }
 
     fn run_on_each(

@@ -6,7 +6,6 @@
 //! of the suffix, so the suffix gets new ops.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::quorum::Membership;
@@ -14,7 +13,9 @@ use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
 
 use super::restore::State;
+use super::sources::read_directories;
 use super::{BackupError, check_cluster, create_storage_error};
+use crate::objects::SegmentObjects;
 use crate::{Config, LogReader, ReplicaLocation, read_log};
 
 const APPEND_BYTES: usize = 4 << 20;
@@ -44,7 +45,7 @@ pub struct Survivors {
 }
 
 impl Survivors {
-    /// Reads and verifies all of `data_directories`, which belong to the cluster `config`.
+    /// Reads and verifies the checkpoints and logs of `data_directories`, which belong to the cluster `config`.
     pub fn read_directories(
         config: &Config,
         data_directories: &[PathBuf],
@@ -64,7 +65,8 @@ impl Survivors {
                     path.clone(),
                 ));
             }
-            let verification = reader.verify_data()?;
+            // Any directory can supply a segment, so the best log counts even if its history is incomplete.
+            let verification = reader.verify_live_data()?;
             let restorable_head = verification.restorable_head;
             let is_complete = !verification.is_empty && restorable_head == Some(reader.get_head());
             survivors.push(Survivor {
@@ -121,7 +123,7 @@ impl Survivors {
     }
 
     /// Creates a cluster with the selected log in `directory`, like
-    /// [`restore_backup`](super::restore_backup).
+    /// [`restore_backup`](super::restore_backup). Its history comes from all directories and the archive.
     pub fn create_cluster(
         mut self,
         directory: impl AsRef<Path>,
@@ -130,10 +132,11 @@ impl Survivors {
         let (survivor, head) = self.get_selected();
         let commit = self.readers.iter().map(LogReader::get_commit).max().unwrap_or_default();
         let common_op = if self.may_lose_requests() { commit.min(head.op) } else { head.op };
+        let directories = self.readers.iter().map(|reader| &reader.metadata);
+        let chunks = read_directories(directories, SegmentObjects::open_archive(&self.config)?)?;
         let (path, reader) =
             (survivor.data_directory.clone(), &mut self.readers[self.selected_index]);
-        let (checkpoint, chunks) = (reader.get_checkpoint(), Arc::clone(&reader.metadata.chunks));
-        let state_machine = reader.metadata.state_machine;
+        let (checkpoint, state_machine) = (reader.get_checkpoint(), reader.metadata.state_machine);
         reader.entries.seek_to_op(checkpoint.head.op + 1);
         let mut entries =
             reader.entries.by_ref().take(head.op.count_since(checkpoint.head.op) as usize);

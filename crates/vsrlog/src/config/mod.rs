@@ -4,6 +4,7 @@
 //! all present and absolute.
 
 mod address;
+mod archive;
 mod new_replica;
 mod syntax;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_address};
+pub use self::archive::ArchiveConfig;
 pub use self::tuning::{NetworkConfig, StorageConfig};
 use crate::CONFIG_FILE_NAME;
 use crate::files::replace_file;
@@ -78,6 +80,8 @@ pub struct Config {
         serialize_with = "tuning::serialize_overrides"
     )]
     pub network: NetworkConfig,
+    /// Where old history moves. Without an archive, every replica keeps all of it.
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// The configuration of one replica.
@@ -181,6 +185,7 @@ impl Config {
             protocol: ProtocolConfig::default(),
             storage: StorageConfig::default(),
             network: NetworkConfig::default(),
+            archive: None,
         };
         config.complete_paths(directory);
         config
@@ -250,6 +255,7 @@ impl Config {
         }
         self.protocol.validate().map_err(|error| format!("protocol.{error}"))?;
         self.storage.check_values(&self.protocol)?;
+        self.archive.as_ref().map(ArchiveConfig::parse_location).transpose()?;
         self.network.check_values()
     }
 

@@ -131,7 +131,7 @@ impl NetworkConfig {
     }
 }
 
-fn check_range<T: PartialOrd + Display>(
+pub(super) fn check_range<T: PartialOrd + Display>(
     key: &str,
     value: T,
     range: RangeInclusive<T>,

@@ -7,14 +7,13 @@
 mod cloud;
 mod location;
 mod lock;
+mod segments;
 #[cfg(test)]
 mod tests;
 
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,18 +24,21 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Semaphore;
 use vsrlog_transport::ThreadClass;
 
 pub(crate) use self::location::Location;
 pub(crate) use self::lock::WriterLock;
-use crate::files::sync_directory;
+pub(crate) use self::segments::SegmentObjects;
+use crate::files::create_private_directory;
 
 /// The limit of a call, including its retries.
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// The limit of a call that reads a range, for which a client waits.
+/// The limit of a call that reads a range, for which a client may wait, and its increase per MiB.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the threads that a hung file system can hold.
-const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+const RANGE_TIMEOUT_PER_MIB: Duration = Duration::from_secs(4);
+/// Bounds the threads and the buffers that a hung file system can hold. Further calls wait.
+const MAX_CALL_COUNT: usize = 64;
 /// The number of objects that one request of S3 deletes.
 const DELETE_BATCH_COUNT: usize = 1_000;
 
@@ -53,6 +55,7 @@ pub(crate) struct ObjectStorage {
     location: Location,
     backend: Backend,
     handle: Handle,
+    call_permits: Arc<Semaphore>,
     /// The runtime, and a sender that is never sent on. Dropping it ends every waiting call.
     running: Mutex<Option<(Runtime, Sender<()>)>>,
     cancel_signal: Receiver<()>,
@@ -92,7 +95,6 @@ impl ObjectStorage {
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .thread_name("vsr-objects")
             .on_thread_start(|| ThreadClass::Background.assign_current_thread())
             .enable_all()
@@ -103,6 +105,7 @@ impl ObjectStorage {
             location: location.clone(),
             backend,
             handle: runtime.handle().clone(),
+            call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
             running: Mutex::new(Some((runtime, cancel_sender))),
             cancel_signal,
         })
@@ -115,13 +118,7 @@ impl ObjectStorage {
     /// Creates a missing directory, which only its owner can read. A bucket must exist.
     pub(crate) fn create_directory(&self) -> Result<(), ObjectError> {
         let Location::Directory(path) = &self.location else { return Ok(()) };
-        let create_durably = || {
-            let path = std::path::absolute(path)?;
-            let missing: Vec<_> = path.ancestors().take_while(|path| !path.exists()).collect();
-            std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-            missing.iter().filter_map(|path| path.parent()).try_for_each(sync_directory)
-        };
-        create_durably().map_err(|error: io::Error| self.create_error("create", "", error))
+        create_private_directory(path).map_err(|error| self.create_error("create", "", error))
     }
 
     /// Creates or replaces an object.
@@ -139,13 +136,14 @@ impl ObjectStorage {
     }
 
     /// Returns `None` if the object does not exist, or ends before `range` does.
-    #[cfg_attr(not(test), expect(dead_code, reason = "only archives read ranges"))]
     pub(crate) fn read_range(
         &self,
         name: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ObjectError> {
-        self.run_call("read", name, RANGE_TIMEOUT, |store, path| async move {
+        let timeout =
+            RANGE_TIMEOUT + RANGE_TIMEOUT_PER_MIB * ((range.end - range.start) >> 20) as u32;
+        self.run_call("read", name, timeout, |store, path| async move {
             match allow_missing(store.get_range(&path, range.clone()).await) {
                 Ok(bytes) => Ok(bytes.filter(|it| it.len() as u64 == range.end - range.start)),
                 // A range that starts after the end has no error variant of its own.
@@ -186,10 +184,14 @@ impl ObjectStorage {
 
     /// Makes the current calls and all later ones fail at once.
     pub(crate) fn cancel_calls(&self) {
-        let running = self.running.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let running = self.lock_running().take();
         if let Some((runtime, _cancel_sender)) = running {
             runtime.shutdown_background();
         }
+    }
+
+    fn lock_running(&self) -> MutexGuard<'_, Option<(Runtime, Sender<()>)>> {
+        self.running.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn run_call<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
@@ -201,19 +203,26 @@ impl ObjectStorage {
     ) -> Result<T, ObjectError> {
         let path = Path::parse(name).map_err(|error| self.create_error(operation, name, error))?;
         let ((sender, receiver), backend) = (crossbeam_channel::bounded(1), self.backend.clone());
+        let permits = Arc::clone(&self.call_permits);
         let task = self.handle.spawn(async move {
-            let _ = sender.send(async { call(backend.open_store().await?, path).await }.await);
+            if let Ok(_permit) = tokio::time::timeout(timeout, permits.acquire()).await {
+                let _ = sender.send(async { call(backend.open_store().await?, path).await }.await);
+            }
         });
-        let cancelled = || "the call was cancelled".to_owned();
         let result = crossbeam_channel::select! {
-            recv(receiver) -> result => match result {
-                Ok(result) => result.map_err(|error| describe_error(&error)),
-                Err(_) => Err(cancelled()),
-            },
-            recv(self.cancel_signal) -> _ => Err(cancelled()),
-            default(timeout) => Err(format!("no answer within {} s", timeout.as_secs())),
+            recv(receiver) -> result => result.ok(),
+            recv(self.cancel_signal) -> _ => None,
+            default(timeout) => None,
         };
-        task.abort();
+        // A system call cannot be aborted, so its task keeps the permit.
+        if matches!(self.backend, Backend::Bucket(_)) {
+            task.abort();
+        }
+        let result = match result {
+            Some(result) => result.map_err(|error| describe_error(&error)),
+            None if self.lock_running().is_none() => Err("the call was cancelled".to_owned()),
+            None => Err(format!("no answer within {} s", timeout.as_secs())),
+        };
         result.map_err(|reason| self.create_error(operation, name, reason))
     }
 

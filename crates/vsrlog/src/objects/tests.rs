@@ -1,5 +1,7 @@
 //! The contract of [`ObjectStorage`] on a directory. The tests of `vsrlog-cli` cover S3.
 
+use vsrlog_core::history_store::{Archive, SegmentId};
+
 use super::*;
 
 fn open_directory(path: impl Into<PathBuf>) -> ObjectStorage {
@@ -54,6 +56,25 @@ fn cancellation_ends_a_call_that_hangs_in_the_file_system() {
         assert!(call.join().unwrap().unwrap_err().to_string().contains("cancelled"));
     });
     assert!(storage.read_object("other").is_err());
+}
+
+#[test]
+fn deletion_of_segments_crosses_prefixes_and_spares_later_ones_and_other_objects() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Arc::new(open_directory(directory.path()));
+    let segments = SegmentObjects::new(&storage, "history");
+    let numbers = [0, 1, 0xfff, 0x1000, 0x1001, 0xff_ffff, 0x100_0000, 0x100_1000, (1 << 48) - 1];
+    let get_name = |number| segments.get_name(SegmentId { number, ..SegmentId::default() });
+    let other_names = ["history/abc", "history/000000/000/0", "history2/000000/000/000000000000-0"];
+    for name in numbers.map(get_name).iter().map(String::as_str).chain(other_names) {
+        storage.write_object(name, Bytes::new()).unwrap();
+    }
+    let exists = |name: &str| storage.read_size(name).unwrap().is_some();
+    for end in numbers.into_iter().filter(|&number| number != 0xff_ffff).chain([u64::MAX]) {
+        segments.delete_segments_before(end).unwrap();
+        assert_eq!(numbers.map(|it| exists(&get_name(it))), numbers.map(|it| it >= end), "{end:x}");
+    }
+    assert!(other_names.into_iter().all(exists));
 }
 
 #[tokio::test]

@@ -2,11 +2,15 @@
 //!
 //! The records are the replicated state, not a view of the write-ahead log. Each replica trims that
 //! log by itself, and a replacement replica never receives its old part. State is repaired and
-//! transferred, so a record stays on every replica until a committed request removes it.
+//! transferred, so a record stays on every replica, or in the archive, until a committed request removes it.
 
+mod blocks;
 mod client;
 mod format;
+mod spans;
 mod state_machine;
+#[cfg(test)]
+mod storage_tests;
 #[cfg(test)]
 mod tests;
 
@@ -22,8 +26,8 @@ const NAME: &str = "vsrlog";
 
 /// When a [`PlainLog`] removes old records by itself. The default keeps all of them.
 ///
-/// A record goes once either limit allows it. Records go in blocks of about 512 KiB, and only when
-/// a request is applied, so the log holds somewhat more than the limits.
+/// A record goes once either limit allows it. Records go in steps of about 512 KiB or 2% of the
+/// limit, and only when a request is applied, so the log holds somewhat more than the limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// Removes a record once the newer ones have this size, including their framing.
@@ -40,7 +44,8 @@ pub struct LogBounds {
     pub first_op: OpNumber,
     /// The op of the last append, or 0. A subscription from the next op returns only new records.
     pub last_op: OpNumber,
-    /// The size of the stored records, including their framing.
+    /// The size of the stored records, including their framing. After a trim it may count up to
+    /// 512 KiB or 2% too much.
     pub size_bytes: u64,
     /// The current limits.
     pub retention: Retention,

@@ -1,26 +1,26 @@
 //! Stores the records of the plain log.
 //!
 //! Frames fill a block, which is sealed when it is full or at a capture, so every replica has the
-//! same blocks. A checkpoint writes each new block once, as chunks, and its memory is then reused.
-//! The keys of the chunks describe the blocks, so a restore reads no record.
+//! same blocks. A checkpoint [stores](super::blocks) each new block once, and its memory is then reused.
+//! The state keeps only [spans](super::spans) of the stored blocks, so neither memory nor a checkpoint
+//! nor a restore grows with the log.
 
 use std::collections::VecDeque;
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::checkpoint::{
-    Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, Snapshot,
-};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, StoredData};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
+use vsrlog_core::format::FIRST_FORMAT;
+use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
+use super::blocks::{Block, list_first_format_spans, read_block, write_blocks};
 use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message,
     encode_message, take_record,
 };
+use super::spans::{Span, Spans};
 use super::{LogBounds, Retention};
 
 /// The size of a block, unless it is a single frame. A fetch returns at most one block.
@@ -34,20 +34,21 @@ const NANOSECONDS_PER_MS: u64 = 1_000_000;
 #[derive(Default)]
 pub struct PlainLog {
     summary: Summary,
-    /// The sealed blocks that hold an op after `summary.trimmed_op`.
+    /// Covers the sealed blocks that hold an op after `summary.trimmed_op`.
+    spans: Spans,
+    /// Those of the blocks that no finished checkpoint holds.
     blocks: VecDeque<Block>,
-    sealed_bytes: u64,
     open_frames: Vec<u8>,
     last_timestamp_ms: u64,
     /// The last op in a captured block.
     captured_op: OpNumber,
     /// Mapping and unmapping the memory of a whole checkpoint interval would delay replies.
     spare_buffers: Vec<Vec<u8>>,
-    /// The last op and the content of the stored block that a fetch needed last.
-    prefetched: (OpNumber, Bytes),
+    /// The last op in a block of a finished checkpoint.
+    stored_op: OpNumber,
 }
 
-/// The part of the state that the chunks do not describe.
+/// The value of a checkpoint of the first format.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Summary {
     trimmed_op: OpNumber,
@@ -55,26 +56,11 @@ struct Summary {
     retention: Retention,
 }
 
-#[derive(Clone)]
-struct Block {
-    last_op: OpNumber,
-    last_timestamp_ms: u64,
-    size: usize,
-    /// `None` once a finished checkpoint holds them.
-    frames: Option<Arc<Vec<u8>>>,
-}
-
-impl Block {
-    /// A key is the last op (64 bits), the last timestamp (56) and the index of the chunk (8).
-    fn get_keys(&self) -> RangeInclusive<u128> {
-        let first_key = u128::from(self.last_op.0) << 64 | u128::from(self.last_timestamp_ms) << 8;
-        first_key..=first_key | 0xff
-    }
-
-    fn from_key(key: u128) -> Self {
-        let (last_op, last_timestamp_ms) = (OpNumber((key >> 64) as u64), key as u64 >> 8);
-        Self { last_op, last_timestamp_ms, size: 0, frames: None }
-    }
+/// The value of a checkpoint.
+#[derive(Serialize, Deserialize)]
+struct StoredState {
+    summary: Summary,
+    spans: Vec<Span>,
 }
 
 impl PlainLog {
@@ -108,17 +94,14 @@ impl PlainLog {
         }
         let frames = self.spare_buffers.pop().unwrap_or_default();
         let frames = std::mem::replace(&mut self.open_frames, frames);
-        self.sealed_bytes += frames.len() as u64;
-        self.blocks.push_back(Block {
-            last_op: self.summary.last_op,
-            last_timestamp_ms: self.last_timestamp_ms,
-            size: frames.len(),
-            frames: Some(Arc::new(frames)),
-        });
+        let (last_op, last_timestamp_ms) = (self.summary.last_op, self.last_timestamp_ms);
+        let size_bytes = frames.len() as u64;
+        self.spans.push_span(Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes });
+        self.blocks.push_back(Block { last_op, last_timestamp_ms, frames: Arc::new(frames) });
     }
 
     fn get_size_bytes(&self) -> u64 {
-        self.sealed_bytes + self.open_frames.len() as u64
+        self.spans.get_size_bytes() + self.open_frames.len() as u64
     }
 
     /// Drops the blocks that are trimmed, or that the retention no longer covers.
@@ -127,20 +110,23 @@ impl PlainLog {
         if trimmed_op >= last_op {
             self.open_frames.clear();
         }
-        while let Some(block) = self.blocks.front() {
-            let newer_bytes = self.get_size_bytes() - block.size as u64;
+        while let Some(span) = self.spans.get_first() {
+            let newer_bytes = self.get_size_bytes() - span.size_bytes;
             // Timestamps are rounded down, so only a higher age is certain to have been reached.
-            let timestamp = Timestamp(block.last_timestamp_ms * NANOSECONDS_PER_MS);
-            let age_ms = context.get_age(block.last_op, timestamp).as_millis();
-            let is_removable = block.last_op <= trimmed_op
+            let timestamp = Timestamp(span.last_timestamp_ms * NANOSECONDS_PER_MS);
+            let age_ms = context.get_age(span.last_op, timestamp).as_millis();
+            let is_removable = span.last_op <= trimmed_op
                 || retention.max_bytes.is_some_and(|max_bytes| newer_bytes >= max_bytes)
                 || retention.max_age.is_some_and(|max_age| age_ms > max_age.as_millis());
             if !is_removable {
-                return;
+                break;
             }
-            self.summary.trimmed_op = trimmed_op.max(block.last_op);
-            self.sealed_bytes -= block.size as u64;
-            self.blocks.pop_front();
+            self.summary.trimmed_op = trimmed_op.max(span.last_op);
+            self.spans.remove_first();
+        }
+        self.blocks.drain(..self.count_blocks_through(self.summary.trimmed_op));
+        if context.format != FIRST_FORMAT {
+            self.spans.merge_old_spans();
         }
     }
 
@@ -148,26 +134,20 @@ impl PlainLog {
         self.blocks.partition_point(|block| block.last_op <= op)
     }
 
-    /// Returns the first sealed block that holds `op` or a later one.
-    fn find_block(&self, op: OpNumber) -> Option<&Block> {
-        self.blocks.get(self.count_blocks_through(op - 1))
-    }
-
     fn fetch_frames(&self, first_op: OpNumber) -> Vec<u8> {
-        let mut frames: &[u8] = match self.find_block(first_op) {
-            Some(Block { frames: Some(frames), .. }) => frames,
-            Some(block) => {
-                assert_eq!(self.prefetched.0, block.last_op, "prefetch_query precedes read");
-                &self.prefetched.1
-            }
-            None => &self.open_frames,
-        };
-        let mut remainder = frames;
-        while Frame::take_from(&mut remainder).is_some_and(|frame| frame.op < first_op) {
-            frames = remainder;
-        }
-        encode_message(&Response::Done, frames)
+        assert!(first_op > self.stored_op, "defer_read answers for stored blocks");
+        let block = self.blocks.get(self.count_blocks_through(first_op - 1));
+        encode_frames(block.map_or(&self.open_frames, |block| &block.frames), first_op)
     }
+}
+
+/// Returns the reply with those of `frames` that are not before `first_op`.
+fn encode_frames(mut frames: &[u8], first_op: OpNumber) -> Vec<u8> {
+    let mut remainder = frames;
+    while Frame::take_from(&mut remainder).is_some_and(|frame| frame.op < first_op) {
+        frames = remainder;
+    }
+    encode_message(&Response::Done, frames)
 }
 
 impl StateMachine for PlainLog {
@@ -202,26 +182,21 @@ impl StateMachine for PlainLog {
         encode_message(&response, &[])
     }
 
-    fn prefetch_query(
+    fn defer_read(
         &mut self,
         query: &[u8],
         checkpoint: &Checkpoint,
-    ) -> Result<(), CheckpointError> {
-        if let Some((Query::Fetch { first_op }, [])) = decode_message(query)
-            && first_op > self.summary.trimmed_op
-            && let Some(block) = self.find_block(first_op)
-            && block.frames.is_none()
-            && block.last_op != self.prefetched.0
-        {
-            let chunks = checkpoint.iter_chunks(block.get_keys());
-            let ranges: Vec<_> = chunks.map(|(key, size)| (key, 0..size)).collect();
-            let frames = match &checkpoint.read_ranges(&ranges)?[..] {
-                [chunk] => chunk.clone(),
-                chunks => chunks.concat().into(),
-            };
-            self.prefetched = (block.last_op, frames);
+    ) -> Result<Option<ReadJob>, CheckpointError> {
+        match decode_message(query) {
+            Some((Query::Fetch { first_op }, []))
+                if first_op > self.summary.trimmed_op && first_op <= self.stored_op =>
+            {
+                let checkpoint = checkpoint.clone();
+                let job = move || Ok(encode_frames(&read_block(&checkpoint, first_op)?, first_op));
+                Ok(Some(Box::new(job)))
+            }
+            _ => Ok(None),
         }
-        Ok(())
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
@@ -242,29 +217,23 @@ impl StateMachine for PlainLog {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.seal_block();
-        let summary = self.summary;
+        let state = StoredState { summary: self.summary, spans: self.spans.to_vec() };
         let first_index = self.count_blocks_through(self.captured_op);
         let new_blocks: Vec<Block> = self.blocks.range(first_index..).cloned().collect();
-        self.captured_op = summary.last_op;
+        self.captured_op = self.summary.last_op;
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
-            let last_trimmed_key = u128::from(summary.trimmed_op.0) << 64 | u128::from(u64::MAX);
-            for (key, _) in writer.get_previous().iter_chunks(0..=last_trimmed_key) {
-                writer.remove_chunk(key);
+            write_blocks(writer, &new_blocks, state.summary.trimmed_op)?;
+            match writer.get_format() {
+                FIRST_FORMAT => writer.write_value(&state.summary),
+                _ => writer.write_value(&state),
             }
-            for block in &new_blocks {
-                let frames = block.frames.as_ref().expect("a new block is in memory");
-                for (key, chunk) in block.get_keys().zip(frames.chunks(MAX_CHUNK_SIZE)) {
-                    writer.write_chunk(key, chunk)?;
-                }
-            }
-            writer.write_value(&summary)
         })
     }
 
     fn finish_checkpoint(&mut self) {
-        let captured_count = self.count_blocks_through(self.captured_op);
-        let captured = self.blocks.range_mut(..captured_count).rev();
-        let buffers = captured.map_while(|block| block.frames.take()).filter_map(Arc::into_inner);
+        self.stored_op = self.captured_op;
+        let stored = self.blocks.drain(..self.count_blocks_through(self.stored_op));
+        let buffers = stored.filter_map(|block| Arc::into_inner(block.frames));
         let previous_count = self.spare_buffers.len();
         for mut buffer in buffers {
             buffer.clear();
@@ -275,15 +244,15 @@ impl StateMachine for PlainLog {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let summary: Summary = checkpoint.read_value()?;
-        *self = Self { summary, captured_op: summary.last_op, ..Self::default() };
-        for (key, size) in checkpoint.iter_chunks(0..=u128::MAX) {
-            if self.blocks.back().is_none_or(|block| !block.get_keys().contains(&key)) {
-                self.blocks.push_back(Block::from_key(key));
-            }
-            self.blocks.back_mut().expect("the chunk has a block").size += size;
-            self.sealed_bytes += size as u64;
-        }
+        let StoredState { summary, spans } = if checkpoint.has_first_format_value() {
+            let spans = list_first_format_spans(checkpoint);
+            StoredState { summary: checkpoint.read_value()?, spans }
+        } else {
+            checkpoint.read_value()?
+        };
+        let (captured_op, stored_op) = (summary.last_op, summary.last_op);
+        *self = Self { summary, captured_op, stored_op, ..Self::default() };
+        spans.into_iter().for_each(|span| self.spans.push_span(span));
         Ok(())
     }
 }

@@ -62,6 +62,7 @@ use self::shared_status::{SharedStatus, mark_unready};
 use crate::client::{Client, ClientError, ClientOptions, Connector};
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError};
+use crate::objects::SegmentObjects;
 use crate::peer_addresses::PeerAddresses;
 
 /// Protocol events that wait to be logged. Further ones are dropped.
@@ -122,6 +123,7 @@ impl Replica {
                 format!("replicas[{replica}].is_removed is true, so it cannot be started");
             return Err(ConfigError::InvalidValue(message).into());
         }
+        let archive = SegmentObjects::open_archive(config)?;
         let directory = &replica_config.data_directory;
         let lifecycle = Arc::new(Lifecycle::new(replica, directory.clone()));
         let to_error = |cause| lifecycle.convert_storage_error(cause);
@@ -167,7 +169,7 @@ impl Replica {
             segments,
         } = Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
         disk.stop_pacing();
-        let store = TieredStore::open(chunks, segments, None)
+        let store = TieredStore::open(chunks, segments, archive.clone().map(|it| it as _))
             .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
         let store = Arc::new(store);
         if stored_state.durable_state.is_empty && stored_state.head.op.0 == 0 {
@@ -179,6 +181,8 @@ impl Replica {
 
         let mut protocol_config = config.protocol.clone();
         config.storage.apply_to(&mut protocol_config);
+        protocol_config.history_budget_bytes =
+            config.archive.as_ref().map(|it| it.local_budget_mib << 20);
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,
             membership,
@@ -246,6 +250,14 @@ impl Replica {
         workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
             storage_threads::run_maintenance(lifecycle, &*disk, preparer, scrubber, &load)
         })?;
+        if let Some(archive) = archive {
+            // The other threads are joined, and may be waiting for an archive that hangs.
+            workers.spawn_thread("cancel", ThreadClass::Interactive, move |lifecycle| {
+                let _ = lifecycle.get_stop_signal().recv();
+                archive.storage.cancel_calls();
+                Ok(())
+            })?;
+        }
         for (name, commands) in
             [("history", local_lane_receiver), ("archive", archive_lane_receiver)]
         {

@@ -100,6 +100,7 @@ pub(super) fn run_monitor(
         let status = shared_status.get_status();
         log_changes(&previous, &status);
         log_checkpoint_changes(&previous, &status);
+        log_history_changes(&previous, &status);
         let now = Instant::now();
         clock_log.log_changes(&status, now);
         if let Some(TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. }) =
@@ -183,5 +184,21 @@ fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
             tracing::error!(replica, "the state machine is not deterministic: {divergence}")
         }
         None => tracing::info!(replica, "the replicas' results agree again"),
+    }
+}
+
+fn log_history_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
+    let (replica, Some(history)) = (status.id.0, &status.history) else { return };
+    let previous = previous.history.clone().unwrap_or_default();
+    match (&previous.archive_error, &history.archive_error) {
+        (None, Some(error)) => tracing::warn!(replica, "the archive fails: {error}"),
+        (Some(_), None) => tracing::info!(replica, "the archive works again"),
+        _ => {}
+    }
+    if history.damaged_segment_count > 0 && previous.damaged_segment_count == 0 {
+        tracing::warn!(replica, "found damaged segments of the history; repairing them");
+    }
+    if history.damaged_object_count > 0 && previous.damaged_object_count == 0 {
+        tracing::warn!(replica, "found missing or damaged objects in the archive");
     }
 }

@@ -1,0 +1,54 @@
+//! A plain log and its backups as release 0.1.0 wrote them: `replica-0/` and `b/` in the fixture. Both
+//! have checkpoints and a log after them.
+
+use std::process::Command;
+
+use vsrlog::{ArchiveConfig, read_log};
+
+use crate::backup::read_new_cluster;
+use crate::backup_store::build_url_command;
+use crate::fixture::{TestCluster, expect_success};
+use crate::store_fixture::TestStore;
+
+const FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/plain-log-format-1.tar.gz");
+
+#[test]
+fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
+    let lines = [("a", 1_500), ("b", 2_500), ("c", 10)].into_iter().flat_map(|(prefix, count)| {
+        (0..count).map(move |index| format!("{:1023}\n", format!("{prefix}{index}")))
+    });
+    let mut expected: String = lines.collect();
+    let (mut cluster, store) = (TestCluster::create(1), TestStore::create_in_directory());
+    let data_directory = cluster.config.replicas[0].data_directory.clone();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(cluster.get_directory()));
+    let backups = cluster.get_directory().join("b").display().to_string();
+    let restore = |options: &str| {
+        read_new_cluster(1, &mut build_url_command(&format!("restore{options}"), &backups))
+    };
+    let report = expect_success(&mut build_url_command("backup verify", &backups));
+    assert!(report.contains("cannot be restored to ops 0 to 9, 15 to 41"), "{report}");
+    assert!(restore("") == expected);
+
+    let cluster_id = read_log(&data_directory).unwrap().get_identity().unwrap().cluster;
+    cluster.trim_log_early();
+    cluster.edit_config(|config| {
+        (config.cluster_id, config.archive) = (cluster_id, Some(ArchiveConfig::new(&store.url, 1)));
+    });
+    let processes = cluster.start_replicas();
+    cluster.check_records(&expected);
+    expected += &cluster.append_history("d", 1);
+    cluster.wait_until_archived();
+    assert!(cluster.list_archived_objects(&store).values().sum::<u64>() > 5 << 20);
+    drop(processes);
+    let _processes = cluster.start_replicas();
+    cluster.check_records(&expected);
+
+    expect_success(&mut cluster.build_backup_command(0, backups.as_ref()));
+    assert!(restore(" --to-op 14") == expected[..1_500 << 10]);
+    expect_success(&mut build_url_command("backup prune --keep 1", &backups));
+    assert!(restore("") == expected);
+}

@@ -1,0 +1,36 @@
+//! The optional `[archive]` table.
+
+use serde::{Deserialize, Serialize};
+
+use super::tuning::check_range;
+use crate::objects::Location;
+
+/// The object store to which replicas move old history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[non_exhaustive]
+pub struct ArchiveConfig {
+    /// An `s3://`, `gs://`, `az://` or `file://` URL, or the absolute path of a directory. The cluster
+    /// uses only the objects below its id there, so clusters can share a URL.
+    pub url: String,
+    /// The size of the history above which a replica frees its copies of archived parts.
+    pub local_budget_mib: u64,
+}
+
+impl ArchiveConfig {
+    /// Creates the settings. [`Config::validate`](super::Config::validate) checks them.
+    pub fn new(url: impl Into<String>, local_budget_mib: u64) -> Self {
+        Self { url: url.into(), local_budget_mib }
+    }
+
+    /// Checks both values.
+    pub(crate) fn parse_location(&self) -> Result<Location, String> {
+        check_range("archive.local_budget_mib", self.local_budget_mib, 1..=1 << 40)?;
+        match Location::parse(self.url.as_ref()) {
+            Ok(Location::Directory(path)) if path.is_relative() => {
+                Err(format!("archive.url is {path:?}, expected a URL or an absolute path"))
+            }
+            result => result.map_err(|reason| format!("archive.url: {reason}")),
+        }
+    }
+}

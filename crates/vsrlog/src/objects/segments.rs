@@ -1,0 +1,129 @@
+//! The segments of a history as objects, in an archive or in a backup.
+//!
+//! A segment's name starts with its number in 12 hexadecimal digits. The first six and the next three also
+//! name two levels of prefixes, so no listing has more than 4,096 entries, and a deletion costs what it
+//! deletes, whatever the length of the history.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
+
+use super::{ObjectError, ObjectStorage};
+use crate::{Config, ConfigError};
+
+/// The number of digits of a segment's number that each level of a name has.
+const LEVEL_DIGIT_COUNTS: [usize; 3] = [6, 3, 3];
+
+#[derive(Clone)]
+pub(crate) struct SegmentObjects {
+    pub(crate) storage: Arc<ObjectStorage>,
+    prefix: String,
+}
+
+impl SegmentObjects {
+    pub(crate) fn new(storage: &Arc<ObjectStorage>, prefix: impl ToString) -> Self {
+        Self { storage: Arc::clone(storage), prefix: prefix.to_string() }
+    }
+
+    /// Returns the archive of the cluster `config`, without accessing it. Its prefix is the cluster's id,
+    /// which a restore replaces, so no cluster can change the objects of another.
+    pub(crate) fn open_archive(config: &Config) -> Result<Option<Arc<Self>>, ConfigError> {
+        let Some(archive) = &config.archive else { return Ok(None) };
+        let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
+        let storage = ObjectStorage::open(&location)
+            .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
+        Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
+    }
+
+    pub(crate) fn get_name(&self, id: SegmentId) -> String {
+        let name = id.to_string();
+        format!("{}/{}/{}/{name}", self.prefix, &name[..6], &name[6..9])
+    }
+
+    /// Returns `None` if the object is missing or damaged.
+    pub(crate) fn read_content(&self, id: SegmentId) -> Result<Option<Bytes>, ObjectError> {
+        let object = self.storage.read_object(&self.get_name(id))?;
+        Ok(object.and_then(|object| id.decode_object(&object)))
+    }
+
+    /// Writes the object, and reads it back.
+    pub(crate) fn write_verified(&self, id: SegmentId, content: &[u8]) -> Result<(), ObjectError> {
+        let name = self.get_name(id);
+        self.storage.write_object(&name, id.encode_object(content).into())?;
+        let error = || self.storage.create_error("write", &name, "it reads back differently");
+        self.read_content(id)?.map(drop).ok_or_else(error)
+    }
+
+    /// Deletes the segments whose numbers are below `number`, in ascending order. `confirm` is called
+    /// before each deletion.
+    pub(crate) fn delete_before<E: From<ObjectError>>(
+        &self,
+        number: u64,
+        confirm: &dyn Fn() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let [first_digit_count, second_digit_count, _] = LEVEL_DIGIT_COUNTS;
+        for (first, digits) in self.list_below(&self.prefix, "", first_digit_count, number)? {
+            for (second, _) in self.list_below(&first, &digits, second_digit_count, number)? {
+                let objects = self.list_below(&second, "", 12, number)?;
+                if !objects.is_empty() {
+                    confirm()?;
+                }
+                let names: Vec<_> = objects.into_iter().map(|(name, _)| name).collect();
+                self.storage.delete_objects(&names)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the children of `prefix` whose `digit_count` digits, after `parent_digits`, start a number
+    /// below `number`, each with all those digits. Other names are not of segments, and are left out.
+    fn list_below(
+        &self,
+        prefix: &str,
+        parent_digits: &str,
+        digit_count: usize,
+        number: u64,
+    ) -> Result<Vec<(String, String)>, ObjectError> {
+        let select_child = |name: String| {
+            let digits = name.rsplit('/').next()?.split('-').next()?;
+            let digits =
+                (digits.len() == digit_count).then(|| format!("{parent_digits}{digits}"))?;
+            let first_number = u64::from_str_radix(&format!("{digits:0<12}"), 16).ok()?;
+            (first_number < number).then_some((name, digits))
+        };
+        let mut children: Vec<_> =
+            self.storage.list_children(prefix)?.into_iter().filter_map(select_child).collect();
+        children.sort_unstable();
+        Ok(children)
+    }
+}
+
+impl From<ObjectError> for ArchiveError {
+    fn from(error: ObjectError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl Archive for SegmentObjects {
+    fn get_location(&self) -> String {
+        self.storage.get_location().join_name(&self.prefix).display().to_string()
+    }
+
+    fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
+        Ok(self.storage.write_object(&self.get_name(id), object)?)
+    }
+
+    fn read_segment(
+        &self,
+        id: SegmentId,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        Ok(self.storage.read_range(&self.get_name(id), range)?)
+    }
+
+    fn delete_segments_before(&self, number: u64) -> Result<(), ArchiveError> {
+        self.delete_before(number, &|| Ok(()))
+    }
+}

@@ -1,0 +1,163 @@
+//! What the plain log stores: its migration from the first format, and the size of its state.
+
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
+use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::types::{OpNumber, Timestamp};
+
+use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
+use super::{LogBounds, PlainLog, Retention};
+
+/// A log with its checkpoints, and the size of each appended record.
+struct Driver {
+    log: PlainLog,
+    checkpoint: Checkpoint,
+    format: u32,
+    op: OpNumber,
+    records: Vec<(OpNumber, usize)>,
+    /// Whether each checkpoint is followed by a restart.
+    restarts: bool,
+}
+
+fn create_record(op: OpNumber, size: usize) -> Vec<u8> {
+    let record = vec![op.0 as u8; size];
+    [&encode_size(&record), &record[..]].concat()
+}
+
+impl Driver {
+    fn new(format: u32, restarts: bool) -> Self {
+        let checkpoint = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        let (log, op, records) = Default::default();
+        Self { log, checkpoint, format, op, records, restarts }
+    }
+
+    fn apply_request(&mut self, request: &Request, payload: &[u8]) {
+        self.op = self.op + 1;
+        let mut context = ApplyContext::new(self.op, Timestamp(self.op.0 * 1_000_000_000));
+        context.format = self.format;
+        let reply = self.log.apply(&context, &encode_message(request, payload));
+        assert!(matches!(decode_message(&reply), Some((Response::Done, _))));
+    }
+
+    fn append_records(&mut self, sizes: impl IntoIterator<Item = usize>) {
+        for size in sizes {
+            self.apply_request(&Request::Append, &create_record(self.op + 1, size));
+            self.records.push((self.op, size));
+        }
+    }
+
+    fn take_checkpoint(&mut self) -> ChunkId {
+        let mut writer = CheckpointWriter::new(&self.checkpoint);
+        writer.set_format(self.format);
+        self.log.capture().write_to(&mut writer).unwrap();
+        let root;
+        (self.checkpoint, root) = writer.finish_checkpoint().unwrap();
+        self.log.finish_checkpoint();
+        if self.restarts {
+            self.log = PlainLog::default();
+            self.log.restore(&self.checkpoint).unwrap();
+        }
+        root
+    }
+
+    fn get_bounds(&self) -> LogBounds {
+        match decode_message(&self.log.read(&encode_message(&Query::GetBounds, &[]))) {
+            Some((Response::Bounds(bounds), _)) => bounds,
+            _ => panic!("expected the bounds"),
+        }
+    }
+
+    /// Checks that fetches return exactly the records from the first op of the bounds on.
+    fn check_records(&mut self) {
+        let mut first_op = self.get_bounds().first_op;
+        let mut expected =
+            self.records[self.records.partition_point(|it| it.0 < first_op)..].iter();
+        while expected.len() > 0 {
+            let query = encode_message(&Query::Fetch { first_op }, &[]);
+            let job = self.log.defer_read(&query, &self.checkpoint).unwrap();
+            let reply = job.map_or_else(|| self.log.read(&query), |job| job().unwrap());
+            let Some((Response::Done, mut frames @ [_, ..])) = decode_message(&reply) else {
+                panic!("no record from op {first_op}");
+            };
+            while let Some(frame) = Frame::take_from(&mut frames) {
+                let &(op, size) = expected.next().unwrap();
+                assert!(frame.op == op && frame.records == create_record(op, size), "op {op}");
+                first_op = op + 1;
+            }
+            assert!(frames.is_empty());
+        }
+    }
+
+    /// Writes 20 MiB in blocks of one chunk and of several, and trims some.
+    fn write_first_format(&mut self) -> ChunkId {
+        self.append_records((0..60).map(|index| index * 5_000));
+        self.take_checkpoint();
+        self.append_records([2_500_000, 10, 1 << 20, 2_000_000, 2_000_000]);
+        self.apply_request(&Request::Trim { first_op: OpNumber(20) }, &[]);
+        self.take_checkpoint();
+        self.append_records([70_000; 60]);
+        let retention = Retention { max_bytes: Some(19 << 20), max_age: None };
+        self.apply_request(&Request::SetRetention(retention), &[]);
+        self.take_checkpoint()
+    }
+}
+
+#[test]
+fn checkpoint_of_the_first_format_equals_that_of_the_first_release() {
+    for restarts in [false, true] {
+        let mut driver = Driver::new(FIRST_FORMAT, restarts);
+        assert_eq!(driver.write_first_format().to_string(), "2af85d1c0aa284c1");
+        driver.check_records();
+    }
+}
+
+#[test]
+fn blocks_of_the_first_format_move_to_the_history_in_steps_and_stay_readable() {
+    let run_migration = |restarts| {
+        let mut driver = Driver::new(FIRST_FORMAT, restarts);
+        driver.write_first_format();
+        driver.format = CURRENT_FORMAT;
+        let mut roots = vec![driver.take_checkpoint()];
+        while driver.checkpoint.iter_chunks(0..=u128::MAX).next().is_some() {
+            driver.append_records([300_000, 1, 900_000]);
+            driver.check_records();
+            roots.push(driver.take_checkpoint());
+            driver.check_records();
+            assert!(roots.len() < 10, "the queue must get shorter");
+        }
+        let history = driver.checkpoint.get_history();
+        assert!(history.iter_chunks(0..=u128::MAX).count() > 20 && roots.len() > 3);
+        roots
+    };
+    assert_eq!(run_migration(false), run_migration(true));
+}
+
+#[test]
+fn state_stays_small_and_retention_stays_precise_in_a_long_log() {
+    let run_log = |restarts| {
+        let mut driver = Driver::new(CURRENT_FORMAT, restarts);
+        let mut live_sizes = Vec::new();
+        for _ in 0..4_000 {
+            driver.append_records([976]);
+            driver.take_checkpoint();
+            let ids = driver.checkpoint.get_manifest().iter_chunks();
+            live_sizes.push(ids.map(|id| id.size).sum::<u64>());
+        }
+        // The root of the history is bounded, and is full after 1,024 checkpoints.
+        let [early, late] = [&live_sizes[..1_100], &live_sizes].map(|it| *it.iter().max().unwrap());
+        assert!(late < early * 5 / 4, "{early} bytes grew to {late}");
+        let retention = Retention { max_bytes: Some(2_000_000), max_age: None };
+        driver.apply_request(&Request::SetRetention(retention), &[]);
+        let root = driver.take_checkpoint();
+        let bounds = driver.get_bounds();
+        assert!((2_000_000..=2_040_000).contains(&bounds.size_bytes), "{bounds:?}");
+        assert_eq!(bounds.size_bytes, bounds.last_op.count_since(bounds.first_op - 1) * 1_000);
+        let segment_count = driver.checkpoint.get_history().iter_segments(0).count() as u64;
+        assert!(segment_count <= bounds.size_bytes / 1_000 + 1, "the others must be deleted");
+        driver.check_records();
+        root
+    };
+    assert_eq!(run_log(false), run_log(true));
+}
