@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
 use super::liveness::{PROGRESS_TIMEOUT_COUNT, count_yields};
@@ -60,9 +61,13 @@ impl Driver {
         let demotion_ms = self.cluster.get_options().protocol.demotion_timeout_ms;
         let end = self.cluster.get_time() + Duration::from_millis(demotion_ms) + timeout * 8;
         let deadline = end + timeout * PROGRESS_TIMEOUT_COUNT;
-        // A handover needs more disks than a commit, and latent damage may stop a replica.
+        // A handover needs more disks than a commit, latent damage may stop a replica, and a delayed
+        // command of the operator may choose other voters.
+        let configured_voters = list_configured_voters(&membership);
         let is_excused = |cluster: &Cluster| {
-            count_yields(cluster) > yield_count || !intact.iter().all(|&id| cluster.is_running(id))
+            count_yields(cluster) > yield_count
+                || list_configured_voters(cluster.get_membership()) != configured_voters
+                || !intact.iter().all(|&id| cluster.is_running(id))
         };
         let mut has_answer = false;
         while !is_excused(&self.cluster) && (self.cluster.get_time() < end || !has_answer) {
@@ -92,4 +97,9 @@ impl Driver {
         }
         hung.iter().for_each(|&replica| self.cluster.resume_stage(replica, Stage::Write));
     }
+}
+
+fn list_configured_voters(membership: &Membership) -> ReplicaSet {
+    let is_configured = |&id: &ReplicaId| membership.is_voter(id) || membership.is_demoted(id);
+    membership.iter_replicas().filter(is_configured).collect()
 }
