@@ -6,6 +6,8 @@ mod backup;
 mod backup_history;
 mod backup_store;
 mod certificates;
+mod clock_fixture;
+mod clocks;
 mod damage;
 mod damage_relay;
 mod documentation;
