@@ -176,18 +176,28 @@ def test_forked_children_get_their_own_sessions_and_leave_the_parent_alone(log_c
     assert sorted(bodies) == [*(b"child %d" % (index // 20) for index in range(80)), b"parent"]
 
 
-def test_forked_child_draws_other_transfer_ids(create_cluster):
+def test_forked_children_draw_other_transfer_ids(create_cluster):
     output = create_cluster("fernhollow").run_script("""
         import os
-        from vsrlog.ledger import generate_transfer_id
+        import numpy
+        from vsrlog.ledger import TRANSFER_DTYPE, assign_transfer_ids, generate_transfer_id
 
-        generate_transfer_id()
-        child = os.fork()
-        os.write(1, b"%d\\n" % (generate_transfer_id() % 2**80))
-        if child:
+        def print_random_bits():
+            transfers = numpy.zeros(1, TRANSFER_DTYPE)
+            assign_transfer_ids(transfers)
+            batch_id = int.from_bytes(transfers["id"].tobytes(), "little")
+            os.write(1, b"%d %d\\n" % (generate_transfer_id() % 2**80, batch_id % 2**80))
+
+        print_random_bits()
+        for _ in range(2):
+            child = os.fork()
+            if child == 0:
+                print_random_bits()
+                os._exit(0)
             os.waitpid(child, 0)
+        print_random_bits()
     """)
-    assert len(set(output.split())) == 2
+    assert len(set(output.split())) == 8
 
 
 def test_exit_ends_the_session_while_threads_and_calls_are_active(log_cluster):

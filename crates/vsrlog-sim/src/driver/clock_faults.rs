@@ -82,6 +82,18 @@ impl Driver {
         }
     }
 
+    /// The drift is long, because it takes time to exceed the error of a timestamp.
+    pub(super) fn start_oscillator_drift(&mut self, replica: ReplicaId) {
+        let (rate_percent, group) =
+            (self.rng.draw_element(&[25, 400, 400]), self.draw_clock_group(replica));
+        for &replica in &group {
+            self.cluster.set_clock_rate(replica, rate_percent);
+            self.cluster.set_wall_clock_rate(replica, rate_percent);
+        }
+        let duration = self.draw_timeouts(10.0, 70.0);
+        self.schedule_end_after(duration, FaultEnd::ResetOscillators(group));
+    }
+
     pub(super) fn request_time_reset(&mut self, replica: ReplicaId) {
         let operator_time = match self.rng.bool() {
             true => get_true_wall_time(self.cluster.get_time()),
@@ -122,6 +134,11 @@ impl Driver {
         self.reset_log_time(group, deadline)?;
         self.record_mark("liveness: ResetLogTime");
         self.cluster.forget_clock_faults();
+        if let Some(primary) = self.cluster.find_primary().filter(|_| self.rng.bool()) {
+            // The next primary must not return to the time before the reset.
+            self.cluster.crash_replica(primary);
+            return Err(StaleExpectation);
+        }
         self.require_no_time_lag(group, deadline, client)
     }
 

@@ -47,6 +47,8 @@ define_faults! {
     WallClockJump = 2,
     WallClockDrift = 1,
     MonotonicClockError = 1,
+    /// Both clocks of a machine run at the same wrong rate, so neither contradicts the other.
+    OscillatorDrift = 1,
     /// An operator, whose clock may be as wrong as the replica's, resets log time.
     TimeReset = 1,
     /// One replica loses its inbound links, its outbound links or both.
@@ -101,6 +103,7 @@ pub(super) enum FaultEnd {
     ResumeReads(ReplicaId),
     ResetClockRate(Vec<ReplicaId>),
     CorrectWallClocks(Vec<ReplicaId>),
+    ResetOscillators(Vec<ReplicaId>),
     RestoreDeterminism(ReplicaId),
     RestoreLinks(Vec<(Node, Node)>),
     RemoveRule(RuleId),
@@ -196,6 +199,7 @@ impl Driver {
             Fault::WallClockJump => self.step_wall_clocks(replica),
             Fault::WallClockDrift => self.start_wall_clock_drift(replica),
             Fault::MonotonicClockError => self.disturb_monotonic_clocks(replica),
+            Fault::OscillatorDrift => self.start_oscillator_drift(replica),
             Fault::TimeReset => self.request_time_reset(replica),
             Fault::Isolation => self.isolate_replica(replica),
             Fault::Partition => self.partition_replicas(replica),
@@ -239,6 +243,10 @@ impl Driver {
             FaultEnd::ResumeReads(replica) => self.cluster.resume_stage(replica, Stage::Read),
             FaultEnd::ResetClockRate(replicas) => {
                 replicas.into_iter().for_each(|replica| self.cluster.set_clock_rate(replica, 100));
+            }
+            FaultEnd::ResetOscillators(replicas) => {
+                replicas.iter().for_each(|&replica| self.cluster.set_clock_rate(replica, 100));
+                self.correct_wall_clocks(&replicas);
             }
             FaultEnd::CorrectWallClocks(replicas) => self.correct_wall_clocks(&replicas),
             FaultEnd::RestoreDeterminism(replica) => self.cluster.set_nondeterminism(replica, None),

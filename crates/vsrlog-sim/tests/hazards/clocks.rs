@@ -134,6 +134,17 @@ fn one_wrong_clock_neither_stops_nor_moves_log_time_at_any_size() {
 }
 
 #[test]
+fn machine_whose_clocks_both_run_fast_does_not_advance_log_time() {
+    for (replica_count, wrong) in [(2, A), (2, B), (3, A), (6, A)] {
+        let (mut cluster, client) = start_replicas(replica_count);
+        cluster.set_clock_rate(wrong, 200);
+        cluster.set_wall_clock_rate(wrong, 200);
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+    }
+}
+
+#[test]
 fn single_replica_continues_through_a_short_jump_of_either_clock() {
     let (mut cluster, client) = start_replicas(1);
     for offset_ms in [YEAR_MS, -YEAR_MS, 0] {
