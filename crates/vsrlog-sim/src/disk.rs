@@ -43,6 +43,12 @@ pub struct DiskImage {
     may_have_lost_chunks: bool,
 }
 
+impl DiskImage {
+    pub(crate) fn get_memory(&self) -> &MemoryDisk {
+        &self.memory
+    }
+}
+
 struct Observations {
     rng: Rng,
     faults: DiskFaults,
@@ -57,6 +63,8 @@ struct Observations {
     /// Whether any file may be an old version of itself.
     may_be_stale: bool,
     may_have_lost_chunks: bool,
+    /// Whether a single file has ever been replaced with an old version.
+    may_have_old_files: bool,
     read_error_count: u64,
     /// The number of calls that failed in a way that stops a replica.
     failure_count: u64,
@@ -67,7 +75,9 @@ pub(crate) fn is_log_file(name: &str) -> bool {
 }
 
 pub(crate) fn is_chunk_file(name: &str) -> bool {
-    name == CHUNK_FILE_NAME || CHUNK_INDEX_FILE_NAMES.contains(&name)
+    name == CHUNK_FILE_NAME
+        || CHUNK_INDEX_FILE_NAMES.contains(&name)
+        || name.starts_with("history/")
 }
 
 impl Observations {
@@ -95,6 +105,7 @@ impl SimulatedDisk {
             is_last_record_damaged: false,
             may_be_stale: false,
             may_have_lost_chunks: false,
+            may_have_old_files: false,
             read_error_count: 0,
             failure_count: 0,
         };
@@ -158,16 +169,18 @@ impl SimulatedDisk {
             Err(_) => self.memory.remove_file(name),
         }
         let mut observations = self.lock_observations();
-        observations.may_be_stale = true;
+        (observations.may_be_stale, observations.may_have_old_files) = (true, true);
         observations.may_have_lost_chunks |= !is_log_file(name);
     }
 
     pub(crate) fn restore_image(&self, image: &DiskImage) {
+        let may_have_old_files = self.may_have_old_files();
         self.memory.erase_files();
         for name in image.memory.list_files().expect("an image has no faults") {
             self.restore_file(&name, image);
         }
         self.lock_observations().may_have_lost_chunks = image.may_have_lost_chunks;
+        self.lock_observations().may_have_old_files = may_have_old_files;
     }
 
     /// Scans a copy of the disk as a restart would. Returns `None` if it has no files.
@@ -218,6 +231,10 @@ impl SimulatedDisk {
     /// chunks may be freed.
     pub(crate) fn may_have_lost_chunks(&self) -> bool {
         self.lock_observations().may_have_lost_chunks
+    }
+
+    pub(crate) fn may_have_old_files(&self) -> bool {
+        self.lock_observations().may_have_old_files
     }
 
     pub(crate) fn get_failure_count(&self) -> u64 {

@@ -19,6 +19,7 @@
 //! Set `VSRLOG_SIM_TRACE=1` to print every event of a test. `docs/testing.md` has the fault model.
 
 mod application;
+mod archive;
 mod checker;
 mod clock;
 mod cluster;
@@ -29,16 +30,19 @@ mod event_queue;
 pub mod model;
 mod network;
 mod random;
+mod records;
 mod runner;
 mod state_machine;
 
 pub use application::{Application, SimulationError, simulate_application};
+pub use archive::ArchiveFaults;
 pub use clock::get_true_wall_time;
 pub use cluster::{Answer, BootFailure, CallOptions, Cluster, ClusterOptions, HostDelays, Stage};
 pub use coverage::Coverage;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use driver::{Report, Verbosity, run_seed};
 pub use network::{ClientId, LinkState, MAX_CLIENT_COUNT, NetworkOptions, Node, Packet, RuleId};
+pub use records::HistoryOptions;
 pub use runner::{Failure, Summary, check_seed, check_seeds};
 pub use state_machine::{CallId, MIN_PAYLOAD_SIZE, Nondeterminism, State};
 use vsrlog_core::types::ReplicaId;

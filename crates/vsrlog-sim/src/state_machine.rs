@@ -8,13 +8,15 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
 use bytes::{BufMut, Bytes};
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
+use crate::records::HistoryOptions;
 
 const CELL_COUNT: u64 = 12;
 /// The key of the chunk that only a nondeterministic state machine writes, and its first bytes.
@@ -77,6 +79,12 @@ pub(crate) struct HashChain {
     deviation: Deviation,
     supported_version: u32,
     guest: Option<Box<dyn Guest>>,
+    history: Option<HistoryOptions>,
+    /// The versions of the current checkpoint and of the last capture.
+    stored_count: u64,
+    captured_count: u64,
+    /// What the jobs of reads could not read.
+    lacked_pieces: Arc<Mutex<Vec<ChunkId>>>,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
 }
 
@@ -88,6 +96,14 @@ impl HashChain {
     ) -> Self {
         let guest = application.map(|application| application.0.create_guest());
         Self { deviation, supported_version, guest, ..Self::default() }
+    }
+
+    pub(crate) fn with_history(self, history: Option<HistoryOptions>) -> Self {
+        Self { history, ..self }
+    }
+
+    pub(crate) fn take_lacked_pieces(&self) -> Vec<ChunkId> {
+        std::mem::take(&mut self.lacked_pieces.lock().expect("a violation ends the simulation"))
     }
 
     pub(crate) fn get_state(&self) -> State {
@@ -160,7 +176,8 @@ impl StateMachine for HashChain {
         assert!(self.captured_changes.is_empty(), "capture before the last snapshot is written");
         self.captured_changes = std::mem::take(&mut self.changes);
         let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
-        let error = self.error;
+        let (error, history) = (self.error, self.history);
+        let versions = std::mem::replace(&mut self.captured_count, version)..version;
         let deviation = self.find_deviation(Nondeterminism::Snapshots).unwrap_or(error);
         let (guest_number, mut write_guest) =
             self.guest.as_mut().map(|it| it.capture_state()).unzip();
@@ -180,6 +197,7 @@ impl StateMachine for HashChain {
             if let Some((key, _)) = previous.iter_chunks(0..=u128::from(digest % 2)).next() {
                 previous.read_chunk(key)?;
             }
+            history.map_or(Ok(()), |it| it.write_records(writer, versions.clone(), error))?;
             writer.remove_chunk(DEVIATION_KEY);
             if deviation != 0 {
                 let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
@@ -194,6 +212,7 @@ impl StateMachine for HashChain {
         (self.state, self.changes, self.captured_changes) = Default::default();
         let [version, digest, error] = checkpoint.read_value()?;
         (self.state, self.error) = (State { version, digest }, error);
+        (self.stored_count, self.captured_count) = (version, version);
         if let Some(guest) = &mut self.guest {
             guest.restore_state(get_word(&checkpoint.read_chunk(GUEST_KEY)?, 0) as usize);
         }
@@ -221,6 +240,7 @@ impl StateMachine for HashChain {
 
     fn finish_checkpoint(&mut self) {
         self.captured_changes.clear();
+        self.stored_count = self.captured_count;
         self.guest.iter_mut().for_each(|guest| guest.finish_checkpoint());
     }
 
@@ -230,6 +250,8 @@ impl StateMachine for HashChain {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
+        let (counts, seed) = ((self.stored_count, self.state.version), self.state.digest);
+        self.history.map_or(Ok(()), |it| it.check_resident_record(checkpoint, counts, seed))?;
         self.prefetched_cell = self.read_cell(request, checkpoint)?;
         Ok(())
     }
@@ -255,7 +277,20 @@ impl StateMachine for HashChain {
         }
         self.prefetch_query(query, checkpoint)?;
         let answer = self.read(query);
-        Ok(Some(Box::new(|| Ok(answer))))
+        let (options, history, stored_count) =
+            (self.history, checkpoint.get_history(), self.stored_count);
+        let version = (self.state.digest ^ get_word(query, 0)) % (stored_count + 1);
+        let lacked_pieces = Arc::clone(&self.lacked_pieces);
+        // The answer does not wait for the record, because the archive may be down.
+        Ok(Some(Box::new(move || {
+            match options.map_or(Ok(()), |it| it.check_record(&history, stored_count, version)) {
+                Err(CheckpointError::Unavailable(id)) => {
+                    lacked_pieces.lock().expect("a violation ends the simulation").push(id)
+                }
+                result => result?,
+            }
+            Ok(answer)
+        })))
     }
 }
 

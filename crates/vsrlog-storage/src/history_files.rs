@@ -74,12 +74,14 @@ impl SegmentFiles for HistoryFiles {
         Ok(ignore_missing_file(result).map_err(StorageError::from_io("write", &name))?)
     }
 
-    fn delete_segment(&self, number: u64) -> Result<u64, CheckpointError> {
+    fn get_size(&self, number: u64) -> Result<u64, CheckpointError> {
+        Ok(count_blocks(&*self.0, &format_history_file_name(number))? * BLOCK_SIZE as u64)
+    }
+
+    fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
         let name = format_history_file_name(number);
-        let size = count_blocks(&*self.0, &name)? * BLOCK_SIZE as u64;
-        ignore_missing_file(self.0.delete_file(&name))
-            .map_err(StorageError::from_io("delete", &name))?;
-        Ok(size)
+        let result = ignore_missing_file(self.0.delete_file(&name));
+        Ok(result.map_err(StorageError::from_io("delete", &name))?)
     }
 }
 

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::archive::{Archive, ArchiveError};
+use super::holdings::Holdings;
 use super::piece::Piece;
 use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
-use super::store::{SharedState, record_damage};
-use super::worker::{HistoryWorker, Step, StepOutcome, Task, TaskResult};
+use super::store::SharedState;
+use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
     let lineage_hash = u64::from_le_bytes(std::array::from_fn(|index| id.hash[8 + index]));
@@ -75,17 +76,32 @@ impl HistoryWorker {
         self.update_state(step, |state| state.holdings.archive.deleted_end = end)
     }
 
+    /// Goes by the files, not the holdings: after a crash, those can omit the last intact copy.
     fn verify_evicted_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let position = {
+        let (first_number, limit) = {
             let state = self.store.lock_state();
-            let range = state.holdings.local.iter().find(|range| range.end > state.verified_end);
-            let position = range.map(|range| range.start.max(state.verified_end));
-            position.filter(|&position| position < state.get_eviction_limit())
+            let Holdings { unlinked_end, start, .. } = state.holdings;
+            if state.verified_end >= state.get_eviction_limit() {
+                return Ok(StepOutcome::Idle);
+            }
+            let first_number = state.verified_end_number.max(unlinked_end).max(start.number);
+            (first_number, state.get_eviction_limit())
         };
-        let Some(entry) = self.ensure_archived(step, position.map(|it| it.number))? else {
-            return Ok(StepOutcome::Idle);
-        };
-        self.update_state(step, |state| state.verified_end = entry.range.end)
+        let end_number = limit.number.min(first_number + MAX_PROBED_COUNT as u64);
+        let mut end = (end_number, (end_number == limit.number).then_some(limit));
+        for number in first_number..end_number {
+            if self.store.files.get_size(number)? > 0 {
+                let Some(entry) = self.ensure_archived(step, Some(number))? else {
+                    return Ok(StepOutcome::Idle);
+                };
+                end = (number + 1, Some(entry.range.end));
+                break;
+            }
+        }
+        self.update_state(step, |state| {
+            (state.verified_end_number, state.verified_end) =
+                (end.0, end.1.unwrap_or(state.verified_end));
+        })
     }
 
     fn replace_damaged_object(&mut self, step: &mut Step<'_>) -> TaskResult {
@@ -125,7 +141,7 @@ impl HistoryWorker {
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
         let block_count = Piece::cover_segment(id).blocks.end;
         if !self.is_piece_archived(step, id, &Piece::new(id, block_count - 1..block_count))? {
-            self.update_state(step, |state| record_damage(&mut state.damaged_in_archive, number))?;
+            self.store.lock_state().record_damaged_object(number);
         }
         Ok(StepOutcome::Scrubbed(Some(id.get_object_size())))
     }
@@ -141,6 +157,7 @@ impl HistoryWorker {
         let Some(entry) = step.history.find_segment(number)? else { return Ok(None) };
         let (id, whole) = (entry.id, Piece::cover_segment(entry.id));
         if !self.is_piece_archived(step, id, &whole)? {
+            self.store.lock_state().record_damaged_object(number);
             self.get_archive().put_segment(id, self.assemble_object(step, id)?)?;
             if !self.is_piece_archived(step, id, &whole)? {
                 let location = self.get_archive().get_location();

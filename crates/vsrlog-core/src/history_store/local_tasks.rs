@@ -6,10 +6,7 @@ use super::holdings::{ArchiveHoldings, Holdings, Position};
 use super::piece::Piece;
 use super::segment::SegmentId;
 use super::store::SharedState;
-use super::worker::{HistoryWorker, Step, StepOutcome, Task, TaskResult};
-
-/// A step deletes one file, but looks for it under this many numbers.
-const MAX_UNLINK_COUNT: u64 = 4096;
+use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
 
 impl HistoryWorker {
     pub(super) const LOCAL_TASKS: [Task; 9] = [
@@ -108,26 +105,25 @@ impl HistoryWorker {
     /// Gives up the local segments that the archive lane has verified, and those that were never copied.
     fn evict_segments(&mut self, _: &mut Step<'_>) -> TaskResult {
         let state = &mut *self.store.lock_state();
-        let limit = state.get_eviction_limit();
-        state.remove_local_before(limit.min(state.verified_end));
-        let holdings = &mut state.holdings;
-        let end = holdings.local.first().map_or(limit, |range| range.start.min(limit));
-        holdings.archive.evicted_end = holdings.archive.evicted_end.max(end);
+        let end = state.get_eviction_limit().min(state.verified_end);
+        state.remove_local_before(end);
+        state.holdings.archive.evicted_end = state.holdings.archive.evicted_end.max(end);
         Ok(StepOutcome::Idle)
     }
 
     fn delete_file(&mut self, step: &mut Step<'_>) -> TaskResult {
         let numbers = {
-            let SharedState { holdings, budget_start, .. } = &*self.store.lock_state();
-            let end = holdings.archive.evicted_end.min(*budget_start);
-            let end = holdings.local.first().map_or(end, |range| range.start.min(end));
+            let SharedState { holdings, verified_end, budget_start, .. } =
+                &*self.store.lock_state();
+            let end = holdings.archive.evicted_end.min(*verified_end).min(*budget_start);
             holdings.unlinked_end..end.max(holdings.start).number
         };
         if numbers.is_empty() {
             return Ok(StepOutcome::Idle);
         }
-        for number in numbers.take(MAX_UNLINK_COUNT as usize) {
-            let size = self.store.files.delete_segment(number)?;
+        for number in numbers.take(MAX_PROBED_COUNT) {
+            let size = self.store.files.get_size(number)?;
+            self.store.files.delete_segment(number)?;
             self.store.lock_state().holdings.unlinked_end = number + 1;
             if size > 0 {
                 // Freeing blocks can occupy a disk as long as writing them.

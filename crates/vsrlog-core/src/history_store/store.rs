@@ -36,8 +36,11 @@ pub trait SegmentFiles: Send + Sync {
         bytes: &[u8],
     ) -> Result<(), CheckpointError>;
 
-    /// Durably deletes file `number`, and returns its former size, or zero if it was missing.
-    fn delete_segment(&self, number: u64) -> Result<u64, CheckpointError>;
+    /// Returns the size of file `number`, or zero if it is missing.
+    fn get_size(&self, number: u64) -> Result<u64, CheckpointError>;
+
+    /// Durably deletes file `number`, if it exists.
+    fn delete_segment(&self, number: u64) -> Result<(), CheckpointError>;
 }
 
 /// Is called with the size of each bulk read or write of the local disk before it, and may wait.
@@ -51,8 +54,10 @@ pub(super) struct SharedState {
     pub(super) generation: u64,
     /// The position before which the budget leaves no room for released segments.
     pub(super) budget_start: Position,
-    /// The position before which the local segments have just been read back from the archive.
+    /// This process has read back from the archive each segment that has a file and lies before this
+    /// position, or below this number.
     pub(super) verified_end: Position,
+    pub(super) verified_end_number: u64,
     /// The numbers of the segments that should be in `holdings.local` or the archive, and failed a read.
     pub(super) damaged: BTreeSet<u64>,
     pub(super) damaged_in_archive: BTreeSet<u64>,
@@ -66,6 +71,14 @@ impl SharedState {
     /// Returns the position before which the replica may rely on the archive.
     pub(super) fn get_eviction_limit(&self) -> Position {
         self.budget_start.min(self.holdings.archive.archived_end)
+    }
+
+    /// Records that the object of segment `number` has failed a read, unless it is not meant to exist.
+    pub(super) fn record_damaged_object(&mut self, number: u64) {
+        let Holdings { start, archive, .. } = self.holdings;
+        if (start.number..archive.archived_end.number).contains(&number) {
+            record_damage(&mut self.damaged_in_archive, number);
+        }
     }
 
     pub(super) fn remove_local_before(&mut self, end: Position) {
@@ -94,7 +107,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
 
-pub(super) fn record_damage(numbers: &mut BTreeSet<u64>, number: u64) {
+fn record_damage(numbers: &mut BTreeSet<u64>, number: u64) {
     if numbers.len() < MAX_DAMAGED_COUNT {
         numbers.insert(number);
     }
@@ -220,12 +233,7 @@ impl TieredStore {
         let mut archived = archived.map(Vec::from).unwrap_or_default();
         archived.resize(piece.get_size(), 0);
         if !piece.matches_bytes(&archived) {
-            let state = &mut *self.lock_state();
-            if (state.holdings.start.number..state.holdings.archive.archived_end.number)
-                .contains(&id.number)
-            {
-                record_damage(&mut state.damaged_in_archive, id.number);
-            }
+            self.lock_state().record_damaged_object(id.number);
         }
         for part in &invalid {
             let range = part.get_byte_range();

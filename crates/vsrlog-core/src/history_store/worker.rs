@@ -22,6 +22,8 @@ use crate::checkpoint::{CheckpointError, ChunkId};
 
 /// A failed task is attempted again after this many steps, or when no other task has work.
 const RETRY_STEP_COUNT: u32 = 64;
+/// A step that frees one file looks for it under this many numbers.
+pub(super) const MAX_PROBED_COUNT: usize = 4096;
 
 /// One of the two sequences of background work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

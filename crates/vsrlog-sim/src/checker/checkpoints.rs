@@ -8,13 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use vsrlog_core::checkpoint::{Checkpoint, Manifest, MemoryChunkStore};
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
-use vsrlog_core::checkpoint::{Manifest, MemoryChunkStore};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
 use super::bounds::check_bound;
 use super::log::LogChecker;
+use super::segments::SegmentList;
 use crate::network::Node;
 use crate::state_machine::DEVIATION_MARKER;
 
@@ -23,6 +24,7 @@ struct Content {
     chunks: BTreeSet<ChunkId>,
     /// Whether a nondeterministic state machine wrote it, or the state in it.
     is_deviant: bool,
+    history: SegmentList,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ pub(crate) struct CheckpointChecker {
     /// The checkpoints that are not deviant.
     descriptors: BTreeMap<OpNumber, CheckpointDescriptor>,
     max_chunk_count: usize,
+    empty_history: SegmentList,
 }
 
 impl CheckpointChecker {
@@ -61,10 +64,12 @@ impl CheckpointChecker {
         let content = self.contents.entry(root).or_insert_with(|| {
             let manifest = Manifest::load_from(&*self.archive, root);
             let manifest = manifest.expect("no replica has written the manifest");
+            let history =
+                list_segments(&self.archive, root).expect("no replica has written a segment");
             let (chunks, archive) = (manifest.iter_chunks().collect(), self.archive.lock_chunks());
             let is_deviant =
                 manifest.iter_chunks().any(|id| archive[&id].starts_with(DEVIATION_MARKER));
-            Content { chunks, is_deviant }
+            Content { chunks, is_deviant, history }
         });
         self.max_chunk_count = self.max_chunk_count.max(content.chunks.len());
         assert!(
@@ -79,6 +84,10 @@ impl CheckpointChecker {
     ) -> impl Iterator<Item = ChunkId> + use<'_> {
         let content = self.contents.get(&checkpoint.manifest);
         content.into_iter().flat_map(|content| content.chunks.iter().copied())
+    }
+
+    pub(crate) fn get_segments(&self, checkpoint: &CheckpointDescriptor) -> &SegmentList {
+        self.contents.get(&checkpoint.manifest).map_or(&self.empty_history, |it| &it.history)
     }
 
     pub(crate) fn is_deviant(&self, checkpoint: &CheckpointDescriptor) -> bool {
@@ -105,6 +114,22 @@ impl CheckpointChecker {
     }
 }
 
+fn list_segments(
+    store: &Arc<MemoryChunkStore>,
+    root: ChunkId,
+) -> Result<SegmentList, CheckpointError> {
+    let checkpoint = Checkpoint::open(store.clone(), root)?;
+    let (history, resident) = (checkpoint.get_history(), checkpoint.get_resident_history());
+    let segments: Vec<_> = history.iter_segments(0).collect::<Result<_, _>>()?;
+    let end = history.get_last_segment().map_or(0, |id| id.number + 1);
+    let first_resident = resident.iter_segments(0).next().transpose()?;
+    Ok(SegmentList {
+        deleted_end: segments.first().map_or(end, |id| id.number),
+        first_resident_number: first_resident.map_or(end, |id| id.number),
+        segments,
+    })
+}
+
 struct ObservedStore {
     store: Arc<dyn ChunkStore>,
     archive: Arc<MemoryChunkStore>,
@@ -116,6 +141,10 @@ impl ChunkStore for ObservedStore {
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        // A piece is checked when its segment is read.
+        if id.is_piece() {
+            return self.store.write_chunk(id, bytes);
+        }
         self.archive.write_chunk(id, bytes)?;
         assert!(self.archive.read_chunk(id)? == bytes, "chunk {id} is written with wrong content");
         self.store.write_chunk(id, bytes)
@@ -126,9 +155,17 @@ impl ChunkStore for ObservedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let pieces = self.store.read_ranges(ranges)?;
-        let is_correct = self.archive.read_ranges(ranges).as_ref() == Ok(&pieces);
+        let is_correct = ranges.iter().all(|(id, _)| id.is_piece())
+            || self.archive.read_ranges(ranges).as_ref() == Ok(&pieces);
         assert!(is_correct, "a read of {ranges:?} returned wrong bytes");
         Ok(pieces)
+    }
+
+    fn read_cold_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        self.store.read_cold_ranges(ranges)
     }
 
     fn sync_chunks(&self) -> Result<(), CheckpointError> {

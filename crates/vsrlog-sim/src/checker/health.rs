@@ -48,7 +48,7 @@ struct ReplicaRecord {
     /// The last boot or end of a pause. Stalls count from then.
     running_since: Instant,
     /// By [`Stage`].
-    stalled_since: [Option<Instant>; 5],
+    stalled_since: [Option<Instant>; 6],
     /// When a message of another replica last arrived.
     heard_at: Instant,
     /// Since when the replica has had uncommitted entries and this commit number.

@@ -9,6 +9,7 @@ pub(crate) mod log;
 pub(crate) mod protocol;
 mod reconfiguration;
 mod restart;
+pub(crate) mod segments;
 mod sessions;
 #[cfg(test)]
 mod tests;

@@ -30,6 +30,8 @@ pub enum Stage {
     Checkpoint,
     /// The chunk worker, which serves, stores, scrubs and frees chunks.
     Chunk,
+    /// The history workers, which copy, upload and free segments.
+    History,
 }
 
 /// Why a replica did not boot.
@@ -125,7 +127,7 @@ impl Cluster {
     pub fn boot_replica(&mut self, id: ReplicaId, trust_disk: bool) -> Result<(), BootFailure> {
         assert!(!self.is_running(id), "{} is already running", Node::from(id));
         let storage = self.open_storage(id)?;
-        let tiers = self.open_tiers(&storage)?;
+        let tiers = self.open_tiers(id, &storage)?;
         let stored = storage.stored_state.clone();
         self.trace(Node::from(id), format_args!("boots with trust_disk {trust_disk}: {stored:?}"));
         let host = &mut self.hosts[id.to_index()];
@@ -162,7 +164,7 @@ impl Cluster {
         self.health.record_boot(id, self.now);
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (storage.membership.clone(), self.options.protocol.clone());
-        let store = self.protocol.checkpoints.observe_store(Arc::clone(&tiers) as _);
+        let store = self.protocol.checkpoints.observe_store(Arc::clone(&tiers.store) as _);
         let executor = Executor::new(
             id,
             &config,
@@ -170,7 +172,8 @@ impl Cluster {
                 Rc::clone(&host.deviation),
                 self.options.application.as_ref(),
                 host.binary_version,
-            ),
+            )
+            .with_history(self.options.history),
             Arc::clone(&store),
         );
         let options = ReplicaOptions {
@@ -184,8 +187,14 @@ impl Cluster {
             trust_disk,
         };
         let replica = Replica::new(options, stored, host.read_clocks(self.now));
-        let process =
-            Process::new(replica, storage, executor, Workers::new(store, &tiers), &host.disk);
+        let process = Process::new(
+            replica,
+            storage,
+            executor,
+            Workers::new(store, &tiers.store),
+            tiers,
+            &host.disk,
+        );
         (host.process, host.fatal_error) = (Some(Box::new(process)), None);
         self.check_stored_chunks(id);
         self.schedule_task(id, Duration::ZERO, Task::HandleInputs);
@@ -277,6 +286,7 @@ impl Cluster {
         self.crash_replica(replica);
         self.trace(Node::from(replica), format_args!("loses its disk"));
         self.get_disk(replica).get_memory().erase_files();
+        self.lock_file_activity(replica).record_erasure();
     }
 
     /// Returns a copy of the disk of `replica`, which may be running.

@@ -1,23 +1,274 @@
-//! The history workers of a replica.
+//! The history workers of a replica, the archive, and segments in the scripting interface.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, MutexGuard};
 
-use vsrlog_core::history_store::{HistoryCommand, TieredStore};
-use vsrlog_core::types::ReplicaId;
-use vsrlog_storage::Storage;
+use vsrlog_core::DeferredRead;
+use vsrlog_core::ExecutorOutput;
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkEvent};
+use vsrlog_core::history_store::{HistoryCommand, SegmentId, TieredStore};
+use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_storage::{Block, Disk, Storage, format_history_file_name};
+use zerocopy::IntoBytes;
 
-use super::host::Input;
+use super::host::{Input, Task};
 use super::{BootFailure, Cluster};
+use crate::archive::{ArchiveClient, ArchiveFaults, SimulatedArchive};
+use crate::checker::segments::{FileActivity, ObservedFiles};
+use crate::network::Node;
+
+/// The archive, and what the checks remember about all replicas' segments.
+pub(super) struct HistoryState {
+    pub(super) archive: SimulatedArchive,
+    /// The highest number below which a saved checkpoint has deleted the segments.
+    deleted_end: u64,
+    /// The numbers of the segments that have ever been intact in the archive.
+    archived_numbers: BTreeSet<u64>,
+}
+
+impl HistoryState {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            archive: SimulatedArchive::new(seed),
+            deleted_end: 0,
+            archived_numbers: BTreeSet::new(),
+        }
+    }
+}
+
+/// The store of one boot.
+pub(super) struct Tiers {
+    pub(super) store: Arc<TieredStore>,
+    archive: Arc<ArchiveClient>,
+}
 
 impl Cluster {
-    pub(super) fn open_tiers(&self, storage: &Storage) -> Result<Arc<TieredStore>, BootFailure> {
-        let tiers = TieredStore::open(storage.chunks.clone(), storage.segments.clone(), None);
-        tiers.map(Arc::new).map_err(|_| BootFailure::DeviceError)
+    /// Sets the faults of the archive.
+    pub fn set_archive_faults(&mut self, faults: ArchiveFaults) {
+        self.trace("archive", format_args!("has {faults:?}"));
+        self.history_state.archive.lock_state().faults = faults;
     }
 
-    pub(super) fn run_history_step(&mut self, replica: ReplicaId, command: Box<HistoryCommand>) {
-        let worker = &mut self.get_process(replica).workers.history_workers[command.lane as usize];
-        let event = worker.handle_command(&command, &mut drop);
-        self.push_input(replica, Input::History(Box::new(event)));
+    /// Deletes, truncates or corrupts the object of segment `id`.
+    pub fn damage_object(&mut self, id: SegmentId) {
+        self.trace("archive", format_args!("gets a damaged segment {id}"));
+        self.history_state.archive.lock_state().damage_object(id);
     }
+
+    /// Inverts a bit of segment `number` on the disk of `replica`. Returns false if it has no such file.
+    pub fn corrupt_segment(&mut self, replica: ReplicaId, number: u64) -> bool {
+        let size = self.read_segment_file(replica, number).map_or(0, |file| file.len());
+        let Some(offset) = self.rng.choice(0..size) else { return false };
+        self.trace(Node::from(replica), format_args!("gets a damaged segment {number}"));
+        self.get_disk(replica).flip_bit(&format_history_file_name(number), offset);
+        true
+    }
+
+    /// Returns the segments of the saved checkpoint of `replica`, without the deleted ones.
+    pub fn list_segments(&self, replica: ReplicaId) -> Vec<SegmentId> {
+        let checkpoint = self.protocol.get_saved_checkpoint(replica);
+        self.protocol.checkpoints.get_segments(&checkpoint).segments.clone()
+    }
+
+    /// Returns the intact segments on the disk of `replica`, among `segments`.
+    pub fn select_stored_segments(
+        &self,
+        replica: ReplicaId,
+        segments: &[SegmentId],
+    ) -> Vec<SegmentId> {
+        let image = (!segments.is_empty()).then(|| self.get_disk(replica).copy_image());
+        let is_intact = |id: &SegmentId| {
+            let file = image.as_ref().and_then(|image| read_file(image.get_memory(), id.number));
+            // A nondeterministic state machine may have left a longer file.
+            let object = file.as_ref().and_then(|file| file.get(..id.get_object_size() as usize));
+            object.is_some_and(|object| id.decode_object(object).is_some())
+        };
+        segments.iter().copied().filter(is_intact).collect()
+    }
+
+    /// Returns the numbers of the segments that have a file on the disk of `replica`.
+    pub fn list_segment_files(&self, replica: ReplicaId) -> Vec<u64> {
+        let image = self.get_disk(replica).copy_image();
+        let names = image.get_memory().list_files().expect("an image has no faults");
+        let parse_name = |name: &String| u64::from_str_radix(name.rsplit_once('/')?.1, 16).ok();
+        names.iter().filter_map(parse_name).collect()
+    }
+
+    /// Returns the segments that have an object in the archive, and whether that is intact.
+    pub fn list_objects(&self) -> Vec<(SegmentId, bool)> {
+        let archive = self.history_state.archive.lock_state();
+        archive.objects.keys().map(|&id| (id, archive.contains_segment(id))).collect()
+    }
+
+    pub(crate) fn has_archive_had_damage(&self) -> bool {
+        self.history_state.archive.lock_state().has_had_damage
+    }
+
+    /// Reads every record of the saved checkpoint of `replica` as the jobs of reads would, and checks it.
+    /// Returns false if a piece is missing, which the replica then fetches.
+    pub fn read_whole_history(&mut self, replica: ReplicaId) -> bool {
+        let options = self.options.history.expect("the state machine has a history");
+        let Some(root) = self.protocol.get_saved_checkpoint(replica).find_manifest() else {
+            return true;
+        };
+        let store = Arc::clone(&self.get_process(replica).tiers.store);
+        let result = self.run_in_background(replica, |_| {
+            let checkpoint = Checkpoint::open(store, root)?;
+            let ([stored_count, _, _], history): ([u64; 3], _) =
+                (checkpoint.read_value()?, checkpoint.get_history());
+            (0..stored_count).try_for_each(|it| options.check_record(&history, stored_count, it))
+        });
+        if let Err(CheckpointError::Unavailable(id)) = result {
+            self.push_input(replica, Input::Chunk(ChunkEvent::Damaged(id)));
+        }
+        result.is_ok()
+    }
+
+    fn read_segment_file(&self, replica: ReplicaId, number: u64) -> Option<Vec<u8>> {
+        read_file(self.get_disk(replica).copy_image().get_memory(), number)
+    }
+
+    pub(super) fn lock_file_activity(&self, replica: ReplicaId) -> MutexGuard<'_, FileActivity> {
+        self.hosts[replica.to_index()]
+            .file_activity
+            .lock()
+            .expect("a violation ends the simulation")
+    }
+
+    pub(super) fn open_tiers(
+        &self,
+        replica: ReplicaId,
+        storage: &Storage,
+    ) -> Result<Tiers, BootFailure> {
+        let archive = Arc::new(ArchiveClient::new(self.history_state.archive.clone()));
+        let activity = Arc::clone(&self.hosts[replica.to_index()].file_activity);
+        let files = Arc::new(ObservedFiles { files: Arc::clone(&storage.segments), activity });
+        let has_archive = self.options.history.is_some_and(|it| it.has_archive);
+        let client = has_archive.then(|| Arc::clone(&archive) as _);
+        let store = TieredStore::open(storage.chunks.clone(), files, client);
+        Ok(Tiers { store: Arc::new(store.map_err(|_| BootFailure::DeviceError)?), archive })
+    }
+
+    /// Runs `work`, which alone may use the archive.
+    fn run_in_background<T>(&mut self, replica: ReplicaId, work: impl FnOnce(&mut Self) -> T) -> T {
+        let archive = Arc::clone(&self.get_process(replica).tiers.archive);
+        archive.is_in_background.store(true, Ordering::Relaxed);
+        let result = work(self);
+        archive.is_in_background.store(false, Ordering::Relaxed);
+        result
+    }
+
+    /// Runs the job of `read`, and reports what it has lacked, as the server's store does.
+    pub(super) fn run_read_job(
+        &mut self,
+        replica: ReplicaId,
+        read: DeferredRead,
+    ) -> Vec<ExecutorOutput> {
+        let mut outputs = Vec::new();
+        let result = self.run_in_background(replica, |_| read.run_job(&mut |it| outputs.push(it)));
+        if result.is_err() {
+            assert!(!self.get_disk(replica).get_memory().has_power(), "a job fails: {result:?}");
+        }
+        for id in self.get_process(replica).executor.get_state_machine().take_lacked_pieces() {
+            self.coverage.record_mark("history: ReadLackedPiece");
+            self.push_input(replica, Input::Chunk(ChunkEvent::Damaged(id)));
+        }
+        outputs
+    }
+
+    pub(super) fn run_history_step(&mut self, replica: ReplicaId, command: &HistoryCommand) {
+        let request_count = self.history_state.archive.lock_state().request_count;
+        let event = Box::new(self.run_in_background(replica, |cluster| {
+            let workers = &mut cluster.get_process(replica).workers.history_workers;
+            workers[command.lane as usize].handle_command(command, &mut drop)
+        }));
+        self.trace(Node::from(replica), format_args!("reports {event:?}"));
+        self.check_freed_segments(replica);
+        let delay = {
+            let archive = self.history_state.archive.lock_state();
+            (archive.request_count > request_count).then_some(archive.faults.delay)
+        };
+        self.schedule_task(replica, delay.unwrap_or_default(), Task::CompleteHistoryStep(event));
+    }
+
+    fn check_freed_segments(&mut self, replica: ReplicaId) {
+        let archive = Arc::clone(&self.get_process(replica).tiers.archive);
+        let verified_numbers = archive.verified_numbers.lock().expect("no holder panics");
+        let list =
+            self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
+        self.lock_file_activity(replica).check_freed_files(replica, list, &verified_numbers);
+        let state = &mut self.history_state;
+        state.archived_numbers.extend(verified_numbers.iter());
+        state.deleted_end = state.deleted_end.max(list.deleted_end);
+        let deleted_end = state.archive.lock_state().deleted_end;
+        assert!(
+            deleted_end <= state.deleted_end,
+            "the archive lost the segments below {deleted_end}"
+        );
+    }
+
+    /// Checks the copies of the segments of `checkpoint`, which `replica` has just saved.
+    pub(super) fn check_segment_copies(
+        &mut self,
+        replica: ReplicaId,
+        checkpoint: &CheckpointDescriptor,
+    ) {
+        let list = self.protocol.checkpoints.get_segments(checkpoint);
+        let state = &mut self.history_state;
+        state.deleted_end = state.deleted_end.max(list.deleted_end);
+        self.lock_file_activity(replica).record_installation(list);
+        // The segments of a nondeterministic replica have the same numbers, and are no copies.
+        if self.iter_replicas().any(|id| self.protocol.has_deviated(id)) {
+            return;
+        }
+        let epochs = (0..=self.get_membership().get_epoch().0).map(Epoch);
+        let quorums =
+            epochs.map(|it| self.protocol.log.epochs.get_membership(it).get_replication_quorum());
+        let (quorum, state) = (quorums.min().expect("there is an epoch"), &self.history_state);
+        let mut has_deferred = false;
+        for number in list.segments.iter().map(|id| id.number) {
+            if number < state.deleted_end
+                || state.archived_numbers.contains(&number)
+                || self.lock_file_activity(replica).is_owner(number)
+            {
+                continue;
+            }
+            has_deferred = true;
+            let is_owner = |&id: &ReplicaId| self.lock_file_activity(id).is_owner(number);
+            let owner_count = self.iter_replicas().filter(is_owner).count();
+            assert!(
+                owner_count >= quorum,
+                "{} saves a checkpoint without segment {number}, which has {owner_count} copies",
+                Node::from(replica)
+            );
+        }
+        if has_deferred {
+            self.coverage.record_mark("history: LeftSegmentsToBackground");
+        }
+    }
+
+    /// Returns whether each segment of `checkpoint` is intact in `stored`, or in the archive.
+    pub(crate) fn has_all_segments(
+        &self,
+        checkpoint: &CheckpointDescriptor,
+        stored: &BTreeSet<SegmentId>,
+    ) -> bool {
+        let archive = self.history_state.archive.lock_state();
+        let list = self.protocol.checkpoints.get_segments(checkpoint);
+        // During an outage, only the segments that a request does not need may be in the archive.
+        let is_down = archive.faults.error_probability > 0.0;
+        list.segments.iter().all(|&id| {
+            stored.contains(&id)
+                || archive.contains_segment(id)
+                    && !(is_down && id.number >= list.first_resident_number)
+        })
+    }
+}
+
+fn read_file(disk: &dyn Disk, number: u64) -> Option<Vec<u8>> {
+    let name = format_history_file_name(number);
+    let mut blocks = Block::allocate_zeroed(disk.get_block_count(&name).ok()? as usize);
+    disk.read_blocks(&name, 0, &mut blocks).ok()?;
+    Some(blocks.as_bytes().to_vec())
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use vsrlog_core::DeferredRead;
@@ -24,9 +24,11 @@ use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::checkpoints::{CheckpointerCommand, Workers};
 use super::control::Stage;
+use super::history::Tiers;
 use super::local_reads::POLL_CONNECTION;
 use super::{Cluster, Event, describe_status};
 use crate::checker::bounds::check_bound;
+use crate::checker::segments::FileActivity;
 use crate::clock::Clock;
 use crate::disk::SimulatedDisk;
 use crate::network::Node;
@@ -64,6 +66,7 @@ pub(super) enum Task {
     WriteCheckpoint,
     PerformChunkCommand,
     RunHistoryStep(Box<HistoryCommand>),
+    CompleteHistoryStep(Box<HistoryEvent>),
 }
 
 impl Task {
@@ -74,7 +77,8 @@ impl Task {
             Self::CompleteRead(..) | Self::RunRead(_) => Some(Stage::Read),
             Self::Apply => Some(Stage::Apply),
             Self::WriteCheckpoint => Some(Stage::Checkpoint),
-            Self::PerformChunkCommand | Self::RunHistoryStep(_) => Some(Stage::Chunk),
+            Self::PerformChunkCommand => Some(Stage::Chunk),
+            Self::RunHistoryStep(_) | Self::CompleteHistoryStep(_) => Some(Stage::History),
         }
     }
 }
@@ -100,6 +104,7 @@ pub(crate) enum Milestone {
 pub(super) struct Host {
     pub(super) identity: ReplicaIdentity,
     pub(super) disk: Arc<SimulatedDisk>,
+    pub(super) file_activity: Arc<Mutex<FileActivity>>,
     pub(super) clock: Clock,
     pub(super) boot_count: u64,
     /// The highest state machine version of the binary that boots next.
@@ -107,8 +112,8 @@ pub(super) struct Host {
     /// Whether a fault since the last boot explains a silent loss of synced data.
     pub(super) has_undetectable_fault: bool,
     /// By [`Stage`].
-    pub(super) is_stalled: [bool; 5],
-    pub(super) slowdown_factors: [u32; 5],
+    pub(super) is_stalled: [bool; 6],
+    pub(super) slowdown_factors: [u32; 6],
     pub(super) deviation: Deviation,
     pub(super) fatal_error: Option<FatalError>,
     /// The largest size that the retained log has had.
@@ -130,12 +135,13 @@ impl Host {
         Self {
             identity,
             disk,
+            file_activity: Arc::default(),
             clock: Clock::default(),
             boot_count: 0,
             binary_version: INITIAL_VERSION,
             has_undetectable_fault: false,
-            is_stalled: [false; 5],
-            slowdown_factors: [1; 5],
+            is_stalled: [false; 6],
+            slowdown_factors: [1; 6],
             deviation: Deviation::default(),
             fatal_error: None,
             max_log_size: 0,
@@ -160,6 +166,7 @@ pub(super) struct Process {
     pub(super) storage: Storage,
     pub(super) executor: Executor<HashChain>,
     pub(super) workers: Workers,
+    pub(super) tiers: Tiers,
     /// The number of failed disk calls before this boot.
     pub(super) initial_failure_count: u64,
     executions: Rc<RefCell<Vec<Execution>>>,
@@ -183,6 +190,7 @@ impl Process {
         storage: Storage,
         executor: Executor<HashChain>,
         workers: Workers,
+        tiers: Tiers,
         disk: &SimulatedDisk,
     ) -> Self {
         Self {
@@ -193,6 +201,7 @@ impl Process {
             replica,
             storage,
             workers,
+            tiers,
             executor,
             inputs: Vec::new(),
             writes: VecDeque::new(),
@@ -220,8 +229,14 @@ impl Cluster {
 
     pub(super) fn schedule_work(&mut self, replica: ReplicaId, stage: Stage, task: Task) {
         let delays = &self.options.delays;
-        let range = [&delays.write, &delays.read, &delays.apply, &delays.checkpoint, &delays.chunk]
-            [stage as usize]
+        let range = [
+            &delays.write,
+            &delays.read,
+            &delays.apply,
+            &delays.checkpoint,
+            &delays.chunk,
+            &delays.chunk,
+        ][stage as usize]
             .clone();
         let factor = self.hosts[replica.to_index()].slowdown_factors[stage as usize];
         let delay = self.draw_delay(range) * factor;
@@ -283,13 +298,18 @@ impl Cluster {
                 Ok(())
             }
             Task::RunRead(read) => {
-                let mut outputs = Vec::new();
-                read.run_job(&mut |output| outputs.push(output)).expect("no job fails fatally");
-                self.handle_executor_outputs(replica, outputs);
+                let outputs = self.run_read_job(replica, *read);
+                if self.is_running(replica) {
+                    self.handle_executor_outputs(replica, outputs);
+                }
                 Ok(())
             }
             Task::RunHistoryStep(command) => {
-                self.run_history_step(replica, command);
+                self.run_history_step(replica, &command);
+                Ok(())
+            }
+            Task::CompleteHistoryStep(event) => {
+                self.push_input(replica, Input::History(event));
                 Ok(())
             }
             Task::WriteCheckpoint => {
@@ -405,7 +425,11 @@ impl Cluster {
             }
             Action::Chunk(command) => self.queue_chunk_command(replica, command),
             Action::History(command) => {
-                self.schedule_work(replica, Stage::Chunk, Task::RunHistoryStep(Box::new(command)));
+                self.schedule_work(
+                    replica,
+                    Stage::History,
+                    Task::RunHistoryStep(Box::new(command)),
+                );
             }
             Action::ResumeCheckpointer => self.queue_job(replica, CheckpointerCommand::Resume),
             Action::FinishCheckpointJob { job_id, must_rewrite } => {
@@ -455,7 +479,8 @@ impl Cluster {
         let (last_entry, unwritten) = (iter_written().last(), process.writes.iter());
         self.protocol.record_write_end(&process.status, completed, last_entry, unwritten);
         host.max_log_size = host.max_log_size.max(process.storage.writer.get_log_size());
-        if matches!(commands[0].operation, WriteOperation::SaveCheckpoint(_)) {
+        if let WriteOperation::SaveCheckpoint(checkpoint) = &commands[0].operation {
+            self.check_segment_copies(replica, checkpoint);
             self.check_stored_chunks(replica);
             self.check_log_size(replica);
         }
@@ -588,6 +613,7 @@ impl Cluster {
                         // A state that the log no longer continues is about to be replaced.
                         ExecutorEvent::Blocked(CheckpointError::Unavailable(id)) => assert!(
                             self.get_disk(replica).may_have_lost_chunks()
+                                || id.is_piece() && self.has_restored(replica)
                                 || op < self.get_status(replica).trimmed_op,
                             "the executor of {} lacks chunk {id}, without a disk fault",
                             Node::from(replica)

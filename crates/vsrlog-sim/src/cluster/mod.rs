@@ -79,6 +79,7 @@ pub struct Cluster {
     connection_count: usize,
     protocol: ProtocolChecker,
     history: HistoryChecker,
+    history_state: history::HistoryState,
     health: HealthChecker,
     coverage: Coverage,
     /// What the replicas did in the last step.
@@ -102,6 +103,7 @@ impl Cluster {
             protocol: ProtocolChecker::new(&membership, options.protocol.clone()),
             history: HistoryChecker::new(options.application.clone()),
             health: HealthChecker::new(&options.protocol),
+            history_state: history::HistoryState::new(options.seed),
             now: Instant(0),
             events: EventQueue::new(),
             clients: Vec::new(),

@@ -10,6 +10,7 @@ use vsrlog_storage::StorageOptions;
 
 use crate::application::Application;
 use crate::network::NetworkOptions;
+use crate::records::HistoryOptions;
 use crate::state_machine::MIN_PAYLOAD_SIZE;
 
 /// The settings of a [`Cluster`](super::Cluster). The default is six replicas in the zones AB, CD
@@ -37,6 +38,8 @@ pub struct ClusterOptions {
     pub allows_excess_rollbacks: bool,
     /// The application that runs beside the simulator's own state machine.
     pub application: Option<Application>,
+    /// How the state machine uses the history, if it does.
+    pub history: Option<HistoryOptions>,
     /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set.
     pub is_tracing: bool,
     /// Whether the trace includes heartbeats. The default is true if `VSRLOG_SIM_TRACE` is `all`.
@@ -58,6 +61,7 @@ impl Default for ClusterOptions {
             delays: HostDelays::default(),
             allows_excess_rollbacks: false,
             application: None,
+            history: None,
             is_tracing: trace_level.is_some(),
             is_tracing_heartbeats: trace_level.is_some_and(|level| level == "all"),
         }

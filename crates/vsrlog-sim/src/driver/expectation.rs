@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
+use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::message::Standing;
 use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, View};
 
@@ -41,6 +42,8 @@ pub(super) struct Holder {
     checkpoint: CheckpointDescriptor,
     damaged_ops: Vec<OpNumber>,
     damaged_chunks: Vec<ChunkId>,
+    /// The intact ones, among those of the group's checkpoints.
+    segments: Vec<SegmentId>,
 }
 
 impl Holder {
@@ -53,10 +56,13 @@ impl Holder {
 
 impl Driver {
     pub(super) fn inspect_holders(&mut self, group: &[ReplicaId]) -> Vec<Holder> {
+        let segments = group.iter().flat_map(|&id| self.cluster.list_segments(id));
+        let segments = Vec::from_iter(BTreeSet::from_iter(segments));
         let inspect_holder = |&replica: &ReplicaId| Holder {
             replica,
             damaged_ops: self.cluster.list_damaged_ops(replica),
             damaged_chunks: self.cluster.list_damaged_chunks(replica),
+            segments: self.cluster.select_stored_segments(replica, &segments),
             standing: self.cluster.get_status(replica).standing,
             trimmed_op: self.cluster.get_status(replica).trimmed_op,
             reset_op: self.cluster.get_protocol_checker().get_reset_op(replica),
@@ -159,9 +165,11 @@ impl Driver {
             let chunks = list_chunks(holder).into_iter();
             intact_chunks.extend(chunks.filter(|id| !holder.damaged_chunks.contains(id)));
         }
+        let intact_segments = holders.iter().flat_map(|it| it.segments.iter().copied()).collect();
         let is_restorable = |holder: &&Holder| {
             let op = holder.checkpoint.head.op;
             list_chunks(holder).iter().all(|id| intact_chunks.contains(id))
+                && self.cluster.has_all_segments(&holder.checkpoint, &intact_segments)
                 && holders.iter().any(|other| other.trimmed_op.max(other.checkpoint.head.op) <= op)
         };
         holders.iter().filter(is_restorable).map(|holder| holder.checkpoint.head.op).max()

@@ -76,6 +76,13 @@ define_faults! {
     RolledBackDisk = 3,
     DamagedEntry = 2,
     DamagedChunk = 3,
+    /// Only seeds with a history enable this and the next three.
+    DamagedSegment = 0,
+    DamagedObject = 0,
+    /// The archive is down, slow, or damages uploads.
+    ArchiveFaults = 0,
+    /// Every disk is erased, one after another.
+    RollingErasure = 0,
     /// A minority is cut off until the others have trimmed what it lacks.
     Lag = 3,
     Nondeterminism = 3,
@@ -117,6 +124,7 @@ pub(super) enum FaultEnd {
     /// Restores the snapshot with this index.
     RollBack(usize),
     RepairDevice(ReplicaId),
+    RepairArchive,
 }
 
 impl FaultEnd {
@@ -128,6 +136,7 @@ impl FaultEnd {
                 | Self::RollBack(_)
                 | Self::ResumeReads(_)
                 | Self::RestoreDeterminism(_)
+                | Self::RepairArchive
         )
     }
 }
@@ -188,6 +197,7 @@ impl Driver {
                     Stage::Apply,
                     Stage::Checkpoint,
                     Stage::Chunk,
+                    Stage::History,
                 ]);
                 if fault == Fault::Stall {
                     self.cluster.stall_stage(replica, stage);
@@ -216,6 +226,10 @@ impl Driver {
             Fault::RolledBackDisk => self.prepare_rollback(replica),
             Fault::DamagedEntry => self.damage_entry(replica),
             Fault::DamagedChunk => self.damage_chunks(replica),
+            Fault::DamagedSegment => self.damage_segments(replica),
+            Fault::DamagedObject => self.damage_objects(replica),
+            Fault::ArchiveFaults => self.start_archive_faults(),
+            Fault::RollingErasure => self.erase_disks_in_turn(replica),
             Fault::Lag => self.create_lag(replica),
             Fault::Nondeterminism => self.start_nondeterminism(),
             Fault::DamagedBlock => self.damage_block(replica),
@@ -273,6 +287,7 @@ impl Driver {
             }
             FaultEnd::IsolateAndReplay(rule, primary) => self.isolate_and_replay(rule, primary),
             FaultEnd::RollBack(index) => self.restore_snapshot(index),
+            FaultEnd::RepairArchive => self.cluster.set_archive_faults(Default::default()),
             FaultEnd::RepairDevice(replica) => {
                 let disk = self.cluster.get_disk(replica);
                 disk.set_faults(DiskFaults::default());

@@ -13,6 +13,7 @@ use super::faults::FaultEnd;
 use super::membership_faults::LAST_VERSION;
 use super::parameters::DISABLED_SCRUB_INTERVAL_MS;
 use super::{Driver, Step};
+use crate::archive::ArchiveFaults;
 use crate::cluster::{BootFailure, Cluster};
 use crate::network::{ClientId, LinkState, NetworkOptions};
 use crate::random::RngExt;
@@ -45,6 +46,10 @@ impl Driver {
         let client = self.cluster.add_client();
         if self.rng.bool() {
             let group = self.heal_quorum();
+            // No commit may depend on the archive.
+            let error_probability = self.rng.draw_element(&[0.0, 1.0]);
+            self.cluster
+                .set_archive_faults(ArchiveFaults { error_probability, ..Default::default() });
             let mark = match self.await_progress(&group, &[client]) {
                 Expectation::Progress => "liveness: QuorumProgressed",
                 _ => "liveness: QuorumHadToWait",
@@ -54,6 +59,7 @@ impl Driver {
 
         self.record_mark("liveness: HealedAll");
         self.cluster.heal_links();
+        self.cluster.set_archive_faults(ArchiveFaults::default());
         let all = self.list_other_replicas(&[]);
         all.iter().for_each(|&replica| self.cluster.resume_replica(replica));
         let clients: Vec<_> = self.cluster.iter_clients().collect();
@@ -237,6 +243,7 @@ impl Driver {
         self.require_outvoting(group, deadline)?;
         if is_everything_healed {
             self.require_scrubbed_disks(group, deadline)?;
+            self.require_settled_history(group, deadline)?;
             self.require_current_log_time(group, deadline, client)?;
             self.require_settled_membership(group, deadline)?;
             self.require_stable_view(group, client)?;

@@ -11,6 +11,7 @@ mod degradation;
 mod disk_faults;
 mod expectation;
 mod faults;
+mod history_faults;
 mod liveness;
 mod membership_faults;
 mod network_faults;
@@ -120,6 +121,7 @@ impl Driver {
         // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
         let mut rng = Rng::with_seed(seed).fork();
         let mut options = parameters::draw_cluster_options(&mut rng);
+        history_faults::draw_history_options(&mut rng, &mut options);
         options.application = application;
         options.is_tracing = verbosity != Verbosity::Silent;
         options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;

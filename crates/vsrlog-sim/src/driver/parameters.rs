@@ -122,6 +122,13 @@ impl Parameters {
                 (Milestone::Traced(TraceEvent::EnteredEpoch), rng.f64() / 3.0);
             triggers.push(Trigger { milestone, probability, fault: None });
         }
+        if options.history.is_some() {
+            use Fault::{ArchiveFaults, DamagedObject, DamagedSegment, RollingErasure};
+            let count = 1 + faults.len() / 8;
+            for fault in [DamagedSegment, DamagedObject, ArchiveFaults, RollingErasure] {
+                faults.extend(std::iter::repeat_n(fault, if rng.bool() { count } else { 0 }));
+            }
+        }
         let trigger_probability = rng.draw_element(&[0.0, 0.15, 0.3, 0.6]);
         for &(milestone, max_probability) in TRIGGER_MILESTONES {
             if rng.draw_chance(trigger_probability) {

@@ -1,0 +1,145 @@
+//! An object store in memory, which can be down or slow and can lose or damage objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
+
+use crate::random::RngExt;
+
+/// The faults of the archive. The default is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ArchiveFaults {
+    /// The probability that a request fails, before or after it has taken effect.
+    pub error_probability: f64,
+    /// The probability that an upload reports success, and is lost or damaged.
+    pub bad_upload_probability: f64,
+    /// The time that a step of a history worker takes if it makes a request.
+    pub delay: Duration,
+}
+
+pub(crate) struct ArchiveState {
+    pub(crate) objects: BTreeMap<SegmentId, Bytes>,
+    pub(crate) faults: ArchiveFaults,
+    pub(crate) request_count: u64,
+    /// The highest argument of a deletion.
+    pub(crate) deleted_end: u64,
+    pub(crate) has_had_damage: bool,
+    rng: Rng,
+}
+
+impl ArchiveState {
+    pub(crate) fn contains_segment(&self, id: SegmentId) -> bool {
+        self.objects.get(&id).is_some_and(|object| id.decode_object(object).is_some())
+    }
+
+    /// Deletes or truncates the object of `id`, or inverts one of its bits.
+    pub(crate) fn damage_object(&mut self, id: SegmentId) {
+        self.has_had_damage = true;
+        let mut object = self.objects.remove(&id).map(Vec::from).unwrap_or_default();
+        let Some(offset) = self.rng.choice(0..object.len()) else { return };
+        match self.rng.u8(..3) {
+            0 => return,
+            1 => object.truncate(offset),
+            _ => object[offset] ^= 1,
+        }
+        self.objects.insert(id, object.into());
+    }
+
+    fn draw_error(&mut self) -> Result<(), ArchiveError> {
+        let has_failed = self.rng.draw_chance(self.faults.error_probability);
+        if has_failed { Err(ArchiveError("simulated outage".to_owned())) } else { Ok(()) }
+    }
+}
+
+/// The archive of a cluster.
+#[derive(Clone)]
+pub(crate) struct SimulatedArchive(Arc<Mutex<ArchiveState>>);
+
+impl SimulatedArchive {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(ArchiveState {
+            objects: BTreeMap::new(),
+            faults: ArchiveFaults::default(),
+            request_count: 0,
+            deleted_end: 0,
+            has_had_damage: false,
+            rng: Rng::with_seed(seed),
+        })))
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, ArchiveState> {
+        self.0.lock().expect("a violation ends the simulation")
+    }
+}
+
+/// The access of one boot to the archive. It checks which threads use it.
+pub(crate) struct ArchiveClient {
+    archive: SimulatedArchive,
+    /// Whether a history worker or the job of a read is running.
+    pub(crate) is_in_background: AtomicBool,
+    /// The numbers of the segments that this boot has read whole and intact.
+    pub(crate) verified_numbers: Mutex<BTreeSet<u64>>,
+}
+
+impl ArchiveClient {
+    pub(crate) fn new(archive: SimulatedArchive) -> Self {
+        Self { archive, is_in_background: false.into(), verified_numbers: Mutex::default() }
+    }
+
+    fn begin_request(&self) -> Result<MutexGuard<'_, ArchiveState>, ArchiveError> {
+        assert!(
+            self.is_in_background.load(Ordering::Relaxed),
+            "the executor, the checkpointer or the chunk worker waits for the archive"
+        );
+        let mut state = self.archive.lock_state();
+        state.request_count += 1;
+        state.draw_error().map(|()| state)
+    }
+}
+
+impl Archive for ArchiveClient {
+    fn get_location(&self) -> String {
+        "memory".to_owned()
+    }
+
+    fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
+        assert!(id.decode_object(&object).is_some(), "segment {id} is uploaded with wrong content");
+        let state = &mut *self.begin_request()?;
+        state.objects.insert(id, object);
+        if state.rng.draw_chance(state.faults.bad_upload_probability) {
+            state.damage_object(id);
+        }
+        state.draw_error()
+    }
+
+    fn read_segment(
+        &self,
+        id: SegmentId,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let state = self.begin_request()?;
+        if range == (0..id.get_object_size()) && state.contains_segment(id) {
+            self.verified_numbers
+                .lock()
+                .expect("a violation ends the simulation")
+                .insert(id.number);
+        }
+        Ok(state.objects.get(&id).map(|object| {
+            object
+                .slice(object.len().min(range.start as usize)..object.len().min(range.end as usize))
+        }))
+    }
+
+    fn delete_segments_before(&self, number: u64) -> Result<(), ArchiveError> {
+        let mut state = self.begin_request()?;
+        state.objects.retain(|id, _| id.number >= number);
+        state.deleted_end = state.deleted_end.max(number);
+        state.draw_error()
+    }
+}
