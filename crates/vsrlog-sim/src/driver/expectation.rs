@@ -172,7 +172,11 @@ impl Driver {
                 && self.cluster.has_all_segments(&holder.checkpoint, &intact_segments)
                 && holders.iter().any(|other| other.trimmed_op.max(other.checkpoint.head.op) <= op)
         };
-        holders.iter().filter(is_restorable).map(|holder| holder.checkpoint.head.op).max()
+        let op = holders.iter().filter(is_restorable).map(|it| it.checkpoint.head.op).max()?;
+        // A transfer trusts the peers' copies of segments, so it may discard the log that could replace them.
+        (holders.iter().filter(|holder| holder.checkpoint.head.op > op))
+            .all(|holder| self.cluster.has_all_segments(&holder.checkpoint, &intact_segments))
+            .then_some(op)
     }
 
     fn is_vote_quorum<'a>(&self, holders: impl Iterator<Item = &'a Holder>) -> bool {
