@@ -12,7 +12,9 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
 
 /// Starts the file. The checksum of the content and the content follow.
-const FORMAT_LINE: &str = "vsrlog backup 1\n";
+const FORMAT_LINE: &str = "vsrlog backup 2\n";
+/// The same layout, as release 0.1.0 wrote it. That release cannot use later entries and checkpoints.
+const FIRST_FORMAT_LINE: &str = "vsrlog backup 1\n";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -59,6 +61,7 @@ impl Catalog {
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, String> {
         let bytes = (bytes.strip_prefix(FORMAT_LINE.as_bytes()))
+            .or_else(|| bytes.strip_prefix(FIRST_FORMAT_LINE.as_bytes()))
             .ok_or_else(|| format!("it does not start with {FORMAT_LINE:?}"))?;
         match bytes.split_first_chunk() {
             Some((checksum, content)) if *checksum == Checksum::compute(content).0 => {
