@@ -32,7 +32,8 @@ That quorum is a replication quorum, because half of six replicas can commit, bu
 Corrections to the first design:
 
 - **A start from disagreeing clocks must be provisional.** Two replicas of which one is behind at boot start from the
-  earlier clock. Its correction then looked like a jump, and cost 10 minutes of refused transfers.
+  earlier clock. Its correction then looked like a jump, and cost 10 minutes of refused transfers. The same holds
+  if all clocks boot behind the log, as after the loss of their batteries.
 - **A monotonic jump needs the wall clock's confirmation.** Otherwise one jump on a single replica moves log time ahead.
   The steady clock advances by a long step only as far as both clocks do.
 - **A suspended machine is not a jump.** `CLOCK_MONOTONIC` stops during a suspension, so a cluster on a laptop would have

@@ -217,10 +217,10 @@ impl Replica {
         // A peer with a better clock counts even if its heartbeats are too late to copy it yet.
         let state = self.get_steady_state();
         if state != SteadyState::Confirmed
+            && matches!(self.phase, Phase::Primary(_))
             && self.sample_clocks(Duration::MAX).get_peer_state() <= state
         {
-            let is_primary = matches!(self.phase, Phase::Primary(_));
-            self.log_time.steady_clock.start_from_wall_clocks(now, &sample, is_primary);
+            self.log_time.steady_clock.start_from_wall_clocks(now, &sample);
         }
     }
 

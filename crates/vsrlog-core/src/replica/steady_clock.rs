@@ -3,7 +3,7 @@
 //! It runs at the rate of the replica's monotonic clock, and is set in only four ways:
 //!
 //! 1. The first primary after a total outage starts it from a majority of the wall clocks. If they
-//!    disagree, it is provisional, and is set again as soon as they agree.
+//!    disagree or are behind the log, it is provisional, and is set again as soon as that ends.
 //! 2. A replica copies its peers' median if that is more reliable, or more wall clocks agree with it.
 //! 3. A replica adopts an offset that a majority of the wall clocks has shown for `jump_delay`.
 //! 4. An operator resets it.
@@ -170,23 +170,15 @@ impl SteadyClock {
         self.pending_jump.map(|jump| (jump.offset_ns, jump.duration))
     }
 
-    /// Applies rule 1. `is_primary` permits a start.
-    pub(super) fn start_from_wall_clocks(
-        &mut self,
-        now: Instant,
-        sample: &ClockSample,
-        is_primary: bool,
-    ) {
-        if self.state == SteadyState::Unset
-            && is_primary
-            && let Some(time_ns) = sample.find_start_time()
-        {
+    /// Applies rule 1 at a primary whose clock is not confirmed.
+    pub(super) fn start_from_wall_clocks(&mut self, now: Instant, sample: &ClockSample) {
+        if let Some(time_ns) = sample.find_agreed_wall_time() {
+            let is_plausible = time_ns >= sample.past_ns;
+            let state =
+                if is_plausible { SteadyState::Confirmed } else { SteadyState::Provisional };
+            self.set_time(now, time_ns, state);
+        } else if let (SteadyState::Unset, Some(time_ns)) = (self.state, sample.find_start_time()) {
             self.set_time(now, time_ns, SteadyState::Provisional);
-        }
-        if self.state == SteadyState::Provisional
-            && let Some(time_ns) = sample.find_agreed_wall_time()
-        {
-            self.set_time(now, time_ns, SteadyState::Confirmed);
         }
     }
 

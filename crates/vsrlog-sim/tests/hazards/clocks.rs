@@ -187,6 +187,21 @@ fn start_from_a_clock_that_is_behind_is_corrected_without_the_delay() {
 }
 
 #[test]
+fn clocks_that_boot_behind_the_log_are_followed_as_soon_as_they_are_corrected() {
+    let (mut cluster, client) = start_replicas(6);
+    set_offsets(&mut cluster, &ALL, -20 * YEAR_MS);
+    restart_all_replicas(&mut cluster);
+    cluster.run_for(SECOND * 5);
+    assert_log_time(&mut cluster, client, -5_000);
+    set_offsets(&mut cluster, &ALL, 0);
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+    set_offsets(&mut cluster, &ALL, YEAR_MS);
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
 fn short_jump_of_all_clocks_is_not_adopted_across_restarts_and_view_changes() {
     for offset_ms in [YEAR_MS, -YEAR_MS] {
         let (mut cluster, client) = start_replicas(6);
