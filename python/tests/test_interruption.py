@@ -179,13 +179,12 @@ def test_forked_children_get_their_own_sessions_and_leave_the_parent_alone(log_c
 def test_forked_children_draw_other_transfer_ids(create_cluster):
     output = create_cluster("fernhollow").run_script("""
         import os
-        import numpy
-        from vsrlog.ledger import TRANSFER_DTYPE, assign_transfer_ids, generate_transfer_id
+        from vsrlog.ledger import assign_transfer_ids, generate_transfer_id
 
         def print_random_bits():
-            transfers = numpy.zeros(1, TRANSFER_DTYPE)
+            transfers = bytearray(64)
             assign_transfer_ids(transfers)
-            batch_id = int.from_bytes(transfers["id"].tobytes(), "little")
+            batch_id = int.from_bytes(transfers[:16], "little")
             os.write(1, b"%d %d\\n" % (generate_transfer_id() % 2**80, batch_id % 2**80))
 
         print_random_bits()
