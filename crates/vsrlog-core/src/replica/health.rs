@@ -91,7 +91,7 @@ impl Health {
 
 impl Replica {
     pub(super) fn advance_health(&mut self) {
-        if self.is_heartbeat_due && !self.epochs.is_joining {
+        if self.is_heartbeat_due {
             self.update_stall_timers();
             self.update_lag_meters();
             if matches!(self.phase, Phase::Primary(_)) {
@@ -119,7 +119,8 @@ impl Replica {
 
         let (completed_count, pending_count) = self.log.count_writes();
         health.writes.record_progress(now, completed_count, pending_count > 0);
-        if pending_count == 0 && now - health.writes.advanced_at >= probe_interval {
+        let is_idle = pending_count == 0 && now - health.writes.advanced_at >= probe_interval;
+        if is_idle && !self.epochs.is_joining {
             self.save_state();
         }
     }

@@ -285,9 +285,6 @@ impl Replica {
     }
 
     fn find_quorum_wait(&self) -> Option<WaitReason> {
-        if self.epochs.is_joining {
-            return Some(WaitReason::Membership);
-        }
         let has_working_primary =
             self.find_view_start().is_some() && !self.election.is_complaining();
         if has_working_primary {

@@ -114,6 +114,22 @@ fn restarted_replica_is_ready_only_after_its_backlog() {
     assert_eq!(cluster.get_status(C).applied_op, op);
 }
 
+#[test]
+fn replica_that_waits_long_for_its_membership_reports_no_stall() {
+    let (mut cluster, _) = start_ready_cluster(&[0, 1, 2]);
+    cluster.isolate_replicas(&[C]);
+    cluster.erase_disk(C);
+    cluster.restart_replica(C);
+    cluster.run_for(DETECTION_TIME);
+    assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::Membership));
+
+    cluster.heal_links();
+    let is_decided = |reason| matches!(reason, None | Some(WaitReason::DiskStalled));
+    cluster.wait_until(|cluster| is_decided(cluster.get_status(C).wait_reason));
+
+    assert!(cluster.get_status(C).is_ready());
+}
+
 /// Its timeouts did not run, and its first messages are as old as its pause.
 #[test]
 fn paused_replica_is_not_ready_when_it_resumes_behind() {
