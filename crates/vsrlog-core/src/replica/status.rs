@@ -218,8 +218,12 @@ impl Replica {
 
     /// Causes come before their effects.
     fn find_wait_reason(&self) -> Option<WaitReason> {
-        // A full disk stalls writes too. Only `Membership` shows that the membership is a placeholder.
-        (self.has_space && self.is_disk_stalled() && !self.epochs.is_joining)
+        // Only this reason shows that the membership is a placeholder.
+        if self.epochs.is_joining {
+            return Some(WaitReason::Membership);
+        }
+        // A full disk stalls writes too.
+        (self.has_space && self.is_disk_stalled())
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
