@@ -63,10 +63,10 @@ impl fmt::Debug for Body {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(u8)]
 pub enum EntryKind {
-    /// The first entry of every view. The body is the [`ViewParameters`](crate::format::ViewParameters).
+    /// The first entry of every view. The body is the [`ViewParameters`].
     ViewStart = 1,
     /// Creates a session, and ends the one in the header unless that is zero. The body is a
-    /// [`Registration`](crate::session::Registration).
+    /// [`Registration`].
     Register = 2,
     /// A client's request. The body is passed to the state machine.
     Request = 3,
@@ -74,7 +74,7 @@ pub enum EntryKind {
     Expire = 4,
     /// Makes every replica take a checkpoint. It has no body.
     Checkpoint = 5,
-    /// Defines the next epoch. The body is its [`Membership`](crate::quorum::Membership).
+    /// Defines the next epoch. The body is its [`Membership`].
     Reconfigure = 6,
     /// The first entry of an epoch into which a view continues. It has no body.
     EpochStart = 7,
