@@ -22,6 +22,7 @@ from vsrlog.ledger import (
     ID_DTYPE,
     MAX_BATCH_SIZE,
     TRANSFER_DTYPE,
+    TRANSFER_STATE_DTYPE,
     LedgerClient,
     Transfer,
     WriteReply,
@@ -124,12 +125,19 @@ def time_ledger(blocking: LedgerClient) -> None:
     time_size(MAX_BATCH_SIZE, depth=8)
 
     transfers = [Transfer(0, 1, 2, amount=1, ledger=1)] * MAX_BATCH_SIZE
-    export = blocking.export_transfers(blocking.get_summary().op + 1)
+    first_op = blocking.get_summary().op + 1
+    export = blocking.export_transfers(first_op)
     for _ in range(32):
         blocking.create_transfers([item._replace(id=generate_transfer_id()) for item in transfers])
     count, start = 32 * MAX_BATCH_SIZE, time.perf_counter()
     assert sum(item.transfer.amount for item in itertools.islice(export, count)) == count
     print(f"{'export_transfers':<46} {count / (time.perf_counter() - start):>11,.0f}/s")
+
+    buffers, total, start = blocking.export_buffers(first_op), 0, time.perf_counter()
+    while total < count:
+        total += int(np.frombuffer(next(buffers).data, TRANSFER_STATE_DTYPE)["amount"].sum())
+    assert total == count
+    print(f"{'export_buffers':<46} {count / (time.perf_counter() - start):>11,.0f}/s")
 
 
 def time_log(blocking: LogClient) -> None:

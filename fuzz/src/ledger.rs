@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
+use fernhollow::wire::history::{
+    ExportPage, ExportRange, HistoryCut, Import, LaterTotals, SummedAccount, decode_step,
+    encode_query_at,
+};
 use fernhollow::wire::{
     Operation, Write, decode_reply, decode_results, encode_request, encode_transfers,
 };
 use fernhollow::{
-    Account, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult, compose_transfer_id,
+    Account, ExportedTransfer, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult,
+    compose_transfer_id,
 };
-use vsrlog_core::checkpoint::{Checkpoint, MemoryChunkStore};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use crate::input::{Input, read_u32};
@@ -29,6 +34,8 @@ pub fn check_ledger_wire(input: &[u8]) -> bool {
         let item_count = item_count.min(MAX_BATCH_SIZE);
         let _ = decode_results(&body, item_count, TransferResult::from_code);
         let _ = decode_reply(&body, item_count, |item: u128| Some(item));
+        let _ = decode_step::<LaterTotals>(&body, item_count);
+        let _ = ExportPage::decode(&body);
 
         let write = Write::decode(&body);
         if let Ok(Write::CreateTransfers(packed)) = &write {
@@ -43,21 +50,30 @@ pub fn check_ledger_wire(input: &[u8]) -> bool {
     })
 }
 
-/// Passes a few such bodies to one ledger, as requests and as queries. Returns whether the last was a
+/// Passes a few such bodies to one ledger, as requests and as queries, between checkpoints. Returns whether the last was a
 /// valid request. Creating a ledger makes this far slower than [`check_ledger_wire`].
 pub fn check_ledger(input: &[u8]) -> bool {
     let mut input = Input(input);
     let limits = LedgerLimits { max_account_count: 16, id_budget: 64 };
-    let mut ledger = Ledger::with_limits(limits).unwrap();
-    let checkpoint = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+    let mut ledger = Ledger::with_limits(limits).unwrap().with_id_cache_size(0);
+    let mut checkpoint = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
     let (mut body, mut is_valid) = (encode_accounts(), false);
     for op in 1..=8 {
-        let context = ApplyContext::new(OpNumber(op), Timestamp((NOW_MS + op * 1000) * 1_000_000));
+        let mut context =
+            ApplyContext::new(OpNumber(op), Timestamp((NOW_MS + op * 1000) * 1_000_000));
+        context.format = if op <= 2 { 1 } else { context.format };
         is_valid = limit_allocation(MAX_ALLOCATED_BYTES, || {
             check_body(&mut ledger, &context, &checkpoint, &body)
         });
         if input.is_empty() {
             break;
+        }
+        if op % 2 == 0 {
+            let mut writer = CheckpointWriter::new(&checkpoint);
+            writer.set_format(context.format);
+            ledger.capture().write_to(&mut writer).unwrap();
+            checkpoint = writer.finish_checkpoint().unwrap().0;
+            ledger.finish_checkpoint();
         }
         body = build_body(&mut input);
     }
@@ -70,8 +86,7 @@ fn check_body(
     checkpoint: &Checkpoint,
     body: &[u8],
 ) -> bool {
-    ledger.prefetch_query(body, checkpoint).unwrap();
-    ledger.read(body);
+    answer_query(ledger, body, checkpoint).unwrap();
     ledger.preview_request(body);
     ledger.prefetch_request(context, body, checkpoint).unwrap();
     let reply = ledger.apply(context, body);
@@ -91,7 +106,7 @@ fn encode_accounts() -> Vec<u8> {
 }
 
 fn build_body(input: &mut Input<'_>) -> Vec<u8> {
-    let mut body = match input.take_index(8) {
+    let mut body = match input.take_index(10) {
         0 => input.take_slice().to_vec(),
         1 => encode_accounts(),
         2 => encode_request(Operation::LookupAccounts, &[1_u128, 9]),
@@ -103,10 +118,39 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
             input.patch_bytes(zerocopy::IntoBytes::as_mut_bytes(&mut transfers[..]));
             encode_transfers(&transfers)
         }
+        5 | 6 => build_history_body(input),
         _ => encode_transfers(&[build_transfer(input), build_transfer(input)]),
     };
     (0..input.take_index(4)).for_each(|_| input.patch_bytes(&mut body));
     body
+}
+
+fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
+    let mut take_op = || [0, 1, 2, 3, 5, 8, u64::MAX][input.take_index(7)];
+    let (first_op, last_op) = (take_op(), take_op());
+    let ops = ExportRange { first_op, last_op };
+    let timestamp_ns = (NOW_MS + first_op % 10 * 1_000) * 1_000_000;
+    match input.take_index(7) {
+        0 => encode_request(Operation::ExportTransfers, &[ops]),
+        1 => encode_request(Operation::FindOpAtTime, &[timestamp_ns]),
+        2 => encode_query_at(Operation::LookupLaterTotals, first_op, &[1_u128, 9, 1]),
+        3 => {
+            let account = SummedAccount { id: 1, last_op, reserved: 0 };
+            encode_query_at(Operation::SumTransfers, first_op, &[account])
+        }
+        4 => encode_request(Operation::DeleteHistory, &[HistoryCut { op: first_op, timestamp_ns }]),
+        5 => encode_request::<u8>(Operation::GetImportStatus, &[]),
+        _ => {
+            let transfer = ExportedTransfer::new(
+                OpNumber(last_op),
+                0,
+                timestamp_ns,
+                build_transfer(input),
+                None,
+            );
+            Import { ops, transfers: vec![transfer] }.encode()
+        }
+    }
 }
 
 fn build_transfer(input: &mut Input<'_>) -> Transfer {

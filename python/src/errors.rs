@@ -85,6 +85,15 @@ impl From<LedgerError> for Failure {
             LedgerError::BatchSize { .. } | LedgerError::Reply(ReplyError::Refused(_)) => {
                 Self::new("InvalidRequestError", error.to_string(), execution)
             }
+            LedgerError::IncompleteHistory { first_op } => Self {
+                ops: vec![("first_op", first_op)],
+                ..Self::new("TrimmedError", error.to_string(), execution)
+            },
+            LedgerError::OldIdLookup { ref cause, .. } => Self {
+                message: error.to_string(),
+                execution,
+                ..Self::from(LedgerError::clone(cause))
+            },
             _ => Self::new("Error", error.to_string(), execution),
         }
     }

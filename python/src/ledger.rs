@@ -125,6 +125,20 @@ pub(crate) fn get_summary(session: &Session, replica: Option<u8>) -> PyResult<Op
     }))
 }
 
+#[pyfunction]
+pub(crate) fn find_op_at_time(session: &Session, timestamp_ns: u64) -> PyResult<Operation> {
+    let ledger = get_reader(session, None)?;
+    Ok(Operation::new(async move { ledger.find_op_at_time(timestamp_ns).await }, |op, _| op.0))
+}
+
+#[pyfunction]
+pub(crate) fn delete_history(session: &Session, first_op: u64) -> PyResult<Operation> {
+    let ledger = get_reader(session, None)?;
+    Ok(Operation::new(async move { ledger.delete_history(OpNumber(first_op)).await }, |(), py| {
+        py.None()
+    }))
+}
+
 /// Returns the names of the account results and of the transfer results, by code.
 #[pyfunction]
 pub(crate) fn list_result_names() -> (BTreeMap<u8, &'static str>, BTreeMap<u8, &'static str>) {

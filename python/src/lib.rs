@@ -21,8 +21,8 @@ mod _native {
     use crate::ids::{generate_transfer_id, generate_transfer_ids};
     #[pymodule_export]
     use crate::ledger::{
-        create_accounts, create_transfers, get_summary, list_result_names, lookup_accounts,
-        lookup_transfers,
+        create_accounts, create_transfers, delete_history, find_op_at_time, get_summary,
+        list_result_names, lookup_accounts, lookup_transfers,
     };
     #[pymodule_export]
     use crate::log::{append_records, get_bounds, get_max_record_bytes, set_retention, trim_log};

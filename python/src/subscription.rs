@@ -54,31 +54,44 @@ pub(crate) fn subscribe_to_records(
     }))))
 }
 
-/// An export starts at a whole op, so a batch can be empty after the items before `index` are dropped.
+/// With `as_buffers`, a batch has one row: the position of its last transfer, and all of them as bytes.
 #[pyfunction]
 pub(crate) fn subscribe_to_transfers(
     session: &Session,
     replica: Option<u8>,
+    allow_incomplete: bool,
+    as_buffers: bool,
     op: u64,
     index: u32,
 ) -> PyResult<Subscription> {
-    let export = Arc::new(Mutex::new(get_reader(session, replica)?.export_transfers(OpNumber(op))));
+    let export =
+        get_reader(session, replica)?.export_transfers(Position { op: OpNumber(op), index });
+    let export =
+        Arc::new(Mutex::new(if allow_incomplete { export.allow_incomplete() } else { export }));
     Ok(Subscription(ProcessLocal::new(Box::new(move || {
         let export = Arc::clone(&export);
-        let future = async move {
-            let transfers = export.lock().await.next_batch().await?.into_iter();
-            let transfers = transfers.filter(|item| (item.op.0, item.item_index) >= (op, index));
-            Ok::<Vec<_>, fernhollow::LedgerError>(transfers.map(convert_transfer).collect())
-        };
-        Operation::new(future, |rows, _| rows)
+        let future = async move { export.lock().await.next_batch().await };
+        if !as_buffers {
+            return Operation::new(future, |transfers, _| {
+                transfers.into_iter().map(convert_transfer).collect::<Vec<_>>()
+            });
+        }
+        Operation::new(future, |transfers, py| {
+            let records: Vec<_> = transfers.iter().map(|transfer| transfer.to_bytes()).collect();
+            let last = transfers[transfers.len() - 1];
+            vec![(last.op.0, last.item_index, PyBytes::new(py, records.as_flattened()).unbind())]
+        })
     }))))
 }
 
-type TransferRow = (u128, u128, u128, u64, u32, u16, u16);
+type TransferRow = (u128, Option<u128>, Option<u128>, u64, Option<u32>, u16, Option<u16>);
 
-fn convert_transfer(item: ExportedTransfer) -> (u64, u32, u64, TransferRow, Option<u8>) {
-    let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        item.transfer;
-    let row = (id, debit_account_id, credit_account_id, amount, ledger, code, flags);
-    (item.op.0, item.item_index, item.timestamp_ns, row, item.result.map(|result| result as u8))
+fn convert_transfer(item: ExportedTransfer) -> (u64, u32, Option<u64>, TransferRow, Option<u8>) {
+    let Transfer { id, amount, code, .. } = item.transfer;
+    let known = (!item.lost_fields.accounts).then_some(item.transfer);
+    let (debit_id, credit_id) = known.map(|it| (it.debit_account_id, it.credit_account_id)).unzip();
+    let (ledger, flags) = known.map(|it| (it.ledger, it.flags)).unzip();
+    let timestamp_ns = (!item.lost_fields.timestamp).then_some(item.timestamp_ns);
+    let row = (id, debit_id, credit_id, amount, ledger, code, flags);
+    (item.op.0, item.item_index, timestamp_ns, row, item.result.map(|result| result as u8))
 }

@@ -8,7 +8,7 @@ import uuid
 import numpy as np
 import pytest
 
-from vsrlog import Client, Execution, InvalidRequestError, _native
+from vsrlog import Client, Execution, InvalidRequestError, NotPermittedError, TrimmedError, _native
 from vsrlog.ledger import (
     ACCOUNT_DTYPE,
     ACCOUNT_STATE_DTYPE,
@@ -79,9 +79,11 @@ def test_objects_give_results_op_numbers_and_states(ledger):
     assert states.results == [AccountState(2, 1, 0, 1, debits=0, credits=100), None]
     assert states.op >= repeated.op
     assert ledger.lookup_transfers([transfers[1].id, generate_transfer_id(), 5]).results == [
-        TransferState(Presence.FOUND, reply.op, 1, TransferResult.EXCEEDS_CREDITS),
+        TransferState(
+            Presence.FOUND, reply.op, 1, failures[1], reply.timestamp_ns, transfer=transfers[1]
+        ),
         TransferState(Presence.NOT_FOUND),
-        TransferState(Presence.BELOW_WINDOW),
+        TransferState(Presence.NOT_FOUND),
     ]
     summary = ledger.get_summary()
     assert summary[1:6] == (100, 100, 2, 4, 1)
@@ -116,6 +118,30 @@ def test_export_has_each_transfer_with_its_result_and_resumes_inside_an_op(ledge
     assert ledger.export_transfers(export.position).next_batch()[0].transfer == transfers[2]
 
 
+def test_buffers_of_an_export_continue_from_its_position(ledger):
+    export = ledger.export_buffers(1)
+    for amounts in ([1, 2, 3], [4]):
+        ledger.create_transfers([create_transfer(amount) for amount in amounts])
+        resumed = ledger.export_buffers(export.position)
+        for item in (next(export), next(resumed)):
+            assert np.frombuffer(item.data, TRANSFER_STATE_DTYPE)["amount"].tolist() == amounts
+
+
+def test_history_is_found_by_time_and_deleted_only_by_an_operator(ledger_cluster, ledger):
+    transfers = [create_transfer(1), create_transfer(2)]
+    first, second = (ledger.create_transfers([transfer]) for transfer in transfers)
+    assert ledger.find_op_at_time(first.timestamp_ns + 1) == second.op
+    with pytest.raises(NotPermittedError):
+        ledger.delete_history(second.op)
+    with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:
+        operator.delete_history(second.op)
+    states = ledger.lookup_transfers([transfer.id for transfer in transfers]).results
+    assert [state.presence for state in states] == [Presence.DELETED, Presence.FOUND]
+    with pytest.raises(TrimmedError) as error:
+        next(ledger.export_transfers(1, replica=0))
+    assert error.value.first_op == second.op
+
+
 def test_every_field_keeps_its_full_width(ledger):
     accounts = [Account(2**128 - 2, 2**32 - 1, 2**16 - 1), Account(2**64, 2**32 - 1, 7)]
     assert not ledger.create_accounts(accounts).failures
@@ -145,7 +171,9 @@ def test_buffers_and_objects_have_the_same_layout(ledger):
     data = ledger.lookup_accounts(np.array([(9, 10)], ID_DTYPE)).data
     assert np.frombuffer(data, ACCOUNT_STATE_DTYPE).tolist() == [(9, 10, 7, 11, 1, 0, 0, 0, 12, 0)]
     data = ledger.lookup_transfers(transfers[["id_low", "id_high"]].astype(ID_DTYPE)).data
-    assert np.frombuffer(data, TRANSFER_STATE_DTYPE).tolist() == [(reply.op, 0, 1, 0, 0)]
+    expected = (*transfers[0].tolist(), reply.op, reply.timestamp_ns, 0, 1, 0, 0, bytes(9))
+    assert np.frombuffer(data, TRANSFER_STATE_DTYPE).tolist() == [expected]
+    assert next(ledger.export_buffers(reply.op)) == (reply.op, 0, data)
 
 
 def test_strided_unaligned_and_plain_buffers_work(ledger):

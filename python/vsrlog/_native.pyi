@@ -11,6 +11,8 @@ __all__ = [
     "connect_session",
     "create_accounts",
     "create_transfers",
+    "delete_history",
+    "find_op_at_time",
     "generate_transfer_id",
     "generate_transfer_ids",
     "get_bounds",
@@ -68,8 +70,15 @@ def subscribe_to_records(
     session: Session, is_plain_log: bool, replica: int | None, op: int, index: int
 ) -> Subscription: ...
 def subscribe_to_transfers(
-    session: Session, replica: int | None, op: int, index: int
+    session: Session,
+    replica: int | None,
+    allow_incomplete: bool,
+    as_buffers: bool,
+    op: int,
+    index: int,
 ) -> Subscription: ...
+def find_op_at_time(session: Session, timestamp_ns: int) -> Operation: ...
+def delete_history(session: Session, first_op: int) -> Operation: ...
 def create_accounts(session: Session, batch: bytes | list[Any]) -> Operation: ...
 def create_transfers(session: Session, batch: bytes | list[Any]) -> Operation: ...
 def lookup_accounts(

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use fernhollow::{AccountState, Summary, TransferResult, TransferState};
+use fernhollow::{AccountState, Summary, Transfer, TransferResult, TransferState};
 use vsrlog::{Execution, Standing};
 
 use crate::digest::Digest;
@@ -145,4 +145,14 @@ pub(crate) enum Event {
         members: Vec<u8>,
         last_write_op: u64,
     },
+}
+
+/// Returns the state of a decided transfer without its timestamp and fields, which the exports check.
+pub(crate) fn create_found_state(
+    op: vsrlog::OpNumber,
+    item_index: u32,
+    result: TransferResult,
+) -> TransferState {
+    let (transfer, lost_fields) = (Transfer::default(), Default::default());
+    TransferState::Found { op, item_index, result, timestamp_ns: 0, transfer, lost_fields }
 }

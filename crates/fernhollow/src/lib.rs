@@ -4,6 +4,7 @@
 //! `docs/ledger.md` specifies the records, requests and results.
 
 mod client;
+mod decisions;
 mod ids;
 mod ledger;
 mod records;
@@ -11,14 +12,10 @@ mod results;
 mod table;
 pub mod wire;
 
-pub use client::{
-    BatchReply, ExportedTransfer, LedgerClient, LedgerError, SummaryReply, TransferExport,
-    WriteBatch,
-};
+pub use client::{BatchReply, LedgerClient, LedgerError, SummaryReply, TransferExport, WriteBatch};
+pub use decisions::{ExportedTransfer, LostFields, TransferState};
 pub use ids::generate_transfer_id;
 pub use ledger::{Ledger, LedgerLimits};
-pub use records::{
-    Account, AccountState, Summary, Transfer, TransferState, compose_transfer_id, get_id_time_ms,
-};
+pub use records::{Account, AccountState, Summary, Transfer, compose_transfer_id, get_id_time_ms};
 pub use results::{AccountResult, Refusal, TransferResult};
 pub use wire::MAX_BATCH_SIZE;

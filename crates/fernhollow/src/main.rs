@@ -9,7 +9,9 @@ use clap::{Parser, Subcommand};
 use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
 
-use self::commands::{balance, create_account, export, transfer};
+use self::commands::{
+    balance, create_account, delete_history, export, import_log, lookup_transfer, transfer,
+};
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
 
@@ -29,8 +31,14 @@ enum Command {
     Transfer(transfer::Arguments),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
-    /// Print the transfers of the log and their results, as JSON Lines.
+    /// Print the decided transfers and their results, as JSON Lines.
     Export(export::Arguments),
+    /// Print the transfers with the given ids, of any age, as JSON Lines.
+    LookupTransfer(lookup_transfer::Arguments),
+    /// Permanently delete the transfers before an op or a time. Balances do not change.
+    DeleteHistory(delete_history::Arguments),
+    /// After an upgrade from 0.1.0, copy into the history what only the write-ahead log holds.
+    ImportLog(import_log::Arguments),
     /// Move money on six local replicas, kill and restart the primary, and verify every answer.
     #[cfg(feature = "bench")]
     Demo(demo::Arguments),
@@ -59,11 +67,20 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
-        Command::Operator(command) => command.run_command(|| Ok(Ledger::new()?)),
+        Command::Operator(command) => {
+            let replica = command.load_started_replica()?;
+            command.run_command(|| {
+                let (config, id) = replica.expect("only `start` creates a ledger");
+                Ok(import_log::import_when_pending(Ledger::new()?, config, id))
+            })
+        }
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Export(arguments) => export::run_command(arguments),
+        Command::LookupTransfer(arguments) => lookup_transfer::run_command(arguments),
+        Command::DeleteHistory(arguments) => delete_history::run_command(arguments),
+        Command::ImportLog(arguments) => import_log::run_command(&arguments),
         #[cfg(feature = "bench")]
         Command::Demo(arguments) => return demo::run_command(arguments),
         #[cfg(feature = "bench")]

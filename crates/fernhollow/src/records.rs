@@ -3,14 +3,11 @@
 use serde::Serialize;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::results::TransferResult;
-
 const _: () = {
     assert!(cfg!(target_endian = "little"));
     assert!(size_of::<Account>() == 32);
     assert!(size_of::<Transfer>() == 64);
     assert!(size_of::<AccountState>() == 64);
-    assert!(size_of::<TransferStateRecord>() == 16);
     assert!(size_of::<Summary>() == 80);
 };
 
@@ -82,72 +79,6 @@ pub struct AccountState {
     pub credits: u128,
 }
 
-/// What the ledger knows of a transfer id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransferState {
-    /// No transfer with the id has been decided.
-    NotFound,
-    /// A transfer with the id has been decided.
-    Found {
-        /// The op that decided it.
-        op: vsrlog::OpNumber,
-        /// Its index in the request of that op.
-        item_index: u32,
-        /// Its first result.
-        result: TransferResult,
-    },
-    /// The id is older than the id window, so the ledger cannot tell.
-    BelowWindow,
-}
-
-/// The wire form of [`TransferState`].
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
-pub(crate) struct TransferStateRecord {
-    op: u64,
-    item_index: u32,
-    presence: u8,
-    result: u8,
-    reserved: u16,
-}
-
-impl TransferState {
-    pub(crate) fn to_record(self) -> TransferStateRecord {
-        let empty = TransferStateRecord::default();
-        match self {
-            Self::NotFound => empty,
-            Self::Found { op, item_index, result } => TransferStateRecord {
-                op: op.0,
-                item_index,
-                presence: 1,
-                result: result as u8,
-                ..empty
-            },
-            Self::BelowWindow => TransferStateRecord { presence: 2, ..empty },
-        }
-    }
-
-    /// Encodes an item of a `lookup_transfers` reply.
-    pub fn to_bytes(self) -> [u8; 16] {
-        zerocopy::transmute!(self.to_record())
-    }
-
-    /// Decodes an item of a `lookup_transfers` reply.
-    pub fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
-        let record: TransferStateRecord = zerocopy::transmute!(bytes);
-        match record.presence {
-            0 => Some(Self::NotFound),
-            1 => Some(Self::Found {
-                op: vsrlog::OpNumber(record.op),
-                item_index: record.item_index,
-                result: TransferResult::from_code(record.result)?,
-            }),
-            2 => Some(Self::BelowWindow),
-            _ => None,
-        }
-    }
-}
-
 /// Counters and a digest of the whole ledger. Replicas that have applied the same ops return equal
 /// summaries.
 #[derive(
@@ -177,7 +108,7 @@ pub struct Summary {
     pub transfer_count: u64,
     /// Transfers with the result [`TransferResult::Ok`].
     pub ok_transfer_count: u64,
-    /// Transfer ids in the id history.
+    /// Transfer ids in the id window.
     pub remembered_id_count: u64,
     /// A digest of the ids and totals of all accounts.
     pub balance_digest: u64,

@@ -58,6 +58,8 @@ define_codes! {
         ItemCountOutOfRange = 5, "item_count_out_of_range",
             "a batch has 1 to 8000 items, and a summary query has none";
         MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
+        OperatorRequired = 7, "operator_required", "only an operator may delete history";
+        OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
     }
 }
 
@@ -99,6 +101,8 @@ define_codes! {
             "another transfer of its chain failed, or has an id that is not new";
         LinkedChainOpen = 14, "linked_chain_open",
             "the last transfer of its chain is linked, and ends the batch";
+        IdHistoryDeleted = 15, "id_history_deleted",
+            "the id is below the id window, and the history that would show an earlier attempt is deleted";
     }
 }
 
@@ -112,6 +116,7 @@ impl TransferResult {
                 | Self::IdAlreadyFailed
                 | Self::Exists
                 | Self::ExistsWithDifferentFields
+                | Self::IdHistoryDeleted
         )
     }
 }

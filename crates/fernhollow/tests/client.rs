@@ -1,14 +1,16 @@
 //! The typed client against replicas in this process.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::TransferResult::*;
 use fernhollow::{
-    Account, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits, Transfer,
-    TransferExport, TransferState, WriteBatch, compose_transfer_id, generate_transfer_id,
+    Account, BatchReply, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits,
+    MAX_BATCH_SIZE, Transfer, TransferExport, TransferResult, TransferState, WriteBatch,
+    compose_transfer_id, generate_transfer_id, get_id_time_ms,
 };
+use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{OpNumber, ReplicaId};
+use vsrlog::{CallError, ClientError, OpNumber, Position, ReplicaId};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -36,6 +38,16 @@ async fn start_cluster(limits: LedgerLimits) -> (TestCluster<Ledger>, LedgerClie
     (cluster, client)
 }
 
+/// Returns the state of `transfer`, which is at `index` in the batch of `reply`.
+fn build_state(
+    reply: &BatchReply<TransferResult>,
+    index: usize,
+    transfer: Transfer,
+) -> TransferState {
+    let (item_index, result) = (reply.first_item_index + index as u32, Some(reply.results[index]));
+    ExportedTransfer::new(reply.op, item_index, reply.time.timestamp_ns, transfer, result).into()
+}
+
 async fn collect_transfers(export: &mut TransferExport, count: usize) -> Vec<ExportedTransfer> {
     let mut transfers = Vec::new();
     while transfers.len() < count {
@@ -60,12 +72,10 @@ async fn concurrent_calls_share_ops_and_keep_their_order_and_results() {
         let reply = call.await.unwrap();
         let expected = [&[Ok][..], &[ExceedsCredits, Ok], &[AmountMustNotBeZero]][index % 3];
         assert_eq!(reply.results, expected);
-        positions.push((batch[0].id, reply.op, reply.first_item_index, expected[0]));
+        positions.push((batch[0].id, build_state(&reply, 0, batch[0])));
     }
     assert_eq!(client.get_summary().await.unwrap().summary.batch_count, 2);
-    let (ids, expected): (Vec<_>, Vec<_>) = (positions.into_iter())
-        .map(|(id, op, item_index, result)| (id, TransferState::Found { op, item_index, result }))
-        .unzip();
+    let (ids, expected): (Vec<_>, Vec<_>) = positions.into_iter().unzip();
     assert_eq!(client.lookup_transfers(&ids).await.unwrap().results, expected);
 }
 
@@ -98,11 +108,13 @@ async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes() {
     let deposit_call = client.create_transfers(&deposits);
     let withdrawal = client.create_transfers(&[build_transfer([3, 2], 640)]).await.unwrap();
     assert_eq!(withdrawal.results, [Ok]);
-    let op = deposit_call.await.unwrap().op;
+    let reply = deposit_call.await.unwrap();
+    let op = reply.op;
     assert!(op.0 > first_op.0 + 10, "op {op} follows op {first_op} too closely");
 
     let ids: Vec<_> = deposits.iter().map(|transfer| transfer.id).collect();
-    let expected = (0..640).map(|item_index| TransferState::Found { op, item_index, result: Ok });
+    assert_eq!(reply.results, [Ok; 640]);
+    let expected = (0..640).map(|index| build_state(&reply, index, deposits[index]));
     assert_eq!(client.lookup_transfers(&ids).await.unwrap().results, expected.collect::<Vec<_>>());
     assert_eq!(client.create_transfers(&deposits).await.unwrap().results, [Exists; 640]);
 }
@@ -162,20 +174,94 @@ async fn every_replica_reports_the_balances_of_each_past_op() {
 }
 
 #[tokio::test]
-async fn forgotten_outcome_is_reported_and_not_guessed() {
+async fn id_below_the_window_keeps_its_first_answer() {
     let (_cluster, client) =
         start_cluster(LedgerLimits { id_budget: 1, ..LedgerLimits::default() }).await;
-    let forgotten = build_old_transfer(HOUR_MS, [1, 2]);
-    let op = client.create_transfers(&[forgotten]).await.unwrap().op;
-    client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
-    // A replica that had not applied the second transfer would still know the first.
-    let client = client.with_read_replica(Some(ReplicaId(0)));
-    client.get_summary().await.unwrap();
-    let exported = collect_transfers(&mut client.export_transfers(op), 2).await;
-    assert_eq!([exported[0].result, exported[1].result], [None, Some(Ok)]);
-    let error = client.lookup_accounts_at(OpNumber(op.0 - 1), &[1]).await.unwrap_err();
+    let succeeded = build_old_transfer(HOUR_MS, [1, 2]);
+    let [failed, new] = [1, 2].map(|offset| Transfer { id: succeeded.id + offset, ..succeeded });
+    let declined = Transfer { debit_account_id: 9, ledger: 7, ..failed };
+    let first = client.create_transfers(&[succeeded, declined]).await.unwrap();
+    let later = client.create_transfers(&[build_transfer([1, 2], 5)]).await.unwrap();
+    assert!(later.time.window_start_ms > get_id_time_ms(succeeded.id));
+
+    let retries = [succeeded, Transfer { code: 1, ..succeeded }, failed, new];
+    let expected = [Exists, ExistsWithDifferentFields, IdAlreadyFailed, IdOutOfWindow];
+    assert_eq!(client.create_transfers(&retries).await.unwrap().results, expected);
+    let encoded = WriteBatch::from_transfers(&retries).unwrap();
+    assert_eq!(client.submit_batch(encoded).await.unwrap().results, expected);
+    let states = client.lookup_transfers(&[succeeded.id, failed.id, new.id]).await.unwrap().results;
+    let expected = [build_state(&first, 0, succeeded), build_state(&first, 1, declined)];
+    assert_eq!(states, [expected[0], expected[1], TransferState::NotFound]);
+    let exported = collect_transfers(&mut client.export_transfers(first.op), 3).await;
+    assert_eq!([exported[0], exported[1]].map(TransferState::from), expected);
+    let past = client.lookup_accounts_at(first.op, &[1]).await.unwrap();
+    assert_eq!(past.results[0].unwrap().debits, 1);
+}
+
+/// Its pages come from the history and from memory, and are requested ahead.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_history_is_exported_and_summed_across_checkpoints_and_a_trimmed_log() {
+    let mut cluster = TestCluster::create(3, || Ledger::new().unwrap()).unwrap();
+    let config = cluster.get_config_mut();
+    (config.protocol.checkpoint_interval_bytes, config.storage.log_retention_mib) = (2 << 20, 0);
+    cluster.start_stopped_replicas().unwrap();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let ids: Vec<u128> = (1..=8_000).collect();
+    client
+        .create_accounts(&ids.iter().map(|&id| build_account(id, 0)).collect::<Vec<_>>())
+        .await
+        .unwrap();
+    let (mut expected, mut balances) = (Vec::new(), Vec::new());
+    for round in 0..80 {
+        let size = [MAX_BATCH_SIZE, 1, 3_000, MAX_BATCH_SIZE][round % 4];
+        let build_item = |index: usize| {
+            build_transfer([index as u128 + 1, (index * round % 8_100) as u128], round as u64)
+        };
+        let batch: Vec<_> = (0..size).map(build_item).collect();
+        let reply = client.create_transfers(&batch).await.unwrap();
+        expected.extend((0..size).map(|index| build_state(&reply, index, batch[index])));
+        if round % 10 == 0 {
+            balances.push(client.lookup_accounts(&ids).await.unwrap());
+        }
+    }
+    cluster.stop_primary().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    for replica in [None, Some(ReplicaId(0)), Some(ReplicaId(2))] {
+        let reader = client.with_read_replica(replica);
+        let exported =
+            collect_transfers(&mut reader.export_transfers(OpNumber(1)), expected.len()).await;
+        assert!(exported.iter().map(|&it| TransferState::from(it)).eq(expected.iter().copied()));
+        for expected in &balances {
+            assert!(
+                reader.lookup_accounts_at(expected.op, &ids).await.unwrap().results
+                    == expected.results
+            );
+        }
+        let middle = exported[exported.len() / 3];
+        assert_eq!(reader.find_op_at_time(middle.timestamp_ns).await.unwrap(), middle.op);
+        let mut export =
+            reader.export_transfers(Position { op: middle.op, index: middle.item_index });
+        let rest_of_op = export.next_batch_until(middle.op).await.unwrap().unwrap();
+        assert_eq!((rest_of_op[0], rest_of_op[rest_of_op.len() - 1].op), (middle, middle.op));
+        assert_eq!(export.next_batch_until(middle.op).await.unwrap(), None);
+        assert_eq!(export.next_batch().await.unwrap()[0].item_index, 0);
+    }
+}
+
+#[tokio::test]
+async fn export_outwaits_an_idle_log_and_reports_an_outage() {
+    let (mut cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let mut export = client.with_timeout(Duration::from_millis(300)).export_transfers(OpNumber(1));
+    while let std::result::Result::Ok(result) =
+        timeout(Duration::from_secs(2), export.next_batch()).await
+    {
+        // A slow machine can exceed the short timeout, but not again and again.
+        assert!(result.is_err(), "{result:?}");
+    }
+    cluster.stop_all_replicas().unwrap();
+    let error = export.next_batch().await.unwrap_err();
     assert!(
-        matches!(error, LedgerError::OutcomeExpired { id, .. } if id == forgotten.id),
+        matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
         "{error}"
     );
 }

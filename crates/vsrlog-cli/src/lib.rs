@@ -117,6 +117,14 @@ pub enum OperatorCommand {
 }
 
 impl OperatorCommand {
+    /// Returns the configuration and the id of the replica if the command is `start`.
+    pub fn load_started_replica(
+        &self,
+    ) -> anyhow::Result<Option<(vsrlog::Config, vsrlog::ReplicaId)>> {
+        let Self::Start(arguments) = self else { return Ok(None) };
+        Ok(Some((arguments.config.load_config()?, vsrlog::ReplicaId(arguments.replica))))
+    }
+
     /// Runs the command, outside any async runtime. `create_state_machine` returns the initial state,
     /// and is called only to start a replica.
     pub fn run_command<S: StateMachine + Send + 'static>(

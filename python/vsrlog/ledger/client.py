@@ -13,6 +13,7 @@ from .records import (
     Account,
     AccountResult,
     AccountState,
+    ExportedBuffer,
     ExportedTransfer,
     Summary,
     Transfer,
@@ -59,7 +60,7 @@ class AsyncLedgerClient(AsyncSession):
         """Read accounts linearizably, all at one op. An unknown id yields None.
 
         A buffer has the layout `ID_DTYPE`. With `replica`, only that replica answers. With
-        `at_op`, the totals are those exactly after that op, from which on the log must be retained.
+        `at_op`, the totals are those exactly after that op, of any age.
         """
         operation = _native.lookup_accounts(
             self._session, copy_batch(ids, ID_DTYPE), replica, at_op
@@ -69,7 +70,7 @@ class AsyncLedgerClient(AsyncSession):
     def lookup_transfers(
         self, ids: Iterable[int] | Buffer, *, replica: int | None = None
     ) -> Call[BatchReply[TransferState]]:
-        """Read the op and the first result of transfer ids, as `lookup_accounts` reads accounts."""
+        """Read transfers of any age by id, as `lookup_accounts` reads accounts."""
         operation = _native.lookup_transfers(self._session, copy_batch(ids, ID_DTYPE), replica)
         return self._create_call(operation, partial(BatchReply, decode_transfer_states))
 
@@ -78,11 +79,31 @@ class AsyncLedgerClient(AsyncSession):
         return self._create_call(_native.get_summary(self._session, replica), Summary._make)
 
     def export_transfers(
-        self, start: int | Position, *, replica: int | None = None
+        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
     ) -> AsyncSubscription[ExportedTransfer]:
-        """Return the decided transfers of all clients from the op or position `start` on."""
-        subscribe = partial(_native.subscribe_to_transfers, self._session, replica)
+        """Return the decided transfers of all clients from the op or position `start` on.
+
+        With `allow_incomplete`, ops from which release 0.1.0 discarded transfers are no error.
+        """
+        arguments = (self._session, replica, allow_incomplete, False)
+        subscribe = partial(_native.subscribe_to_transfers, *arguments)
         return AsyncSubscription(subscribe, start, convert_exported_transfer, self._owner)
+
+    def export_buffers(
+        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+    ) -> AsyncSubscription[ExportedBuffer]:
+        """Like `export_transfers`, with thousands of transfers in each item."""
+        arguments = (self._session, replica, allow_incomplete, True)
+        subscribe = partial(_native.subscribe_to_transfers, *arguments)
+        return AsyncSubscription(subscribe, start, ExportedBuffer._make, self._owner)
+
+    def find_op_at_time(self, timestamp_ns: int) -> Call[int]:
+        """Return the op from which an export has the transfers from `timestamp_ns` on."""
+        return self._create_call(_native.find_op_at_time(self._session, timestamp_ns), int)
+
+    def delete_history(self, first_op: int) -> Call[None]:
+        """Permanently delete the transfers before `first_op`. It needs the operator's role."""
+        return self._create_call(_native.delete_history(self._session, first_op), lambda _: None)
 
 
 class LedgerClient(Session[AsyncLedgerClient]):
@@ -95,9 +116,19 @@ class LedgerClient(Session[AsyncLedgerClient]):
     lookup_accounts = make_blocking(AsyncLedgerClient.lookup_accounts)
     lookup_transfers = make_blocking(AsyncLedgerClient.lookup_transfers)
     get_summary = make_blocking(AsyncLedgerClient.get_summary)
+    find_op_at_time = make_blocking(AsyncLedgerClient.find_op_at_time)
+    delete_history = make_blocking(AsyncLedgerClient.delete_history)
 
     def export_transfers(
-        self, start: int | Position, *, replica: int | None = None
+        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
     ) -> Subscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on."""
-        return Subscription(self.nonblocking.export_transfers(start, replica=replica))
+        export = self.nonblocking.export_transfers
+        return Subscription(export(start, replica=replica, allow_incomplete=allow_incomplete))
+
+    def export_buffers(
+        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+    ) -> Subscription[ExportedBuffer]:
+        """Like `export_transfers`, with thousands of transfers in each item."""
+        export = self.nonblocking.export_buffers
+        return Subscription(export(start, replica=replica, allow_incomplete=allow_incomplete))

@@ -30,11 +30,14 @@ TRANSFER_DTYPE: Layout = [
 ]
 ACCOUNT_STATE_DTYPE: Layout = [*ACCOUNT_DTYPE, *_split_fields("debits", "credits")]
 TRANSFER_STATE_DTYPE: Layout = [
+    *TRANSFER_DTYPE,
     ("op", "<u8"),
+    ("timestamp_ns", "<u8"),
     ("item_index", "<u4"),
     ("presence", "<u1"),
     ("result", "<u1"),
-    ("reserved", "<u2"),
+    ("lost_fields", "<u1"),
+    ("reserved", "V9"),
 ]
 
 # The little-endian unsigned types in a buffer's format string. "L" has 4 bytes after "<" or "=".

@@ -67,6 +67,7 @@ class TransferResult(IntEnum):
     EXCEEDS_CREDITS = 12
     LINKED_TRANSFER_FAILED = 13
     LINKED_CHAIN_OPEN = 14
+    ID_HISTORY_DELETED = 15
 
 
 class AccountState(NamedTuple):
@@ -92,8 +93,8 @@ class Presence(IntEnum):
 
     NOT_FOUND = 0
     FOUND = 1
-    BELOW_WINDOW = 2
-    """The id is older than the id window, so the ledger cannot tell."""
+    DELETED = 2
+    """The history that holds the id, or that would hold it, is deleted."""
 
 
 class TransferState(NamedTuple):
@@ -104,18 +105,33 @@ class TransferState(NamedTuple):
     item_index: int | None = None
     result: TransferResult | None = None
     """The first result."""
+    timestamp_ns: int | None = None
+    """As in `ExportedTransfer`."""
+    transfer: Transfer | None = None
 
 
 class ExportedTransfer(NamedTuple):
-    """A transfer that the ledger has decided."""
+    """A transfer that the ledger has decided.
+
+    What release 0.1.0 decided and did not keep is None: the timestamp, the result, or the account
+    ids, the ledger and the flags of `transfer`.
+    """
 
     op: int
     item_index: int
-    timestamp_ns: int
+    timestamp_ns: int | None
     """The log time of the op, in Unix nanoseconds."""
     transfer: Transfer
     result: TransferResult | None
-    """None if the id has left the id window since. The transfer may then be a repetition."""
+
+
+class ExportedBuffer(NamedTuple):
+    """Consecutive decided transfers, without an object for each."""
+
+    last_op: int
+    last_item_index: int
+    data: bytes
+    """The transfers for `numpy.frombuffer`, in the layout `TRANSFER_STATE_DTYPE`."""
 
 
 class Summary(NamedTuple):

@@ -64,6 +64,9 @@ class WriteReply(BatchReply[T]):
 # An `AccountResult` equals the `TransferResult` with the same code.
 _SUCCESSES = {TransferResult.OK, TransferResult.EXISTS}
 
+# The bits of `lost_fields`.
+_LOST_TIMESTAMP, _LOST_ACCOUNTS = 1, 2
+
 # Indexing is ten times as fast as calling an enum class.
 _ACCOUNT_RESULTS = {result.value: result for result in AccountResult}
 _TRANSFER_RESULTS = {result.value: result for result in TransferResult}
@@ -88,11 +91,21 @@ def decode_account_states(data: bytes) -> Iterable[AccountState | None]:
 
 def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
     found = Presence.FOUND
-    for op, item_index, presence, result in struct.iter_unpack("<QIBB2x", data):
-        if presence == found:
-            yield TransferState(found, op, item_index, _TRANSFER_RESULTS[result])
-        else:
+    for fields in struct.iter_unpack("<QQQQQQQIHHQQIBBB9x", data):
+        amount, ledger, code, flags, op, timestamp_ns, item_index, presence, result, lost = fields[
+            6:
+        ]
+        if presence != found:
             yield _ABSENT_STATES[presence]
+            continue
+        transfer_id, debit_id, credit_id = (fields[i + 1] << 64 | fields[i] for i in (0, 2, 4))
+        if lost & _LOST_ACCOUNTS:
+            debit_id = credit_id = ledger = flags = None
+        transfer = Transfer(transfer_id, debit_id, credit_id, amount, ledger, code, flags)
+        timestamp_ns = None if lost & _LOST_TIMESTAMP else timestamp_ns
+        yield TransferState(
+            found, op, item_index, _TRANSFER_RESULTS[result], timestamp_ns, transfer
+        )
 
 
 def convert_exported_transfer(row: Any) -> ExportedTransfer:

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use fernhollow::{AccountState, Summary, Transfer, TransferResult, TransferState};
 use foldhash::HashMap;
 
-use crate::history::Position;
+use crate::history::{Position, create_found_state};
 use crate::workload::{LINKED_FLAG, create_account, get_account_index, get_id_time_ms, mix_bits};
 
 const PERIOD_MS: u64 = 4_096;
@@ -77,9 +77,9 @@ impl ReferenceLedger {
     pub(super) fn get_transfer(&self, id: u128) -> TransferState {
         match self.find_decision(id) {
             Some(&Decision { op, item_index, result, .. }) => {
-                TransferState::Found { op: vsrlog::OpNumber(op), item_index, result }
+                create_found_state(vsrlog::OpNumber(op), item_index, result)
             }
-            None if get_period(id) < self.first_period => TransferState::BelowWindow,
+            None if get_period(id) < self.first_period => TransferState::Deleted,
             None => TransferState::NotFound,
         }
     }

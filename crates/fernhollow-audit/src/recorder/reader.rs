@@ -120,7 +120,15 @@ pub(super) async fn record_read(
         }
         (Query::Transfers(ids), _) => {
             let reply = client.lookup_transfers(&ids).await.ok()?;
-            (reply.op, Answer::Transfers { ids, states: reply.results })
+            let states = ids.iter().zip(reply.results).map(|(&id, state)| match state {
+                fernhollow::TransferState::Found { op, item_index, result, transfer, .. }
+                    if transfer.id == id =>
+                {
+                    crate::history::create_found_state(op, item_index, result)
+                }
+                state => state,
+            });
+            (reply.op, Answer::Transfers { states: states.collect(), ids })
         }
         (Query::PastAccounts { ids, delay_ms }, _) => {
             // The op is chosen under the guard, so that no barrier lets the replay pass it.

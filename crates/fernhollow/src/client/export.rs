@@ -1,216 +1,177 @@
-//! The transfers of the log with their outcomes, and balances at a past op.
+//! The export: the decided transfers in the order of the log, one page of the history at a time.
 //!
-//! The log holds requests but no replies. The id history holds the op, the index and the result of
-//! each decision, so joining the two yields every decided transfer once. A past balance is a current
-//! one less the transfers since.
+//! Each page announces the ops of those that follow, so several are read at once, also from different
+//! replicas. The only state is the position, so a failover causes neither a gap nor a duplicate.
 
 use std::collections::VecDeque;
-use std::fmt::Display;
+use std::fmt;
 
-use foldhash::HashMap;
-use serde::{Serialize, Serializer};
-use vsrlog::{OpNumber, Record, Subscription};
+use vsrlog::{CallError, ClientError, OpNumber, Position};
 
-use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, convert_account_state};
-use crate::ledger::WINDOW_MS;
-use crate::records::{AccountState, Transfer, TransferState, get_id_time_ms};
-use crate::results::TransferResult;
-use crate::wire::{MAX_BATCH_SIZE, Operation, Write};
+use super::history::check_progress;
+use super::{LedgerClient, LedgerError, ReadCall};
+use crate::decisions::ExportedTransfer;
+use crate::wire::history::{ExportPage, ExportRange};
+use crate::wire::{Operation, encode_request};
 
-/// A transfer that the ledger has decided. It serializes as one flat object, with the ids as decimal
-/// strings and the result by name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct ExportedTransfer {
-    /// The op that decided it.
-    pub op: OpNumber,
-    /// Its index in the request of that op.
-    pub item_index: u32,
-    /// The log timestamp of that op, in Unix nanoseconds.
-    pub timestamp_ns: u64,
-    /// The transfer as it was submitted.
-    pub transfer: Transfer,
-    /// `None` if its id has left the id window since. It may then also be a repetition.
-    pub result: Option<TransferResult>,
+/// The pages that are requested ahead of the consumer.
+const MAX_PENDING_PAGE_COUNT: usize = 4;
+
+struct PendingPage {
+    ops: ExportRange,
+    /// The op that the answering replica must have applied.
+    min_op: OpNumber,
+    /// Whether it was requested before the consumer needed it, and may have timed out unobserved.
+    is_prefetched: bool,
+    call: ReadCall,
 }
 
-impl Serialize for ExportedTransfer {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        /// Many JSON parsers round a number of more than 53 bits.
-        struct Text<T>(T);
-
-        impl<T: Display> Serialize for Text<T> {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(&self.0)
-            }
-        }
-
-        use serde::ser::SerializeStruct;
-        let Self { op, item_index, timestamp_ns, transfer, result } = self;
-        let mut object = serializer.serialize_struct("ExportedTransfer", 11)?;
-        object.serialize_field("op", &op.0)?;
-        object.serialize_field("item_index", item_index)?;
-        object.serialize_field("timestamp_ns", timestamp_ns)?;
-        object.serialize_field("id", &Text(transfer.id))?;
-        object.serialize_field("debit_account_id", &Text(transfer.debit_account_id))?;
-        object.serialize_field("credit_account_id", &Text(transfer.credit_account_id))?;
-        object.serialize_field("amount", &transfer.amount)?;
-        object.serialize_field("ledger", &transfer.ledger)?;
-        object.serialize_field("code", &transfer.code)?;
-        object.serialize_field("flags", &transfer.flags)?;
-        object.serialize_field("result", &result.map(TransferResult::get_name))?;
-        object.end()
-    }
-}
-
-/// The decided transfers from an op on, in log order, across failovers. Each id appears once, with
+/// The decided transfers from a position on, in log order, across failovers. Each id appears once, with
 /// its first result: transfers with the results 1 to 4 changed nothing, and are left out.
-#[derive(Debug)]
 #[must_use = "an export fetches transfers only when it is asked for them"]
 pub struct TransferExport {
     client: LedgerClient,
-    subscription: Subscription,
+    start: Position,
+    /// Whether the cluster has confirmed that `start` belongs to its history.
+    is_resolved: bool,
+    allows_incomplete: bool,
+    has_tried_import: bool,
+    /// The first op after `transfers`.
+    fetch_op: OpNumber,
+    /// The highest op that a replica has reported as applied.
+    applied_op: OpNumber,
+    /// Consecutive, from `fetch_op` on.
+    pending_pages: VecDeque<PendingPage>,
     /// Fetched, and not yet returned.
-    requests: VecDeque<Record>,
+    transfers: Vec<ExportedTransfer>,
 }
 
 impl TransferExport {
+    /// Also returns what remains of the ops from which release 0.1.0 may have discarded transfers,
+    /// instead of failing with [`LedgerError::IncompleteHistory`].
+    pub fn allow_incomplete(self) -> Self {
+        Self { allows_incomplete: true, ..self }
+    }
+
     /// Waits for the transfers of the next one or more ops. An op is never split, so an export from
     /// the op after the last transfer continues this one.
     ///
-    /// An error or a cancelled call loses nothing. If the next op is no longer in the log, the error
-    /// is [`CallError::Trimmed`](vsrlog::CallError::Trimmed).
+    /// An error or a cancelled call loses nothing. If the next op is deleted, the error is
+    /// [`CallError::Trimmed`].
     pub async fn next_batch(&mut self) -> Result<Vec<ExportedTransfer>, LedgerError> {
-        loop {
-            let transfers = self.fetch_transfers(|_| true).await?;
-            if !transfers.is_empty() {
-                return Ok(transfers);
-            }
-        }
+        Ok(self.next_batch_until(OpNumber(u64::MAX)).await?.expect("no log reaches that op"))
     }
 
-    /// Like [`TransferExport::next_batch`], but returns `None` after the transfers of `last_op`, and
-    /// discards later ones. That op must hold a write, as [`LedgerTime::write_op`](crate::wire::LedgerTime) does.
+    /// Like [`TransferExport::next_batch`], but returns `None` after the transfers of `last_op`.
     pub async fn next_batch_until(
         &mut self,
         last_op: OpNumber,
     ) -> Result<Option<Vec<ExportedTransfer>>, LedgerError> {
-        while self.get_next_op() <= last_op {
-            let transfers = self.fetch_transfers(|exported| exported.op <= last_op).await?;
-            if !transfers.is_empty() {
-                return Ok(Some(transfers));
-            }
+        if !self.is_resolved {
+            self.start = self.client.client.resolve_position(self.start).await?;
+            (self.fetch_op, self.is_resolved) = (self.start.op, true);
         }
-        Ok(None)
+        while self.transfers.is_empty() && self.fetch_op <= last_op {
+            self.fetch_page().await?;
+        }
+        let count = self.transfers.partition_point(|transfer| transfer.op <= last_op);
+        let later_transfers = self.transfers.split_off(count);
+        let transfers = std::mem::replace(&mut self.transfers, later_transfers);
+        Ok((!transfers.is_empty()).then_some(transfers))
     }
 
     /// Returns the first op that has not been exported.
     pub fn get_next_op(&self) -> OpNumber {
-        self.requests.front().map_or(self.subscription.get_position(), |record| record.position).op
+        self.transfers.first().map_or(self.fetch_op, |transfer| transfer.op)
     }
 
-    /// Consumes at least one request, and returns those of its transfers for which `is_selected` holds.
-    async fn fetch_transfers(
-        &mut self,
-        is_selected: impl Fn(&ExportedTransfer) -> bool,
-    ) -> Result<Vec<ExportedTransfer>, LedgerError> {
-        if self.requests.is_empty() {
-            self.requests = self.subscription.next_batch().await?.into();
+    fn request_page(&mut self, ops: ExportRange, min_op: OpNumber, is_prefetched: bool) {
+        let query = encode_request(Operation::ExportTransfers, &[ops]);
+        let call = self.client.start_read(query, Some(min_op));
+        self.pending_pages.push_back(PendingPage { ops, min_op, is_prefetched, call });
+    }
+
+    /// Requests the pages that end with the ops of `hints`, as far as they are not pending.
+    fn prefetch_pages(&mut self, hints: &[u64]) {
+        for &last_op in hints {
+            let last_page = self.pending_pages.back();
+            let first_op = last_page.map_or(self.fetch_op.0, |page| page.ops.last_op + 1);
+            if last_op >= first_op && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
+                self.request_page(ExportRange { first_op, last_op }, OpNumber(last_op), true);
+            }
         }
-        let (mut transfers, mut request_count) = (Vec::new(), 0);
-        while transfers.len() < MAX_BATCH_SIZE && request_count < self.requests.len() {
-            transfers.extend(list_transfers(&self.requests[request_count]).filter(&is_selected));
-            request_count += 1;
+    }
+
+    /// Waits for one page. It may have no transfers, or even cover no op.
+    async fn fetch_page(&mut self) -> Result<(), LedgerError> {
+        if self.pending_pages.is_empty() {
+            // After a restore, an op between the two may not exist.
+            let ops = ExportRange { first_op: self.fetch_op.0, last_op: u64::MAX };
+            self.request_page(ops, self.fetch_op.max(self.applied_op), false);
         }
-        let mut decided = Vec::with_capacity(transfers.len());
-        for batch in transfers.chunks(MAX_BATCH_SIZE) {
-            let ids: Vec<_> = batch.iter().map(|exported| exported.transfer.id).collect();
-            let min_op = batch[batch.len() - 1].op;
-            let states = self.client.read_transfers(&ids, Some(min_op)).await?.results;
-            decided.extend(batch.iter().zip(states).filter_map(join_outcome));
+        let result = (&mut self.pending_pages[0].call).await;
+        // The later pages stay pending only if this one is whole.
+        let mut later_pages = std::mem::take(&mut self.pending_pages);
+        let PendingPage { ops, min_op, is_prefetched, .. } =
+            later_pages.pop_front().expect("a page was pending");
+        let reply = match result {
+            Err(ClientError::Call(CallError::Timeout { .. })) if is_prefetched => return Ok(()),
+            Err(error @ ClientError::Call(CallError::Timeout { .. })) => {
+                return if self.is_log_before(min_op).await { Ok(()) } else { Err(error.into()) };
+            }
+            result => result?,
+        };
+        let ExportPage { progress, hints, mut transfers } = ExportPage::decode(&reply.body)?;
+        if ops.first_op < progress.first_imported_op && !self.has_tried_import {
+            self.client.try_import_log().await?;
+            self.has_tried_import = true;
+            return Ok(());
         }
-        self.requests.drain(..request_count);
-        Ok(decided)
+        match check_progress(&progress, ops.first_op) {
+            Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
+            result => result?,
+        }
+        self.applied_op = self.applied_op.max(reply.op);
+        self.fetch_op = OpNumber(progress.next_op).min(reply.op + 1);
+        if self.fetch_op.0 > ops.last_op {
+            self.pending_pages = later_pages;
+        }
+        self.prefetch_pages(&hints);
+        let start = (self.start.op, self.start.index);
+        transfers.drain(..transfers.partition_point(|transfer| transfer.get_position() < start));
+        self.transfers = transfers;
+        Ok(())
+    }
+
+    /// Returns whether a replica answers, and has not applied `op`: the log is idle, and not down.
+    async fn is_log_before(&mut self, op: OpNumber) -> bool {
+        let query = encode_request::<u8>(Operation::GetSummary, &[]);
+        let reply = self.client.start_read(query, Some(OpNumber(0))).await;
+        reply.is_ok_and(|reply| reply.op < op)
     }
 }
 
-/// Yields the transfers of a request without their results, or none if it is another request.
-fn list_transfers(request: &Record) -> impl Iterator<Item = ExportedTransfer> {
-    let transfers = match Write::decode(&request.body) {
-        Ok(Write::CreateTransfers(transfers)) => transfers.unpack_transfers(),
-        _ => Vec::new(),
-    };
-    let (op, timestamp_ns) = (request.position.op, request.timestamp.0);
-    (0..).zip(transfers).map(move |(item_index, transfer)| ExportedTransfer {
-        op,
-        item_index,
-        timestamp_ns,
-        transfer,
-        result: None,
-    })
-}
-
-/// Returns `exported` with its result, unless `state` shows that it did not decide its id.
-fn join_outcome((exported, state): (&ExportedTransfer, TransferState)) -> Option<ExportedTransfer> {
-    match state {
-        TransferState::NotFound => None,
-        TransferState::Found { op, item_index, result } => {
-            let is_decision = (op, item_index) == (exported.op, exported.item_index);
-            is_decision.then_some(ExportedTransfer { result: Some(result), ..*exported })
-        }
-        TransferState::BelowWindow => {
-            let expiry_ms = get_id_time_ms(exported.transfer.id) + WINDOW_MS;
-            (expiry_ms >= exported.timestamp_ns / 1_000_000).then_some(*exported)
-        }
+impl fmt::Debug for TransferExport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("TransferExport").field(&self.get_next_op()).finish()
     }
 }
 
 impl LedgerClient {
-    /// Returns the decided transfers of all clients from `first_op` on. They come from the replica
-    /// of [`LedgerClient::with_read_replica`], or else from any.
-    pub fn export_transfers(&self, first_op: OpNumber) -> TransferExport {
-        let mut subscription = self.client.subscribe(first_op);
-        if let Some(replica) = self.read_replica {
-            subscription = subscription.with_replica(replica);
+    /// Returns the decided transfers of all clients from an op on, or from an op and an item index. They
+    /// come from the replica of [`LedgerClient::with_read_replica`], or else from any.
+    pub fn export_transfers(&self, start: impl Into<Position>) -> TransferExport {
+        let start = start.into().max(OpNumber(1).into());
+        TransferExport {
+            client: self.clone(),
+            start,
+            is_resolved: false,
+            allows_incomplete: false,
+            has_tried_import: false,
+            fetch_op: start.op,
+            applied_op: OpNumber(0),
+            pending_pages: VecDeque::new(),
+            transfers: Vec::new(),
         }
-        TransferExport { client: self.clone(), subscription, requests: VecDeque::new() }
-    }
-
-    /// Reads 1 to [`MAX_BATCH_SIZE`] accounts with their totals exactly after `op`, from the replica
-    /// of [`LedgerClient::with_read_replica`], or else from any. It needs no quorum.
-    ///
-    /// It waits until the replica has applied `op`, and reads the log from there on, which must be
-    /// retained. An account that was created later has totals of zero. The reply's `time` is current.
-    pub async fn lookup_accounts_at(
-        &self,
-        op: OpNumber,
-        ids: &[u128],
-    ) -> Result<BatchReply<Option<AccountState>>, LedgerError> {
-        check_batch_size(ids.len())?;
-        let current =
-            self.read_items(Operation::LookupAccounts, ids, Some(op), convert_account_state);
-        let mut reply = current.await?;
-        let last_op = OpNumber(reply.time.write_op);
-        let mut states: HashMap<_, _> =
-            reply.results.iter().flatten().map(|&state| (state.account.id, state)).collect();
-        let mut export = self.export_transfers(op + 1);
-        while export.get_next_op() <= last_op {
-            let is_selected = |&ExportedTransfer { op, transfer, .. }: &ExportedTransfer| {
-                let ids = [transfer.debit_account_id, transfer.credit_account_id];
-                op <= last_op && ids.iter().any(|id| states.contains_key(id))
-            };
-            for ExportedTransfer { op, transfer, result, .. } in
-                export.fetch_transfers(is_selected).await?
-            {
-                let expired = LedgerError::OutcomeExpired { op, id: transfer.id };
-                if result.ok_or(expired)? == TransferResult::Ok {
-                    let amount = u128::from(transfer.amount);
-                    states.entry(transfer.debit_account_id).and_modify(|it| it.debits -= amount);
-                    states.entry(transfer.credit_account_id).and_modify(|it| it.credits -= amount);
-                }
-            }
-        }
-        reply.results.iter_mut().flatten().for_each(|state| *state = states[&state.account.id]);
-        Ok(BatchReply { op, ..reply })
     }
 }

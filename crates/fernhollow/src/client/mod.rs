@@ -4,23 +4,28 @@
 //! writes of one client execute in the order of the calls.
 
 mod export;
+mod history;
+mod import;
 mod old_ids;
 mod writer;
 
+use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog::{Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
 use zerocopy::{FromBytes, Immutable};
 
-pub use self::export::{ExportedTransfer, TransferExport};
+pub use self::export::TransferExport;
 use self::old_ids::split_old_ids;
 use self::writer::{PendingWrite, WriteReply, Writer};
-use crate::records::{Account, AccountState, Summary, Transfer, TransferState};
+use crate::decisions::TransferState;
+use crate::records::{Account, AccountState, Summary, Transfer};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, decode_reply, decode_result_range,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, Write, decode_reply, decode_result_range,
     encode_request, encode_transfers,
 };
 
@@ -39,16 +44,27 @@ pub enum LedgerError {
     /// The reply has no items.
     #[error(transparent)]
     Reply(#[from] ReplyError),
-    /// A past balance depends on a transfer whose result the ledger has forgotten.
+    /// Release 0.1.0 discarded transfers, or their results, that the read may need.
     #[error(
-        "the result of transfer {id} in op {op} is unknown, because the id has left the id window"
+        "release 0.1.0 discarded transfers that had left the id window; the history is complete from op {first_op} on"
     )]
-    OutcomeExpired {
-        /// The op of the transfer.
-        op: OpNumber,
-        /// Its id.
-        id: u128,
+    IncompleteHistory {
+        /// The first op of which no transfer is missing.
+        first_op: OpNumber,
     },
+    /// The batch executed, but the earlier results of its ids outside the id window could not be read.
+    #[error(
+        "op {op} executed the batch, but the lookup of its ids outside the id window failed: {cause}"
+    )]
+    OldIdLookup {
+        /// The op of the batch.
+        op: OpNumber,
+        /// The error of the lookup.
+        cause: Box<LedgerError>,
+    },
+    /// [`LedgerClient::import_log`] could not create the ledger on which it replays the log.
+    #[error("cannot replay the log: {0}")]
+    Replay(Arc<io::Error>),
 }
 
 impl LedgerError {
@@ -57,10 +73,32 @@ impl LedgerError {
     pub fn get_execution(&self) -> Execution {
         match self {
             Self::BatchSize { .. }
-            | Self::OutcomeExpired { .. }
+            | Self::IncompleteHistory { .. }
+            | Self::Replay(_)
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
+            Self::OldIdLookup { .. } => Execution::Executed,
             Self::Client(error) => error.get_execution(),
             Self::Reply(ReplyError::Malformed { .. }) => Execution::Unknown,
+        }
+    }
+}
+
+type ReadCall = Pin<Box<dyn Future<Output = Result<Reply, ClientError>> + Send + Sync>>;
+
+/// The items of a write, which the client needs again if an id is outside the id window.
+enum SubmittedItems {
+    Transfers(Vec<Transfer>),
+    Request(Bytes),
+}
+
+impl SubmittedItems {
+    fn into_transfers(self) -> Option<Vec<Transfer>> {
+        match self {
+            Self::Transfers(transfers) => Some(transfers),
+            Self::Request(request) => match Write::decode(&request) {
+                Ok(Write::CreateTransfers(transfers)) => Some(transfers.unpack_transfers()),
+                _ => None,
+            },
         }
     }
 }
@@ -168,14 +206,18 @@ impl LedgerClient {
     ///
     /// Concurrent calls share an op, but an idle client adds no delay. If the ids are old and scattered
     /// in time, the replicas first load them in small steps, which delays this client's writes, and not
-    /// those of others.
+    /// those of others. An id outside the id window costs a read of the history after the op.
     pub fn create_transfers(
         &self,
         transfers: &[Transfer],
     ) -> impl Future<Output = Result<BatchReply<TransferResult>, LedgerError>> + Send + use<> {
         let item_count = transfers.len();
         let write = check_batch_size(item_count).map(|()| self.writer.submit_transfers(transfers));
-        async move { receive_results(write?, item_count, TransferResult::from_code).await }
+        let client = self.clone();
+        async move {
+            let (write, items) = write?;
+            client.receive_results(write, items, item_count, TransferResult::from_code).await
+        }
     }
 
     /// Submits a batch that was encoded earlier, as exactly one request.
@@ -183,8 +225,9 @@ impl LedgerClient {
         &self,
         batch: WriteBatch<R>,
     ) -> impl Future<Output = Result<BatchReply<R>, LedgerError>> + Send + use<R> {
-        let write = self.writer.submit_request(batch.body, Vec::new());
-        receive_results(write, batch.item_count, batch.decode_result)
+        let write = self.writer.submit_request(batch.body.clone(), Vec::new());
+        let items = SubmittedItems::Request(batch.body);
+        self.clone().receive_results(write, items, batch.item_count, batch.decode_result)
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`] accounts at one op. An unknown id yields `None`.
@@ -198,7 +241,7 @@ impl LedgerClient {
         async { reply?.await }
     }
 
-    /// Reads the op number and the first result of 1 to [`MAX_BATCH_SIZE`] transfer ids.
+    /// Reads the transfers with 1 to [`MAX_BATCH_SIZE`] ids of any age, each with its op and its first result.
     ///
     /// Ids that are old and scattered in time are read in several steps, of which the reply describes
     /// the last.
@@ -246,6 +289,36 @@ impl LedgerClient {
     }
 
     /// Starts a read that is linearizable, or else of any state that includes `min_op`.
+    fn start_read(&self, query: Vec<u8>, min_op: Option<OpNumber>) -> ReadCall {
+        match (min_op, self.read_replica) {
+            (Some(min_op), replica) => Box::pin(self.client.read_at(replica, min_op, query)),
+            (None, Some(replica)) => Box::pin(self.client.read_from(replica, query)),
+            (None, None) => Box::pin(self.client.read(query)),
+        }
+    }
+
+    async fn receive_results<R>(
+        self,
+        write: PendingWrite,
+        items: SubmittedItems,
+        item_count: usize,
+        decode_result: fn(u8) -> Option<R>,
+    ) -> Result<BatchReply<R>, LedgerError> {
+        let WriteReply { op, body, request_item_count, item_indexes } =
+            write.receive_reply(item_count).await?;
+        let first_item_index = item_indexes.start as u32;
+        let (time, mut codes) = decode_result_range(&body, request_item_count, item_indexes, Some)?;
+        if codes.contains(&(TransferResult::IdOutOfWindow as u8))
+            && let Some(transfers) = items.into_transfers()
+        {
+            // The box keeps the future of every other write small.
+            Box::pin(self.resolve_old_ids(op, &transfers, &mut codes)).await?;
+        }
+        let results = codes.into_iter().map(decode_result).collect::<Option<_>>();
+        let results = results.ok_or(ReplyError::Malformed { size: body.len() })?;
+        Ok(BatchReply { op, first_item_index, time, results })
+    }
+
     fn read_items<T: FromBytes + Immutable + Copy, U>(
         &self,
         operation: Operation,
@@ -255,12 +328,7 @@ impl LedgerClient {
     ) -> impl Future<Output = Result<BatchReply<U>, LedgerError>> + Send + use<T, U> {
         // The reply to a query without ids is one summary.
         let (query, item_count) = (encode_request(operation, ids), ids.len().max(1));
-        let call: Pin<Box<dyn Future<Output = Result<Reply, ClientError>> + Send>> =
-            match (min_op, self.read_replica) {
-                (Some(min_op), replica) => Box::pin(self.client.read_at(replica, min_op, query)),
-                (None, Some(replica)) => Box::pin(self.client.read_from(replica, query)),
-                (None, None) => Box::pin(self.client.read(query)),
-            };
+        let call = self.start_read(query, min_op);
         async move {
             let reply = call.await?;
             let (time, results) = decode_reply(&reply.body, item_count, convert_item)?;
@@ -278,17 +346,4 @@ fn check_batch_size(item_count: usize) -> Result<(), LedgerError> {
 
 fn convert_account_state(state: AccountState) -> Option<Option<AccountState>> {
     Some((state.account.id != 0).then_some(state))
-}
-
-async fn receive_results<R>(
-    write: PendingWrite,
-    item_count: usize,
-    decode_result: fn(u8) -> Option<R>,
-) -> Result<BatchReply<R>, LedgerError> {
-    let WriteReply { op, body, request_item_count, item_indexes } =
-        write.receive_reply(item_count).await?;
-    let first_item_index = item_indexes.start as u32;
-    let (time, results) =
-        decode_result_range(&body, request_item_count, item_indexes, decode_result)?;
-    Ok(BatchReply { op, first_item_index, time, results })
 }

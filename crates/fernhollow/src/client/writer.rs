@@ -16,6 +16,7 @@ use vsrlog::{
 };
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::SubmittedItems;
 use super::old_ids::split_old_ids;
 use crate::records::Transfer;
 use crate::wire::{Operation, compute_max_batch_size, encode_request, encode_transfers};
@@ -87,23 +88,32 @@ impl Writer {
     }
 
     /// Submits a batch whose size is valid.
-    pub(super) fn submit_transfers(&self, transfers: &[Transfer]) -> PendingWrite {
+    pub(super) fn submit_transfers(
+        &self,
+        transfers: &[Transfer],
+    ) -> (PendingWrite, SubmittedItems) {
+        let submit_alone = |prefetch_requests| {
+            let request = Bytes::from(encode_transfers(transfers));
+            (
+                self.submit_request(request.clone(), prefetch_requests),
+                SubmittedItems::Request(request),
+            )
+        };
         let parts = split_old_ids(transfers, |transfer| transfer.id);
         if parts.len() > 1 {
             let encode_prefetch = |part: &[Transfer]| {
                 let ids: Vec<_> = part.iter().map(|transfer| transfer.id).collect();
                 encode_request(Operation::PrefetchTransfers, &ids)
             };
-            let prefetch_requests = parts.into_iter().map(encode_prefetch).collect();
-            return self.submit_request(encode_transfers(transfers).into(), prefetch_requests);
+            return submit_alone(parts.into_iter().map(encode_prefetch).collect());
         }
         // An open chain would continue in the batch of the next caller.
         let is_open = transfers.last().is_some_and(|last| last.flags & Transfer::LINKED != 0);
         if !is_open && transfers.len() <= self.max_coalesced_size && self.lock_backlog().is_none() {
             let call = self.coalescer.submit(&[], transfers.len(), transfers.as_bytes());
-            return PendingWrite::Coalesced(call);
+            return (PendingWrite::Coalesced(call), SubmittedItems::Transfers(transfers.to_vec()));
         }
-        self.submit_request(encode_transfers(transfers).into(), Vec::new())
+        submit_alone(Vec::new())
     }
 
     /// Submits `request` as an op of its own, once `prefetch_requests` have been answered in turn.

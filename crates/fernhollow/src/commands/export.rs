@@ -1,21 +1,35 @@
 //! `fernhollow export`: the decided transfers and their results, as JSON Lines in log order.
 
-use std::io::{BufWriter, Write};
+use std::io::Write;
 
-use fernhollow::LedgerError;
+use anyhow::anyhow;
+use fernhollow::{ExportedTransfer, LedgerError, LostFields};
 use vsrlog::{OpNumber, ReplicaId};
 use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 
-use super::run_with_ledger;
+use super::{parse_time, run_with_ledger};
+
+/// Lines are written in pieces that stay in the processor's cache.
+const WRITE_TRANSFER_COUNT: usize = 256;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The first op to export. It must still be in the log.
+    /// The first op to export.
     #[arg(long, value_name = "OP", default_value_t = 1)]
     from_op: u64,
+    /// Begin with the first transfer at or after this log time: RFC 3339 in UTC, such as
+    /// 2027-01-31T00:00:00Z, or Unix nanoseconds.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "from_op")]
+    from_time: Option<u64>,
+    /// The last op to export [default: the latest write].
+    #[arg(long, value_name = "OP", conflicts_with = "follow")]
+    to_op: Option<u64>,
     /// Continue with new transfers until Ctrl-C, also across an outage.
     #[arg(long, short)]
     follow: bool,
+    /// Also print what remains of the ops from which release 0.1.0 discarded transfers.
+    #[arg(long)]
+    allow_incomplete: bool,
     /// Read from this replica only.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
@@ -24,27 +38,93 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from_op, follow, replica, client } = arguments;
+    let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client } =
+        arguments;
     if follow {
         exit_when_output_closes();
     }
     run_with_ledger(&client, async |client| {
         let client = client.with_read_replica(replica.map(ReplicaId));
-        let last_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
-        let mut export = client.export_transfers(OpNumber(from_op));
-        let mut output = BufWriter::new(std::io::stdout().lock());
+        let write_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
+        let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
+        let mut export = client.export_transfers(match from_time {
+            Some(timestamp_ns) => client.find_op_at_time(timestamp_ns).await?,
+            None => OpNumber(from_op),
+        });
+        if allow_incomplete {
+            export = export.allow_incomplete();
+        }
+        let (mut output, mut lines) = (std::io::stdout().lock(), Vec::new());
         loop {
-            let transfers = match export.next_batch_until(OpNumber(last_op)).await {
+            let transfers = match export.next_batch_until(last_op).await {
                 Ok(Some(transfers)) => transfers,
                 Ok(None) => return Ok(()),
                 Err(LedgerError::Client(error)) if follow && report_outage(&error) => continue,
+                Err(error @ LedgerError::IncompleteHistory { .. }) => {
+                    return Err(anyhow!(
+                        "{error}; pass that to --from-op, or pass --allow-incomplete"
+                    ));
+                }
                 Err(error) => return Err(error.into()),
             };
-            for transfer in transfers {
-                serde_json::to_writer(&mut output, &transfer).map_err(std::io::Error::from)?;
-                output.write_all(b"\n")?;
+            for transfers in transfers.chunks(WRITE_TRANSFER_COUNT) {
+                lines.clear();
+                transfers.iter().for_each(|transfer| append_line(&mut lines, transfer));
+                output.write_all(&lines)?;
             }
-            output.flush()?;
         }
     })
+}
+
+#[inline(always)]
+fn append_number(line: &mut Vec<u8>, prefix: &str, value: impl itoa::Integer) {
+    line.extend_from_slice(prefix.as_bytes());
+    line.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+/// Appends what `serde_json` would, which takes several times as long.
+fn append_line(line: &mut Vec<u8>, exported: &ExportedTransfer) {
+    let &ExportedTransfer { op, item_index, timestamp_ns, transfer, lost_fields, .. } = exported;
+    let Some(result) = exported.result.filter(|_| lost_fields == LostFields::default()) else {
+        serde_json::to_writer(&mut *line, exported).expect("a transfer is valid JSON");
+        return line.push(b'\n');
+    };
+    append_number(line, r#"{"op":"#, op.0);
+    append_number(line, r#","item_index":"#, item_index);
+    append_number(line, r#","timestamp_ns":"#, timestamp_ns);
+    append_number(line, r#","id":""#, transfer.id);
+    append_number(line, r#"","debit_account_id":""#, transfer.debit_account_id);
+    append_number(line, r#"","credit_account_id":""#, transfer.credit_account_id);
+    append_number(line, r#"","amount":"#, transfer.amount);
+    append_number(line, r#","ledger":"#, transfer.ledger);
+    append_number(line, r#","code":"#, transfer.code);
+    append_number(line, r#","flags":"#, transfer.flags);
+    for text in [r#","result":""#, result.get_name(), "\"}\n"] {
+        line.extend_from_slice(text.as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fernhollow::TransferResult;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn line_equals_the_serialization_of_its_transfer(
+            (op, item_index, timestamp_ns) in any::<(u64, u32, u64)>(),
+            fields in any::<[u64; 8]>(),
+            code in 0..20_u8,
+            (timestamp, accounts) in any::<(bool, bool)>(),
+        ) {
+            let (transfer, result) = (zerocopy::transmute!(fields), TransferResult::from_code(code));
+            let mut exported = ExportedTransfer::new(OpNumber(op), item_index, timestamp_ns, transfer, result);
+            exported.lost_fields = LostFields { timestamp, accounts };
+            let mut line = Vec::new();
+            append_line(&mut line, &exported);
+            prop_assert_eq!(String::from_utf8(line).unwrap(), serde_json::to_string(&exported).unwrap() + "\n");
+        }
+    }
 }

@@ -4,10 +4,15 @@ pub(crate) mod balance;
 #[cfg(feature = "bench")]
 pub(crate) mod bench;
 pub(crate) mod create_account;
+pub(crate) mod delete_history;
 #[cfg(feature = "bench")]
 pub(crate) mod demo;
 pub(crate) mod export;
+pub(crate) mod import_log;
+pub(crate) mod lookup_transfer;
 pub(crate) mod transfer;
+
+use std::time::UNIX_EPOCH;
 
 use fernhollow::LedgerClient;
 use vsrlog_cli::ClientArguments;
@@ -29,9 +34,33 @@ fn parse_id(text: &str) -> Result<u128, String> {
     id.ok_or_else(|| "expected a 128-bit id: decimal, hexadecimal after 0x, or a UUID".to_owned())
 }
 
+/// Parses a time into Unix nanoseconds.
+fn parse_time(text: &str) -> Result<u64, String> {
+    /// The year 1973. A smaller number is surely in another unit.
+    const MIN_TIMESTAMP_NS: u64 = 100_000_000_000_000_000;
+    let parse_date = || {
+        let duration = humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(duration.as_nanos().try_into().unwrap_or(u64::MAX))
+    };
+    (text.parse().ok().filter(|&number| number >= MIN_TIMESTAMP_NS).or_else(parse_date)).ok_or_else(
+        || "expected a time in UTC, such as 2027-01-31T00:00:00Z, or Unix nanoseconds".to_owned(),
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_is_a_date_in_utc_or_nanoseconds() {
+        assert_eq!(parse_time("2027-01-15T08:00:00.000000001Z"), Ok(1_800_000_000_000_000_001));
+        assert_eq!(parse_time("1800000000000000001"), Ok(1_800_000_000_000_000_001));
+        for text in
+            ["", "1800000000", "1800000000000000", "2027-01-15", "2027-01-15T08:00:00+01:00"]
+        {
+            assert!(parse_time(text).is_err(), "{text:?} was accepted");
+        }
+    }
 
     #[test]
     fn ids_parse_in_three_notations() {

@@ -8,11 +8,9 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use zerocopy::FromZeros;
 
+use super::account_fields::FieldTable;
 use crate::records::Account;
 use crate::table::{KeyedRow, RowLoader, RowMap};
-
-/// The accounts whose fields a checkpoint stores in one chunk.
-pub(super) const CHUNK_ACCOUNTS: usize = 40_000;
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
@@ -63,79 +61,54 @@ impl AccountDirectory {
     }
 }
 
-/// The fields of the latest accounts in creation order. All chunks but the last have
-/// [`CHUNK_ACCOUNTS`] accounts.
-#[derive(Default)]
-pub(super) struct FieldChunks {
-    pub(super) first_index: usize,
-    pub(super) chunks: Vec<Vec<AccountFields>>,
-}
-
 pub(super) struct AccountTable {
     directory: AccountDirectory,
-    account_count: usize,
-    /// The chunks that were not full at the latest capture or restore.
-    new_fields: FieldChunks,
+    fields: FieldTable,
 }
 
 impl AccountTable {
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
         let directory = AccountDirectory(Arc::new(RowMap::new(capacity)?.into()));
-        Ok(Self { directory, account_count: 0, new_fields: FieldChunks::default() })
+        Ok(Self { directory, fields: FieldTable::default() })
     }
 
     pub(super) fn count_accounts(&self) -> usize {
-        self.account_count
+        self.fields.count_accounts()
     }
 
     pub(super) fn get_directory(&self) -> &AccountDirectory {
         &self.directory
     }
 
-    /// Returns the chunks that have changed since the previous capture or restore, which had
-    /// `stored_count` accounts. Copies at most one of them.
-    pub(super) fn capture_fields(&mut self, stored_count: usize) -> FieldChunks {
-        if self.account_count == stored_count {
-            return FieldChunks::default();
-        }
-        let last_chunk = self.new_fields.chunks.last().filter(|chunk| chunk.len() < CHUNK_ACCOUNTS);
-        let remainder = FieldChunks {
-            first_index: self.account_count / CHUNK_ACCOUNTS,
-            chunks: last_chunk.cloned().into_iter().collect(),
-        };
-        std::mem::replace(&mut self.new_fields, remainder)
+    pub(super) fn get_fields(&self) -> &FieldTable {
+        &self.fields
     }
 
-    /// Fills an empty table with the `account_count` accounts that `load` passes to the loader.
-    /// `last_fields` are those after the last full chunk. After an error, the table must not be used.
+    /// Fills an empty table with the accounts of `fields`, which `load` passes to the loader. After an
+    /// error, the table must not be used.
     pub(super) fn load_accounts<E>(
         &mut self,
-        account_count: usize,
-        last_fields: Vec<AccountFields>,
+        fields: FieldTable,
         load: impl FnOnce(RowLoader<'_, StoredAccount>) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.account_count = account_count;
-        self.new_fields.first_index = account_count / CHUNK_ACCOUNTS;
-        self.new_fields.chunks.extend((!last_fields.is_empty()).then_some(last_fields));
-        self.directory.lock_for_insertion().load_rows(account_count, load)
+        self.fields = fields;
+        self.directory.lock_for_insertion().load_rows(self.count_accounts(), load)
     }
 
     /// Waits for the lookups that other threads have begun, and blocks further ones.
     pub(super) fn begin_insertions(&mut self) -> AccountInserter<'_> {
-        let Self { directory, account_count, new_fields } = self;
-        AccountInserter { rows: directory.lock_for_insertion(), account_count, new_fields }
+        AccountInserter { rows: self.directory.lock_for_insertion(), fields: &mut self.fields }
     }
 }
 
 pub(super) struct AccountInserter<'a> {
     rows: RwLockWriteGuard<'a, RowMap<StoredAccount>>,
-    account_count: &'a mut usize,
-    new_fields: &'a mut FieldChunks,
+    fields: &'a mut FieldTable,
 }
 
 impl AccountInserter<'_> {
     pub(super) fn count_accounts(&self) -> usize {
-        *self.account_count
+        self.fields.count_accounts()
     }
 
     /// Loads what finding and inserting `ids` will need.
@@ -150,13 +123,8 @@ impl AccountInserter<'_> {
     /// Adds an account whose id is not in the table.
     pub(super) fn insert_account(&mut self, account: &Account) {
         let &Account { id, ledger, code, flags, .. } = account;
-        let (row, fields) = (*self.account_count, AccountFields { id, ledger, code, flags });
+        let (row, fields) = (self.count_accounts(), AccountFields { id, ledger, code, flags });
         self.rows.insert_row(&StoredAccount { fields, row: row as AccountRow });
-        let chunks = &mut self.new_fields.chunks;
-        if row.is_multiple_of(CHUNK_ACCOUNTS) {
-            chunks.push(Vec::with_capacity(CHUNK_ACCOUNTS));
-        }
-        chunks.last_mut().expect("the last chunk is not full").push(fields);
-        *self.account_count += 1;
+        self.fields.append_fields(fields);
     }
 }

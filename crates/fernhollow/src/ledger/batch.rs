@@ -95,7 +95,7 @@ impl TransferBatch {
         self.list_dependent_transfers();
     }
 
-    fn get_transfer(&self, item_index: usize) -> Transfer {
+    pub(super) fn get_transfer(&self, item_index: usize) -> Transfer {
         self.items[item_index].to_transfer(&self.account_ids)
     }
 

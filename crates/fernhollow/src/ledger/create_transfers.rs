@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
-use vsrlog::OpNumber;
+use vsrlog::{ApplyContext, OpNumber};
 
 use super::Ledger;
 use super::batch::{TransferAccounts, TransferBatch};
-use super::history::{TransferRecord, get_id_slice};
+use super::history::{RawFields, TransferRecord, get_id_slice};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
+use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::wire::{MAX_BATCH_SIZE, PackedTransfers, TransferItem, encode_results};
 
@@ -33,13 +34,15 @@ fn group_by_slice(items: &[TransferItem]) -> impl Iterator<Item = (u64, Range<us
 impl Ledger {
     pub(super) fn create_transfers(
         &mut self,
-        op: OpNumber,
+        context: &ApplyContext,
         request: &[u8],
         transfers: &PackedTransfers<'_>,
     ) -> Vec<u8> {
         self.previews.prepare_transfers(request, transfers, &self.accounts, &mut self.batch);
         let item_count = self.batch.items.len();
-        self.history.advance_window(self.counters.timestamp_ns / 1_000_000, item_count);
+        let window_move = self.plan_window_move(context, item_count);
+        self.history.follow_time(window_move.now_ms, &self.hasher, self.journal.iter_id_times_ms());
+        self.history.move_window(&window_move);
         self.counters.batch_count = self.counters.batch_count.saturating_add(1);
         self.counters.transfer_count =
             self.counters.transfer_count.saturating_add(item_count as u64);
@@ -51,7 +54,7 @@ impl Ledger {
             self.batch.dependent_indexes = (0..item_count as u16).collect();
         }
         Balances { totals: &mut self.totals, total_amount }.decide_transfers(&mut self.batch);
-        self.unrecorded_op = Some(op);
+        self.unrecorded_op = Some(context.op);
         encode_results(self.get_time(), &self.batch.results)
     }
 
@@ -93,6 +96,7 @@ impl Ledger {
         let build_record = |index: usize| TransferRecord {
             id: items[index].id,
             op: op.0,
+            timestamp_ns: self.counters.timestamp_ns,
             amount: items[index].amount,
             rows: accounts[index].rows,
             item_index: index as u16,
@@ -101,8 +105,13 @@ impl Ledger {
             is_linked: items[index].is_linked(),
         };
         let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
-        self.history
-            .insert_records(new_indexes.map(|index| (build_record(index), id_hashes[index])));
+        let get_raw_fields = |record: &TransferRecord| {
+            let Transfer { debit_account_id, credit_account_id, ledger, flags, .. } =
+                self.batch.get_transfer(record.item_index.into());
+            RawFields { account_ids: [debit_account_id, credit_account_id], ledger, flags }
+        };
+        let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
+        self.history.insert_records(records, get_raw_fields);
         self.post_transfers();
     }
 
@@ -268,10 +277,10 @@ fn fail_new_transfers(results: &mut [TransferResult], failure: TransferResult) {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog::{ApplyContext, StateMachine, Timestamp};
+    use vsrlog::{StateMachine, Timestamp};
 
     use super::*;
-    use crate::records::{Account, Transfer};
+    use crate::records::Account;
     use crate::wire::{Operation, decode_results, encode_request, encode_transfers};
 
     /// No log is long enough to reach this total amount.

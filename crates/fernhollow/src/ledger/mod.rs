@@ -1,15 +1,20 @@
-//! The state machine: an account table, an id history, and one file of rules for each operation.
+//! The state machine: an account table, an id history, a journal, and one file of rules for each operation.
 //!
 //! Every result is a function of the log and of the [`LedgerLimits`]. The hash key, the addresses of
 //! pages, the progress of the background threads and which ids are in memory affect only speed.
 
+mod account_fields;
 mod accounts;
 mod batch;
 mod checkpoint;
 mod create_accounts;
 mod create_transfers;
 mod digest;
+mod first_format;
 mod history;
+mod history_queries;
+mod history_writes;
+mod journal;
 pub(crate) mod name;
 mod previews;
 mod queries;
@@ -20,18 +25,27 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use vsrlog::{ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Snapshot, StateMachine};
+use vsrlog::{
+    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, ReadJob, Snapshot, StateMachine,
+};
 
 use self::accounts::AccountTable;
 use self::batch::TransferBatch;
-use self::checkpoint::{CaptureMark, TotalWriter};
-use self::history::IdHistory;
-pub(crate) use self::history::{WINDOW_MS, get_id_slice};
+use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
+use self::first_format::SharedCatalog;
+use self::history::{IdHistory, WindowMove};
+pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS, get_id_slice};
+use self::journal::{HistoryEdits, JournalState};
 use self::previews::PreviewQueue;
 use self::totals::{Posting, TotalTable};
 use crate::table::{IdHasher, Prefaulter};
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
+/// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
+pub(crate) const FIRST_FORMAT: u32 = 1;
+/// What one id of the window counts against the local disk budget. It typically takes 28 bytes, and
+/// the rest is for the ops that are released next.
+const RESIDENT_BYTES_PER_ID: u64 = 40;
 /// Covers the retries of 40 seconds at 150,000 transfers/s.
 const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 /// The transfers between two checkpoints, at the default interval and 36 bytes each.
@@ -43,10 +57,10 @@ const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
-    /// The maximum number of accounts. An account takes about 63 bytes of memory.
+    /// The maximum number of accounts. An account takes about 80 bytes of memory.
     pub max_account_count: u32,
-    /// The number of remembered transfer ids at which the id window shortens. An id takes about 23
-    /// bytes of disk space. The default covers a day at 150,000 transfers/s.
+    /// The number of transfer ids in the id window at which it shortens. Each takes about 28 bytes
+    /// of local disk space. The default covers a day at 150,000 transfers/s.
     pub id_budget: u64,
 }
 
@@ -71,7 +85,8 @@ struct Counters {
 /// The ledger state machine.
 ///
 /// As in a replica, `finish_request` must follow each `apply`. Once the ledger has finished or restored
-/// a checkpoint, each `apply` and `read` must also follow its prefetch method.
+/// a checkpoint, each `apply` must also follow `prefetch_request`. `read` answers only the queries for
+/// which `defer_read` returns no job.
 pub struct Ledger {
     limits: LedgerLimits,
     id_cache_size: usize,
@@ -79,6 +94,13 @@ pub struct Ledger {
     accounts: AccountTable,
     totals: TotalTable,
     history: IdHistory,
+    /// That of the latest finished checkpoint.
+    journal: Arc<JournalState>,
+    /// It exists from a capture until its checkpoint is finished.
+    written_journal: Option<WrittenJournal>,
+    edits: Arc<HistoryEdits>,
+    catalog: SharedCatalog,
+    import_hook: Option<Box<dyn Fn() + Send>>,
     counters: Counters,
     capture_mark: CaptureMark,
     total_writer: Arc<Mutex<TotalWriter>>,
@@ -113,7 +135,12 @@ impl Ledger {
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
             accounts: AccountTable::new(max_account_count).map_err(add_context)?,
             totals: TotalTable::new(max_account_count).map_err(add_context)?,
-            history: IdHistory::new(limits.id_budget).map_err(add_context)?,
+            history: IdHistory::new().map_err(add_context)?,
+            journal: Arc::default(),
+            written_journal: None,
+            edits: Arc::default(),
+            catalog: SharedCatalog::default(),
+            import_hook: None,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
             posting_prefaulter: total_writer.clone_prefaulter(),
@@ -133,6 +160,12 @@ impl Ledger {
         Self { id_cache_size, ..self }
     }
 
+    /// Sets a function that is called, on the apply thread, whenever the ledger finds data of release
+    /// 0.1.0 for which [`LedgerClient::import_log`](crate::LedgerClient::import_log) has not finished.
+    pub fn with_import_hook(self, hook: impl Fn() + Send + 'static) -> Self {
+        Self { import_hook: Some(Box::new(hook)), ..self }
+    }
+
     /// Commits, in the background, the memory that transfers will need: the records of one
     /// checkpoint interval, those of the next or else the id cache, and the buffer for writing. The first touch of a
     /// huge page stalls its core for milliseconds, so it should not happen under load.
@@ -148,6 +181,25 @@ impl Ledger {
 
     fn assert_finished(&self) {
         assert!(self.unrecorded_op.is_none(), "finish_request must follow each apply");
+    }
+
+    /// In the first format, log time never goes back.
+    fn get_timestamp_ns(&self, context: &ApplyContext) -> u64 {
+        match context.format {
+            FIRST_FORMAT => context.timestamp.0.max(self.counters.timestamp_ns),
+            _ => context.timestamp.0,
+        }
+    }
+
+    /// Returns what moves the window before a batch of `item_count` transfers.
+    fn plan_window_move(&self, context: &ApplyContext, item_count: usize) -> WindowMove {
+        WindowMove {
+            now_ms: self.get_timestamp_ns(context) / 1_000_000,
+            floor_ms: self.edits.get_window_floor_ms(self.history.get_window()),
+            max_record_count: self.limits.id_budget.saturating_sub(item_count as u64),
+            max_resident_count: (context.history_budget_bytes)
+                .map_or(u64::MAX, |size| size / RESIDENT_BYTES_PER_ID),
+        }
     }
 
     fn get_time(&self) -> LedgerTime {
@@ -172,19 +224,18 @@ impl StateMachine for Ledger {
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
-        let write = match Write::decode(request) {
+        let write = match self.check_write(context, request) {
             Ok(write) => write,
             Err(refusal) => return encode_refusal(self.get_time(), refusal),
         };
-        // Log time never decreases. The id history relies on that, so it is enforced here too.
-        self.counters.timestamp_ns = self.counters.timestamp_ns.max(context.timestamp.0);
-        self.counters.write_op = context.op.0;
+        self.begin_write(context);
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
             Write::CreateTransfers(transfers) => {
-                self.create_transfers(context.op, request, &transfers)
+                self.create_transfers(context, request, &transfers)
             }
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
+            Write::History(write) => self.edit_history(write),
         }
     }
 
@@ -194,6 +245,7 @@ impl StateMachine for Ledger {
             Ok(Query::LookupAccounts(ids)) => self.lookup_accounts(ids),
             Ok(Query::LookupTransfers(ids)) => self.lookup_transfers(ids),
             Ok(Query::GetSummary) => self.encode_summary(),
+            Ok(Query::History(_)) => unreachable!("defer_read must precede read"),
             Err(refusal) => encode_refusal(self.get_time(), refusal),
         }
     }
@@ -208,7 +260,7 @@ impl StateMachine for Ledger {
     }
 
     fn finish_checkpoint(&mut self) {
-        self.history.evict_segments(self.id_cache_size);
+        self.finish_snapshot();
     }
 
     fn finish_request(&mut self) {
@@ -233,28 +285,40 @@ impl StateMachine for Ledger {
 
     fn prefetch_request(
         &mut self,
-        _: &ApplyContext,
+        context: &ApplyContext,
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let Self { history, hasher, .. } = self;
         match Write::decode(request) {
             Ok(Write::CreateTransfers(transfers)) => {
-                history.fetch_records(transfers.iter_ids(), hasher, checkpoint)
+                let window_move = self.plan_window_move(context, transfers.count_transfers());
+                let Self { history, hasher, journal, .. } = self;
+                history.fetch_records(
+                    transfers.iter_ids(),
+                    &window_move,
+                    hasher,
+                    journal,
+                    checkpoint,
+                )
             }
             Ok(Write::PrefetchTransfers(ids)) => {
-                history.warm_records(ids.iter().map(|id| id.get()), hasher, checkpoint)
+                let ids = ids.iter().map(|id| id.get());
+                self.history.warm_records(ids, &self.hasher, &self.journal, checkpoint)
             }
             _ => Ok(()),
         }
     }
 
-    fn prefetch_query(
+    fn defer_read(
         &mut self,
         query: &[u8],
         checkpoint: &Checkpoint,
-    ) -> Result<(), CheckpointError> {
-        let Ok(Query::LookupTransfers(ids)) = Query::decode(query) else { return Ok(()) };
-        self.history.fetch_records(ids.iter().map(|id| id.get()), &self.hasher, checkpoint)
+    ) -> Result<Option<ReadJob>, CheckpointError> {
+        self.assert_finished();
+        Ok(match Query::decode(query) {
+            Ok(Query::LookupTransfers(ids)) => self.defer_lookup(ids, checkpoint),
+            Ok(Query::History(query)) => Some(self.defer_history_query(query, checkpoint)),
+            _ => None,
+        })
     }
 }

@@ -1,14 +1,11 @@
-//! The reads of `docs/ledger.md`. They run on the apply thread, so they too must be short.
+//! The reads of the current state. They run on the apply thread, so they too must be short.
 
-use vsrlog::OpNumber;
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
-use super::accounts::StoredAccount;
-use super::history::get_id_slice;
+use super::accounts::{AccountRow, StoredAccount};
 use super::totals::Totals;
-use crate::records::{AccountState, Summary, TransferState, TransferStateRecord, get_id_time_ms};
-use crate::results::TransferResult;
+use crate::records::{AccountState, Summary};
 use crate::wire::begin_reply;
 
 impl Ledger {
@@ -34,42 +31,28 @@ impl Ledger {
 
     pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
         let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
-        let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
+        for account in self.find_account_states(ids.iter().map(Unalign::get)) {
+            reply.extend_from_slice(account.map(|(_, state)| state).unwrap_or_default().as_bytes());
+        }
+        reply
+    }
+
+    /// Yields the row and the state of each of `ids`.
+    pub(super) fn find_account_states(
+        &self,
+        ids: impl Iterator<Item = u128>,
+    ) -> impl Iterator<Item = Option<(AccountRow, AccountState)>> {
+        let ids: Vec<_> = ids.collect();
         let mut accounts = Vec::with_capacity(ids.len());
         self.accounts
             .get_directory()
             .find_accounts(&ids, |account| accounts.push(account.copied()));
         accounts.iter().flatten().for_each(|account| self.totals.prefetch_totals(account.row));
-        for account in accounts {
-            let state = account.map(|StoredAccount { fields, row }| {
+        accounts.into_iter().map(|account| {
+            account.map(|StoredAccount { fields, row }| {
                 let Totals { debits, credits } = self.totals.get_totals(row);
-                AccountState { account: fields.to_account(), debits, credits }
-            });
-            reply.extend_from_slice(state.unwrap_or_default().as_bytes());
-        }
-        reply
-    }
-
-    pub(super) fn lookup_transfers(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
-        let mut reply = begin_reply::<TransferStateRecord>(self.get_time(), ids.len());
-        for id in ids {
-            reply.extend_from_slice(self.lookup_transfer(id.get()).to_record().as_bytes());
-        }
-        reply
-    }
-
-    fn lookup_transfer(&self, id: u128) -> TransferState {
-        if get_id_time_ms(id) < self.get_time().window_start_ms {
-            return TransferState::BelowWindow;
-        }
-        let records = self.history.get_slice_records(get_id_slice(id));
-        let Some(record) = records.find_record(id, self.hasher.hash_id(id)) else {
-            return TransferState::NotFound;
-        };
-        TransferState::Found {
-            op: OpNumber(record.op),
-            item_index: record.item_index.into(),
-            result: TransferResult::from_code(record.result).expect("a record holds a result code"),
-        }
+                (row, AccountState { account: fields.to_account(), debits, credits })
+            })
+        })
     }
 }

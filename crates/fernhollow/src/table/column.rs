@@ -139,17 +139,16 @@ impl<T: FromZeros + Copy> DerefMut for Column<T> {
     }
 }
 
-/// Hands out the rows of a column, each to one owner, and reuses those that are released.
+/// Hands out the rows of a column, each to one owner.
 pub(crate) struct RowPool<T> {
     /// Its rows are accessed only through their owners.
     column: Column<T>,
-    free_rows: Vec<OwnedRow<T>>,
 }
 
 impl<T: FromZeros + Copy> RowPool<T> {
-    /// Creates a pool of which at most `capacity` rows are in use at a time.
+    /// Creates a pool of `capacity` rows.
     pub(crate) fn new(capacity: usize) -> io::Result<Self> {
-        Ok(Self { column: Column::new(capacity)?, free_rows: Vec::new() })
+        Ok(Self { column: Column::new(capacity)? })
     }
 
     /// Commits the memory of `row_count` rows in the background.
@@ -157,16 +156,12 @@ impl<T: FromZeros + Copy> RowPool<T> {
         self.column.reserve_memory(row_count);
     }
 
-    /// Returns a row with unspecified contents.
+    /// Returns a row of zeros.
     pub(crate) fn allocate_row(&mut self) -> OwnedRow<T> {
-        self.free_rows.pop().unwrap_or_else(|| OwnedRow {
+        OwnedRow {
             row: NonNull::from(&mut self.column.append_rows(1)[0]),
             _mapping: Arc::clone(&self.column.mapping),
-        })
-    }
-
-    pub(crate) fn release_rows(&mut self, mut rows: Vec<OwnedRow<T>>) {
-        self.free_rows.append(&mut rows);
+        }
     }
 }
 

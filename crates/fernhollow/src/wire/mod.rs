@@ -5,6 +5,7 @@
 //! any address, which is why decoded items are [`Unalign`]ed.
 
 mod column;
+pub mod history;
 mod transfers;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
+use self::history::{HistoryQuery, HistoryWrite};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
 use crate::records::{Account, Transfer};
@@ -42,6 +44,20 @@ pub enum Operation {
     GetSummary = 5,
     /// A write whose items are transfer ids, which replicas load from disk for a later request.
     PrefetchTransfers = 6,
+    /// A read of the decided transfers of an [`ExportRange`](history::ExportRange).
+    ExportTransfers = 7,
+    /// A read whose item is a timestamp.
+    FindOpAtTime = 8,
+    /// A read of the totals of accounts at or after a past op.
+    LookupLaterTotals = 9,
+    /// A read of what past transfers added to the totals of accounts.
+    SumTransfers = 10,
+    /// A write whose item is a [`HistoryCut`](history::HistoryCut).
+    DeleteHistory = 11,
+    /// A write of what only the log of release 0.1.0 holds of its transfers.
+    ImportTransfers = 12,
+    /// A read without items, of the [`ImportStatus`](history::ImportStatus).
+    GetImportStatus = 13,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -124,11 +140,22 @@ pub enum Write<'a> {
     CreateTransfers(PackedTransfers<'a>),
     /// Loads the records of transfer ids into memory.
     PrefetchTransfers(&'a [Unalign<u128>]),
+    /// Deletes or completes history.
+    History(HistoryWrite),
 }
 
 impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
+        Self::decode_supported(body, true)
+    }
+
+    /// Release 0.1.0 had no [`Write::History`], so its entries are decoded without `supports_history`.
+    #[inline]
+    pub(crate) fn decode_supported(
+        body: &'a [u8],
+        supports_history: bool,
+    ) -> Result<Self, Refusal> {
         let (header, items) = decode_request_header(body)?;
         if header.operation == Operation::CreateAccounts as u8 {
             decode_batch(&header, items).map(Self::CreateAccounts)
@@ -137,6 +164,8 @@ impl<'a> Write<'a> {
             transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
+        } else if supports_history {
+            HistoryWrite::decode(&header, items).map(Self::History)
         } else {
             Err(Refusal::UnsupportedOperation)
         }
@@ -148,6 +177,7 @@ pub(crate) enum Query<'a> {
     LookupAccounts(&'a [Unalign<u128>]),
     LookupTransfers(&'a [Unalign<u128>]),
     GetSummary,
+    History(HistoryQuery<'a>),
 }
 
 impl<'a> Query<'a> {
@@ -158,7 +188,7 @@ impl<'a> Query<'a> {
         } else if header.operation == Operation::LookupTransfers as u8 {
             decode_batch(&header, items).map(Self::LookupTransfers)
         } else if header.operation != Operation::GetSummary as u8 {
-            Err(Refusal::UnsupportedOperation)
+            HistoryQuery::decode(&header, items).map(Self::History)
         } else if header.item_count != 0 {
             Err(Refusal::ItemCountOutOfRange)
         } else if !items.is_empty() {
@@ -292,6 +322,16 @@ fn decode_reply_items<U>(
     item_count: usize,
     decode_items: impl FnOnce(&[u8]) -> Option<Vec<U>>,
 ) -> Result<(LedgerTime, Vec<U>), ReplyError> {
+    decode_reply_body(body, |actual_count, items| {
+        (actual_count == item_count).then(|| decode_items(items))?
+    })
+}
+
+/// Passes the item count of a reply that was not refused, and what follows its header, to `decode_rest`.
+fn decode_reply_body<U>(
+    body: &[u8],
+    decode_rest: impl FnOnce(usize, &[u8]) -> Option<U>,
+) -> Result<(LedgerTime, U), ReplyError> {
     let malformed = ReplyError::Malformed { size: body.len() };
     let (header, items) = ReplyHeader::read_from_prefix(body).map_err(|_| malformed)?;
     if header.version != VERSION || header.reserved != 0 {
@@ -300,8 +340,5 @@ fn decode_reply_items<U>(
     if header.status != 0 {
         return Err(Refusal::from_code(header.status).map_or(malformed, ReplyError::Refused));
     }
-    if header.item_count as usize != item_count {
-        return Err(malformed);
-    }
-    Ok((header.time, decode_items(items).ok_or(malformed)?))
+    Ok((header.time, decode_rest(header.item_count as usize, items).ok_or(malformed)?))
 }

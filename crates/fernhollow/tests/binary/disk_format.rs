@@ -10,9 +10,14 @@ use std::process::Command;
 use serde_json::Value;
 use vsrlog::read_log;
 
-use crate::fixture::{TestCluster, expect_success};
+use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/format-1.tar.gz");
+/// Release 0.1.0 wrote its three directories. Each has three rounds of seven transfers, of which one was
+/// repeated and four were declined, and `expected.jsonl`, which that release exported right after each round.
+const HISTORY_FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/format-1-history.tar.gz");
+const ROUND_SIZE: usize = 7;
 /// Each has its own session, so together they fill more than one checkpoint interval.
 const AMOUNTS: std::ops::RangeInclusive<u64> = 1..=10;
 
@@ -86,4 +91,121 @@ fn plain_log_refuses_a_ledger_of_either_format_and_changes_nothing() {
         assert_eq!(crate::fixture::compute_checksums(&directory), checksums);
         drop(cluster.start_replicas());
     }
+}
+
+/// Returns a stopped cluster with the fixture's directory `name`, and what was exported from it.
+fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
+    let mut cluster = TestCluster::create(1);
+    std::fs::remove_dir_all(&cluster.config.replicas[0].data_directory).unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--strip-components=1", "--file"]);
+    expect_success(
+        command.arg(HISTORY_FIXTURE_PATH).arg("--directory").arg(cluster.get_directory()).arg(name),
+    );
+    let log = read_log(&cluster.config.replicas[0].data_directory).unwrap();
+    cluster.edit_config(|config| {
+        config.cluster_id = log.get_identity().unwrap().cluster;
+        config.storage.segment_size_mib = 1;
+    });
+    let expected = std::fs::read_to_string(cluster.get_directory().join("expected.jsonl")).unwrap();
+    (cluster, parse_lines(&expected))
+}
+
+fn parse_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn remove_lost_fields(transfer: &mut Value) {
+    transfer["timestamp_ns"] = Value::Null;
+    if transfer["credit_account_id"] == "99" || transfer["result"] == "accounts_must_be_different" {
+        for field in ["debit_account_id", "credit_account_id", "ledger", "flags"] {
+            transfer[field] = Value::Null;
+        }
+    }
+}
+
+/// Runs `check` after the upgrade, and again after the old log is trimmed and the replica has restarted.
+fn check_before_and_after_trim(cluster: &mut TestCluster, check: impl Fn(&TestCluster)) {
+    let processes = cluster.start_replicas();
+    check(cluster);
+    drop(processes);
+    trim_whole_log(cluster);
+    let _processes = cluster.start_replicas();
+    check(cluster);
+}
+
+fn trim_whole_log(cluster: &mut TestCluster) {
+    cluster.edit_config(|config| {
+        (config.protocol.checkpoint_interval_bytes, config.storage.log_retention_mib) = (3_000, 0);
+    });
+    let _processes = cluster.start_replicas();
+    let get_op = |name: &str| cluster.get_status()["replicas"][0]["status"][name].as_u64();
+    cluster.run_client("create-account 1");
+    let last_op = get_op("applied_op").unwrap();
+    wait_until("the log is trimmed", || {
+        cluster.run_client("create-account 1");
+        (get_op("trimmed_op") > Some(last_op)).then_some(())
+    });
+}
+
+/// The first round is 25 hours older than the others, so release 0.1.0 has discarded its results.
+#[test]
+fn whole_log_of_format_1_restores_transfers_that_had_left_the_window() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    check_before_and_after_trim(&mut cluster, |cluster| {
+        assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+        assert_eq!(cluster.get_balance(&format!("2 --at-op {}", expected[0]["op"])), 100);
+        let from_time = format!("export --from-time {}", expected[1]["timestamp_ns"]);
+        assert_eq!(parse_lines(&cluster.run_client(&from_time)), expected[1..]);
+        for transfer in [&expected[0], &expected[ROUND_SIZE]] {
+            let id = transfer["id"].as_str().unwrap();
+            let output =
+                cluster.run_client(&format!("transfer --from 1 --to 2 --amount 100 --id {id}"));
+            assert!(output.contains("committed earlier"), "{output}");
+        }
+    });
+}
+
+#[test]
+fn replica_imports_the_log_of_format_1_without_a_command() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let processes = cluster.start_replicas();
+    let lookup =
+        format!("lookup-transfer {}", expected[2 * ROUND_SIZE - 1]["id"].as_str().unwrap());
+    wait_until("a lookup has its timestamp", || {
+        (parse_lines(&cluster.run_client(&lookup))[0] == expected[2 * ROUND_SIZE - 1]).then_some(())
+    });
+    drop(processes);
+    trim_whole_log(&mut cluster);
+    let _processes = cluster.start_replicas();
+    assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+}
+
+/// The log has only the last round.
+#[test]
+fn transfers_before_the_log_of_format_1_have_null_for_what_is_lost() {
+    let (mut cluster, mut expected) = open_history_fixture("recent");
+    expected[..2 * ROUND_SIZE].iter_mut().for_each(remove_lost_fields);
+    check_before_and_after_trim(&mut cluster, |cluster| {
+        assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+        assert_eq!(cluster.get_balance(&format!("2 --at-op {}", expected[0]["op"])), 100);
+    });
+}
+
+/// The log has only the last round, and the first one has left the window.
+#[test]
+fn range_that_format_1_discarded_is_an_error() {
+    let (mut cluster, mut expected) = open_history_fixture("trimmed");
+    expected[..2 * ROUND_SIZE].iter_mut().for_each(remove_lost_fields);
+    check_before_and_after_trim(&mut cluster, |cluster| {
+        for command in ["export", "balance 2 --at-op 9"] {
+            expect_error(&mut cluster.build_client_command(command), "complete from op 134 on");
+        }
+        let run_export = |option| parse_lines(&cluster.run_client(&format!("export {option}")));
+        assert_eq!(run_export("--from-op 134"), expected[2 * ROUND_SIZE..]);
+        assert_eq!(run_export("--allow-incomplete"), expected[ROUND_SIZE..]);
+        let id = expected[0]["id"].as_str().unwrap();
+        let retry = format!("transfer --from 1 --to 2 --amount 100 --id {id}");
+        expect_error(&mut cluster.build_client_command(&retry), "id_history_deleted");
+    });
 }

@@ -1,7 +1,9 @@
 //! Six replica processes: commit, failover after SIGKILL, restart, and state transfer.
 
 use fernhollow::{Account, AccountResult, LedgerClient, MAX_BATCH_SIZE, Transfer, TransferResult};
-use fernhollow::{TransferState, compose_transfer_id, generate_transfer_id};
+use fernhollow::{
+    BatchReply, ExportedTransfer, TransferState, compose_transfer_id, generate_transfer_id,
+};
 use vsrlog::ReplicaId;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
@@ -31,6 +33,15 @@ async fn check_all_replicas(client: &LedgerClient, transfer_count: usize) {
         let total = transfer_count as u128;
         assert_eq!(totals, [Some((total, 0)), Some((0, total)), None]);
     }
+}
+
+fn build_state(
+    reply: &BatchReply<TransferResult>,
+    item_index: u32,
+    transfer: Transfer,
+) -> TransferState {
+    let result = Some(TransferResult::Ok);
+    ExportedTransfer::new(reply.op, item_index, reply.time.timestamp_ns, transfer, result).into()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -72,10 +83,7 @@ async fn transfers_in_flight_execute_once_across_a_failover_and_restarts() {
     let reply = other_client.create_transfers(&first_batch).await.unwrap();
     assert_eq!(reply.results, [TransferResult::Exists; MAX_BATCH_SIZE]);
     let states = other_client.lookup_transfers(&[first_batch[7].id]).await.unwrap().results;
-    assert_eq!(
-        states,
-        [TransferState::Found { op: first_reply.op, item_index: 7, result: TransferResult::Ok }]
-    );
+    assert_eq!(states, [build_state(&first_reply, 7, first_batch[7])]);
     check_all_replicas(&client, MAX_BATCH_SIZE + 10_000).await;
     processes.check_for_exit().unwrap();
 }
@@ -93,7 +101,8 @@ async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() 
     client.create_accounts(&accounts).await.unwrap();
     let mut old_batch = build_batch(MAX_BATCH_SIZE);
     old_batch.iter_mut().for_each(|transfer| transfer.id -= compose_transfer_id(20 * 3_600_000, 0));
-    let op = client.create_transfers(&old_batch).await.unwrap().op;
+    let old_reply = client.create_transfers(&old_batch).await.unwrap();
+    let op = old_reply.op;
     for _ in 0..8 {
         client.create_transfers(&build_batch(MAX_BATCH_SIZE)).await.unwrap();
     }
@@ -108,7 +117,7 @@ async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() 
     cluster.wait_until_ready(&processes, 6);
     let reader = client.with_read_replica(Some(ReplicaId(backup as u8)));
     let states = reader.lookup_transfers(&[old_batch[7].id]).await.unwrap().results;
-    assert_eq!(states, [TransferState::Found { op, item_index: 7, result: TransferResult::Ok }]);
+    assert_eq!(states, [build_state(&old_reply, 7, old_batch[7])]);
     wait_until("the replica reports its state transfer", || {
         let status = &cluster.get_status()["replicas"][backup]["status"];
         (status["transfer_count"].as_u64() > Some(0)).then_some(())

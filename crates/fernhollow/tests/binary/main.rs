@@ -8,6 +8,7 @@ mod errors;
 mod failover;
 #[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
 mod fixture;
+mod history;
 mod ledger_fixture;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

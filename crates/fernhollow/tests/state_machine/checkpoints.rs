@@ -1,18 +1,19 @@
 //! Checkpoints, restores and the ids on disk change no reply, and cost what `docs/ledger.md` says.
 
 use fernhollow::wire::{Operation, encode_request, encode_transfers};
-use fernhollow::{
-    AccountResult, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult, TransferState,
-};
+use fernhollow::{AccountResult, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use vsrlog::testing::answer_query;
 use vsrlog::{CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot, StateMachine};
 
-use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_transfer};
+use crate::fixture::{
+    DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_state, build_transfer,
+};
 use crate::steps::{ACCOUNT_IDS, Step, generate_step};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -100,7 +101,7 @@ fn encode_queries(account_ids: &[u128], transfers: &[Transfer]) -> Vec<Vec<u8>> 
 }
 
 /// Builds transfers with random ids of one time, between the accounts `1..=account_count`.
-fn generate_transfers(
+pub(crate) fn generate_transfers(
     rng: &mut SmallRng,
     time_ms: u64,
     account_count: u128,
@@ -115,7 +116,7 @@ fn generate_transfers(
     (0..transfer_count).map(generate_transfer).collect()
 }
 
-fn create_numbered_accounts(ledger: &mut TestLedger, account_count: u128) {
+pub(crate) fn create_numbered_accounts(ledger: &mut TestLedger, account_count: u128) {
     let accounts: Vec<_> = (1..=account_count).map(build_account).collect();
     accounts.chunks(MAX_BATCH_SIZE).for_each(|batch| _ = ledger.create_accounts(batch));
 }
@@ -180,17 +181,23 @@ fn replicas_agree_on_a_large_state() {
     compare_replicas(LedgerLimits::default(), &log, [(0, 1), (100_000, 2)]);
 }
 
-/// Replicas compare their manifests, so a build that encodes a checkpoint differently would stop during a
-/// rolling upgrade. The hash is that of release 0.1.0.
+/// Replicas compare their manifests, so a build that encodes a checkpoint differently would stop when it
+/// replays the log of another. The first hash is that of release 0.1.0.
 #[test]
-fn checkpoint_has_the_bytes_of_the_released_format() {
+fn checkpoint_has_the_bytes_of_each_format() {
+    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "e29d53536501ccb3"]);
+}
+
+fn compute_fixed_root(format: u32) -> String {
     let mut counter = 0_u128;
     // The output of `SmallRng` may change between versions and platforms.
     let mut draw_bits = || {
         counter += 1;
         u128::from_le_bytes(*ChunkId::compute(&counter.to_le_bytes()).hash.first_chunk().unwrap())
     };
-    let mut ledger = TestLedger::new();
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    ledger.format = format;
+    create_numbered_accounts(&mut ledger, 2);
     create_numbered_accounts(&mut ledger, 300_000);
     let mut root = ChunkId::default();
     for round in 0..80_u64 {
@@ -213,7 +220,7 @@ fn checkpoint_has_the_bytes_of_the_released_format() {
             root = ledger.take_checkpoint();
         }
     }
-    assert_eq!(root.to_string(), "24adf6711cd213b3");
+    root.to_string()
 }
 
 #[test]
@@ -230,9 +237,9 @@ fn repeated_id_has_one_answer_from_a_millisecond_to_20_hours() {
         let retries = [succeeded, Transfer { code: 1, ..succeeded }, build_transfer(START_MS, 2)];
         let expected = [Exists, ExistsWithDifferentFields, IdAlreadyFailed];
         assert_eq!(ledger.create_transfers(&retries), expected);
-        for (item_index, id, result) in [(0, succeeded.id, Ok), (1, failed.id, AmountMustNotBeZero)]
-        {
-            assert_eq!(ledger.lookup_transfer(id), TransferState::Found { op, item_index, result });
+        for (index, transfer, result) in [(0, succeeded, Ok), (1, failed, AmountMustNotBeZero)] {
+            let expected = build_state((op, index), START_MS, transfer, result);
+            assert_eq!(ledger.lookup_transfer(transfer.id), expected);
         }
         assert_eq!(ledger.get_totals(1), (10, 0));
     };
@@ -253,15 +260,16 @@ fn repeated_id_has_one_answer_from_a_millisecond_to_20_hours() {
 }
 
 #[test]
-fn fresh_ids_cost_no_read_and_old_ids_cost_two_calls() {
+fn fresh_ids_cost_no_read_and_old_ids_cost_three_rounds() {
     let rng = &mut SmallRng::seed_from_u64(2);
     let mut ledger = TestLedger::new().with_id_cache_size(20_000);
+    create_numbered_accounts(&mut ledger, 1_000);
     let mut batches = Vec::new();
     for round in 0..60 {
         ledger.now_ms += 1_000;
         // A client's clock may be behind that of another.
         let id_time_ms = ledger.now_ms - round % 2 * 1_500;
-        batches.push(generate_transfers(rng, id_time_ms, 2, 2_000));
+        batches.push(generate_transfers(rng, id_time_ms, 1_000, 2_000));
         ledger.create_transfers(&batches[round as usize]);
         assert_eq!(ledger.store.take_counters().read_call_count, 0);
         if round % 5 == 4 {
@@ -276,17 +284,21 @@ fn fresh_ids_cost_no_read_and_old_ids_cost_two_calls() {
     ledger.create_transfers(&generate_transfers(rng, ledger.now_ms + 1, 2, 2_000));
     assert_eq!(ledger.store.take_counters().read_call_count, 0);
     let summary = ledger.ledger.get_summary();
+    // This loads the nodes of the history's tree.
+    ledger.create_transfers(&batches.iter().map(|batch| batch[1]).collect::<Vec<_>>());
+    ledger.store.take_counters();
     let old_transfers: Vec<_> = batches.concat().sample(rng, MAX_BATCH_SIZE).copied().collect();
     ledger.create_transfers(&old_transfers);
-    assert_eq!(ledger.store.take_counters().read_call_count, 2);
+    // The index's directories and pages, in ordinary chunks and in the history, and the journal's pages.
+    assert_eq!(ledger.store.take_counters().read_call_count, 2 * 2 + 1);
     ledger.create_transfer(batches[0][0]);
-    // A directory and a block in each of the two tiers.
+    // A directory and a page in each of two tiers, and a page of the journal.
     assert!(ledger.store.take_counters().read_bytes < 16_384);
     assert_eq!(ledger.ledger.get_summary().remembered_id_count, summary.remembered_id_count);
 }
 
 #[test]
-fn old_id_of_a_dense_history_costs_one_directory_and_one_block() {
+fn old_id_of_a_dense_history_costs_one_directory_and_two_pages() {
     let rng = &mut SmallRng::seed_from_u64(6);
     let mut ledger = TestLedger::new().with_id_cache_size(0);
     let mut old_transfers = Vec::new();
@@ -299,11 +311,14 @@ fn old_id_of_a_dense_history_costs_one_directory_and_one_block() {
         }
         ledger.take_checkpoint();
     }
+    // This loads the nodes of the history's tree, and the checkpoint empties the ledger's own cache.
+    ledger.create_transfers(&old_transfers);
+    ledger.take_checkpoint();
     ledger.store.take_counters();
     for transfer in old_transfers {
         ledger.create_transfer(transfer);
         let read_bytes = ledger.store.take_counters().read_bytes;
-        assert!((1..8_192).contains(&read_bytes), "{read_bytes} bytes");
+        assert!((1..2 * 4_096 + 1_024).contains(&read_bytes), "{read_bytes} bytes");
     }
 }
 
@@ -452,13 +467,14 @@ fn checkpoint_size_follows_the_changes_and_not_the_account_count() {
 }
 
 #[test]
-fn expired_ids_free_their_chunks_also_when_a_later_period_takes_their_slot() {
+fn expired_ids_are_released_also_when_a_later_period_takes_their_slot() {
     let rng = &mut SmallRng::seed_from_u64(4);
     for step_ms in [DAY_MS + PERIOD_MS, RING_MS, 3 * RING_MS] {
         let mut ledger = TestLedger::new().with_id_cache_size(0);
+        create_numbered_accounts(&mut ledger, 1_000);
         for round in 0..5 {
             ledger.now_ms += step_ms;
-            let mut transfers = generate_transfers(rng, ledger.now_ms, 2, MAX_BATCH_SIZE);
+            let mut transfers = generate_transfers(rng, ledger.now_ms, 1_000, MAX_BATCH_SIZE);
             transfers[0] = build_transfer(ledger.now_ms, 0);
             assert_eq!(ledger.create_transfers(&transfers)[0], TransferResult::Ok, "round {round}");
             for _ in 0..4 {
@@ -466,7 +482,7 @@ fn expired_ids_free_their_chunks_also_when_a_later_period_takes_their_slot() {
                 ledger.take_checkpoint();
             }
             assert_eq!(ledger.create_transfer(transfers[0]), TransferResult::Exists);
-            assert!(ledger.store.count_stored_bytes() < 30 * MAX_BATCH_SIZE);
+            assert!(ledger.store.count_resident_bytes() < 30 * MAX_BATCH_SIZE);
         }
     }
 }
@@ -518,7 +534,7 @@ fn chunk_with_an_invalid_format_is_a_fatal_error() {
         writer.write_chunk(key, &vec![0xff; size]).unwrap();
         let (checkpoint, _) = writer.finish_checkpoint().unwrap();
         let result = (ledger.ledger.restore(&checkpoint))
-            .and_then(|()| ledger.ledger.prefetch_query(&query, &checkpoint));
+            .and_then(|()| answer_query(&mut ledger.ledger, &query, &checkpoint).map(drop));
         assert!(matches!(result, Err(CheckpointError::Fatal(_))), "key {key:#x}: {result:?}");
     }
 }

@@ -209,7 +209,7 @@ proptest! {
         let mut ledgers = [TestLedger::new(), TestLedger::new()];
         for body in bodies {
             let summary_before = ledgers[0].ledger.get_summary();
-            let replies = ledgers.each_mut().map(|ledger| (ledger.apply_request(&body), ledger.ledger.read(&body)));
+            let replies = ledgers.each_mut().map(|ledger| (ledger.apply_request(&body), ledger.read_query(&body)));
             prop_assert_eq!(&replies[0], &replies[1]);
             if get_refusal(&replies[0].0).is_some() {
                 prop_assert_eq!(ledgers[0].ledger.get_summary(), summary_before);

@@ -6,9 +6,10 @@ use fernhollow::wire::{
     LedgerTime, Operation, decode_reply, decode_results, encode_request, encode_transfers,
 };
 use fernhollow::{
-    Account, AccountResult, AccountState, Ledger, LedgerLimits, Transfer, TransferResult,
-    TransferState, compose_transfer_id,
+    Account, AccountResult, AccountState, ExportedTransfer, Ledger, LedgerLimits, Transfer,
+    TransferResult, TransferState, compose_transfer_id,
 };
+use vsrlog::testing::answer_query;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot,
     StateMachine, Timestamp,
@@ -28,6 +29,9 @@ pub(crate) struct TestLedger {
     pub(crate) op: OpNumber,
     /// The header of the last reply to a batch of transfers.
     pub(crate) time: LedgerTime,
+    /// That of the next request and the next checkpoint.
+    pub(crate) format: u32,
+    pub(crate) history_budget_bytes: Option<u64>,
     pub(crate) store: Arc<TestStore>,
     /// The latest finished checkpoint.
     pub(crate) checkpoint: Checkpoint,
@@ -39,7 +43,16 @@ impl TestLedger {
         let store = Arc::new(TestStore::default());
         let checkpoint = Checkpoint::new(store.clone());
         let time = LedgerTime::default();
-        Self { ledger, now_ms: START_MS, op: OpNumber(0), time, store, checkpoint }
+        Self {
+            ledger,
+            now_ms: START_MS,
+            op: OpNumber(0),
+            time,
+            format: 2,
+            history_budget_bytes: None,
+            store,
+            checkpoint,
+        }
     }
 
     pub(crate) fn with_id_cache_size(self, id_cache_size: usize) -> Self {
@@ -51,6 +64,7 @@ impl TestLedger {
     pub(crate) fn finish_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> ChunkId {
         let (checkpoint, root) = retry_until_available(|| {
             let mut writer = CheckpointWriter::new(&self.checkpoint);
+            writer.set_format(self.format);
             snapshot.write_to(&mut writer)?;
             writer.finish_checkpoint()
         });
@@ -70,8 +84,7 @@ impl TestLedger {
     }
 
     pub(crate) fn read_query(&mut self, query: &[u8]) -> Vec<u8> {
-        retry_until_available(|| self.ledger.prefetch_query(query, &self.checkpoint));
-        self.ledger.read(query)
+        retry_until_available(|| answer_query(&mut self.ledger, query, &self.checkpoint))
     }
 
     /// Creates a ledger with the accounts 1 and 2.
@@ -93,7 +106,8 @@ impl TestLedger {
             self.ledger.preview_request(request);
         }
         self.ledger.preview_small_requests(&[request, request]);
-        let context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
+        let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
+        (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         let reply = self.ledger.apply(&context, request);
         self.ledger.finish_request();
@@ -134,13 +148,25 @@ impl TestLedger {
     }
 }
 
-fn retry_until_available<T>(mut attempt: impl FnMut() -> Result<T, CheckpointError>) -> T {
+pub(crate) fn retry_until_available<T>(
+    mut attempt: impl FnMut() -> Result<T, CheckpointError>,
+) -> T {
     loop {
         match attempt() {
             Err(CheckpointError::Unavailable(_) | CheckpointError::DiskFull) => {}
             result => return result.unwrap(),
         }
     }
+}
+
+/// Returns the state of `transfer` if it was decided at `now_ms`.
+pub(crate) fn build_state(
+    (op, item_index): (OpNumber, u32),
+    now_ms: u64,
+    transfer: Transfer,
+    result: TransferResult,
+) -> TransferState {
+    ExportedTransfer::new(op, item_index, now_ms * 1_000_000, transfer, Some(result)).into()
 }
 
 pub(crate) fn build_account(id: u128) -> Account {

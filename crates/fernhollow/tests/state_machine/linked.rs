@@ -1,9 +1,9 @@
 //! Chains of linked transfers succeed or fail as one.
 
 use fernhollow::TransferResult::*;
-use fernhollow::{Account, Transfer, TransferState};
+use fernhollow::{Account, Transfer};
 
-use crate::fixture::{START_MS, TestLedger, build_account, build_transfer};
+use crate::fixture::{START_MS, TestLedger, build_account, build_state, build_transfer};
 
 /// Creates a ledger with the accounts 1 and 2, and the account 3, which cannot be overdrawn.
 fn create_ledger() -> TestLedger {
@@ -59,7 +59,7 @@ fn failure_reverts_its_chain_and_no_other_transfer() {
         assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(5, 0), (0, 5), (5, 5)]);
         let summary = ledger.ledger.get_summary();
         assert_eq!((summary.total_debits, summary.ok_transfer_count), (10, 2));
-        let expected = TransferState::Found { op, item_index: 1, result: failed };
+        let expected = build_state((op, 1), START_MS, transfers[1], failed);
         assert_eq!(ledger.lookup_transfer(transfers[1].id), expected);
         ledger.take_checkpoint();
         ledger.restore_checkpoint();

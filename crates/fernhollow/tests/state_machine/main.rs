@@ -5,7 +5,10 @@ mod checkpoints;
 #[path = "../../src/commands/bench/conversion.rs"]
 mod conversion;
 mod encoding;
+mod first_format;
 mod fixture;
+mod history;
+mod history_reads;
 mod linked;
 mod reference;
 mod rules;

@@ -4,7 +4,7 @@ use fernhollow::wire::encode_transfers;
 use fernhollow::{Account, AccountResult, LedgerLimits, Transfer, TransferResult, TransferState};
 use vsrlog::{OpNumber, StateMachine};
 
-use crate::fixture::{START_MS, TestLedger, build_account, build_transfer};
+use crate::fixture::{START_MS, TestLedger, build_account, build_state, build_transfer};
 
 const LIMITED: u16 = Account::DEBITS_MUST_NOT_EXCEED_CREDITS;
 
@@ -144,13 +144,13 @@ fn lookup_returns_the_first_decision_of_a_transfer() {
     assert_eq!(
         transfers.map(|transfer| ledger.lookup_transfer(transfer.id)),
         [
-            TransferState::Found { op, item_index: 0, result: TransferResult::Ok },
-            TransferState::Found { op, item_index: 1, result: TransferResult::AmountMustNotBeZero },
+            build_state((op, 0), START_MS, transfers[0], TransferResult::Ok),
+            build_state((op, 1), START_MS, transfers[1], TransferResult::AmountMustNotBeZero),
         ]
     );
     assert_eq!(ledger.lookup_transfer(build_transfer(START_MS, 3).id), TransferState::NotFound);
     assert_eq!(ledger.lookup_transfer(u128::MAX), TransferState::NotFound);
-    assert_eq!(ledger.lookup_transfer(0), TransferState::BelowWindow);
+    assert_eq!(ledger.lookup_transfer(0), TransferState::NotFound);
 }
 
 /// Among this many ids, dozens of pairs share their bucket and tag.
@@ -220,8 +220,8 @@ fn lookup_returns_op_numbers_that_are_far_apart() {
         ledger.create_transfer(build_transfer(START_MS, op.into()));
     }
     for op in ops {
-        let expected =
-            TransferState::Found { op: OpNumber(op), item_index: 0, result: TransferResult::Ok };
-        assert_eq!(ledger.lookup_transfer(build_transfer(START_MS, op.into()).id), expected);
+        let transfer = build_transfer(START_MS, op.into());
+        let expected = build_state((OpNumber(op), 0), START_MS, transfer, TransferResult::Ok);
+        assert_eq!(ledger.lookup_transfer(transfer.id), expected);
     }
 }

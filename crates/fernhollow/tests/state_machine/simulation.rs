@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use fernhollow::wire::history::{ExportPage, ExportRange};
 use fernhollow::wire::{Operation, decode_reply, decode_results, encode_request, encode_transfers};
-use fernhollow::{Ledger, Transfer, TransferResult, TransferState};
+use fernhollow::{ExportedTransfer, Ledger, LedgerLimits, Transfer, TransferResult, TransferState};
 use vsrlog::testing::{Rng, Workload, check_conformance, simulate_application};
 use vsrlog::{CallError, OpNumber, Reply};
 
@@ -16,29 +17,45 @@ const ID_AGES_MS: [u64; 6] = [0, 1, 100, 5_000, 3_600_000, 20 * 3_600_000];
 
 struct RepeatedIds {
     start_ms: u64,
-    /// The ids in each request or query.
-    input_ids: BTreeMap<Vec<u8>, Vec<u128>>,
-    /// The op, the item index and the result of each id whose decision a client has seen.
-    decisions: BTreeMap<u128, (OpNumber, u32, TransferResult)>,
+    requests: BTreeMap<Vec<u8>, Vec<Transfer>>,
+    lookups: BTreeMap<Vec<u8>, Vec<u128>>,
+    exports: BTreeMap<Vec<u8>, ExportRange>,
+    /// Each decision that a client has seen, in a reply, a lookup or an export.
+    decisions: BTreeMap<u128, TransferState>,
+    latest_op: u64,
+    has_exports: bool,
 }
 
 impl RepeatedIds {
     fn new(start_ms: u64) -> Self {
-        Self { start_ms, input_ids: BTreeMap::new(), decisions: BTreeMap::new() }
+        let (requests, lookups, exports, decisions) = Default::default();
+        Self { start_ms, requests, lookups, exports, decisions, latest_op: 0, has_exports: true }
     }
 
-    fn draw_transfers(&self, rng: &mut Rng) -> (Vec<Transfer>, Vec<u128>) {
+    fn draw_transfers(&self, rng: &mut Rng) -> Vec<Transfer> {
         let draw_transfer = |_| {
             let time_ms = self.start_ms - ID_AGES_MS[rng.usize(..ID_AGES_MS.len())];
             Transfer { amount: rng.u64(..3), ..build_transfer(time_ms, rng.u128(..60)) }
         };
-        let transfers: Vec<_> = (0..6).map(draw_transfer).collect();
-        let ids = transfers.iter().map(|transfer| transfer.id).collect();
-        (transfers, ids)
+        (0..6).map(draw_transfer).collect()
     }
 
-    fn record_decision(&mut self, id: u128, decision: (OpNumber, u32, TransferResult)) {
+    fn record_decision(&mut self, id: u128, decision: TransferState) {
         assert_eq!(*self.decisions.entry(id).or_insert(decision), decision, "id {id:#x}");
+    }
+
+    fn find_decision_op(&self, id: u128) -> Option<OpNumber> {
+        let Some(&TransferState::Found { op, .. }) = self.decisions.get(&id) else { return None };
+        Some(op)
+    }
+
+    fn check_page(&mut self, ops: ExportRange, reply: &Reply) {
+        let ExportPage { progress, transfers, .. } = ExportPage::decode(&reply.body).unwrap();
+        assert!(transfers.is_sorted_by(|a, b| (a.op, a.item_index) < (b.op, b.item_index)));
+        transfers.iter().for_each(|&it| self.record_decision(it.transfer.id, it.into()));
+        let covered_ops = ops.first_op..progress.next_op.min(reply.op.0 + 1);
+        let is_covered = |&&id: &&u128| covered_ops.contains(&self.find_decision_op(id).unwrap().0);
+        assert_eq!(self.decisions.keys().filter(is_covered).count(), transfers.len(), "{ops:?}");
     }
 }
 
@@ -47,51 +64,70 @@ impl Workload<Ledger> for RepeatedIds {
         if rng.u8(..8) == 0 {
             return encode_request(Operation::CreateAccounts, &[1, 2].map(build_account));
         }
-        let (transfers, ids) = self.draw_transfers(rng);
+        let transfers = self.draw_transfers(rng);
         let request = encode_transfers(&transfers);
-        self.input_ids.insert(request.clone(), ids);
+        self.requests.insert(request.clone(), transfers);
         request
     }
 
     fn create_query(&mut self, rng: &mut Rng) -> Vec<u8> {
-        let (_, ids) = self.draw_transfers(rng);
+        if self.has_exports && rng.bool() {
+            let ops = ExportRange { first_op: rng.u64(..=self.latest_op), last_op: u64::MAX };
+            let query = encode_request(Operation::ExportTransfers, &[ops]);
+            self.exports.insert(query.clone(), ops);
+            return query;
+        }
+        let ids: Vec<_> = self.draw_transfers(rng).iter().map(|transfer| transfer.id).collect();
         let query = encode_request(Operation::LookupTransfers, &ids);
-        self.input_ids.insert(query.clone(), ids);
+        self.lookups.insert(query.clone(), ids);
         query
     }
 
     fn record_reply(&mut self, request: &[u8], result: Result<Reply, CallError>) {
-        let (Some(ids), Ok(reply)) = (self.input_ids.get(request).cloned(), result) else { return };
-        let (_, results) =
-            decode_results(&reply.body, ids.len(), TransferResult::from_code).unwrap();
-        for (item_index, (id, result)) in (0..).zip(ids.into_iter().zip(results)) {
+        let (Some(transfers), Ok(reply)) = (self.requests.get(request).cloned(), result) else {
+            return;
+        };
+        self.latest_op = self.latest_op.max(reply.op.0);
+        let (time, results) =
+            decode_results(&reply.body, transfers.len(), TransferResult::from_code).unwrap();
+        for (index, (transfer, result)) in (0..).zip(transfers.into_iter().zip(results)) {
             if result.is_remembered() {
-                self.record_decision(id, (reply.op, item_index, result));
+                let decision = ExportedTransfer::new(
+                    reply.op,
+                    index,
+                    time.timestamp_ns,
+                    transfer,
+                    Some(result),
+                );
+                self.record_decision(transfer.id, decision.into());
             }
         }
     }
 
     fn record_answer(&mut self, query: &[u8], result: Result<Reply, CallError>) {
-        let (Some(ids), Ok(reply)) = (self.input_ids.get(query).cloned(), result) else { return };
+        let Ok(reply) = result else { return };
+        if let Some(&ops) = self.exports.get(query) {
+            return self.check_page(ops, &reply);
+        }
+        let Some(ids) = self.lookups.get(query).cloned() else { return };
         let (_, states) = decode_reply(&reply.body, ids.len(), TransferState::from_bytes).unwrap();
         for (id, state) in ids.into_iter().zip(states) {
-            match state {
-                TransferState::Found { op, item_index, result } => {
-                    self.record_decision(id, (op, item_index, result));
-                }
-                TransferState::NotFound => {
-                    let decision = self.decisions.get(&id).filter(|(op, ..)| *op <= reply.op);
-                    assert_eq!(decision, None, "id {id:#x} is not found at op {}", reply.op);
-                }
-                TransferState::BelowWindow => {}
+            if state == TransferState::NotFound {
+                let op = self.find_decision_op(id).filter(|&op| op <= reply.op);
+                assert_eq!(op, None, "id {id:#x} is not found at op {}", reply.op);
+            } else {
+                assert_ne!(state, TransferState::Deleted, "id {id:#x}");
+                self.record_decision(id, state);
             }
         }
     }
 }
 
-/// Each id leaves the memory as soon as a checkpoint holds it.
+/// Each id leaves the memory as soon as a checkpoint holds it, and the oldest ids leave the window.
 fn create_ledger() -> Ledger {
-    Ledger::new().unwrap().with_id_cache_size(0)
+    Ledger::with_limits(LedgerLimits { id_budget: 200, ..LedgerLimits::default() })
+        .unwrap()
+        .with_id_cache_size(0)
 }
 
 #[test]
@@ -103,5 +139,7 @@ fn each_id_has_one_decision_under_simulated_faults() {
 
 #[test]
 fn ledger_meets_the_contract_of_a_state_machine() {
-    check_conformance(1, create_ledger, RepeatedIds::new(CONFORMANCE_START_MS)).unwrap();
+    // Where a page of an export ends depends on which checkpoint is finished.
+    let workload = RepeatedIds { has_exports: false, ..RepeatedIds::new(CONFORMANCE_START_MS) };
+    check_conformance(1, create_ledger, workload).unwrap();
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use vsrlog::{Bytes, Checkpoint, CheckpointError, ChunkId, ChunkStore, MemoryChunkStore};
+use vsrlog::{Bytes, Checkpoint, CheckpointError, ChunkId, ChunkStore, History, MemoryChunkStore};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StoreCounters {
     pub(crate) read_call_count: usize,
     pub(crate) read_bytes: usize,
+    /// The ranges that were read from segments which may be only in an archive.
+    pub(crate) released_read_count: usize,
     /// Counts only the chunks that the store did not have.
     pub(crate) written_bytes: usize,
 }
@@ -18,6 +20,7 @@ pub(crate) struct StoreCounters {
 pub(crate) struct TestStore {
     chunks: MemoryChunkStore,
     counters: Mutex<StoreCounters>,
+    released_segments: Mutex<BTreeSet<ChunkId>>,
     /// Bit `i` is set if the read or write after the next `i` fails.
     failure_mask: Mutex<u64>,
 }
@@ -32,8 +35,28 @@ impl TestStore {
         *self.failure_mask.lock().unwrap() = mask;
     }
 
+    /// Frees all but the chunks and segments of `checkpoint`. That affects no counter and no failure.
     pub(crate) fn retain_checkpoint(&self, checkpoint: &Checkpoint) {
-        self.retain_chunks(&checkpoint.get_manifest().iter_chunks().collect()).unwrap();
+        let (counters, mask) =
+            (self.take_counters(), std::mem::take(&mut *self.failure_mask.lock().unwrap()));
+        let list_segments = |history: History| -> BTreeSet<_> {
+            history.iter_segments(0).map(|segment| segment.unwrap().to_chunk_id()).collect()
+        };
+        let segments = list_segments(checkpoint.get_history());
+        *self.released_segments.lock().unwrap() =
+            &segments - &list_segments(checkpoint.get_resident_history());
+        let retained: BTreeSet<_> =
+            checkpoint.get_manifest().iter_chunks().chain(segments).collect();
+        self.chunks.lock_chunks().retain(|id, _| retained.contains(id));
+        *self.counters.lock().unwrap() = counters;
+        self.set_failure_mask(mask);
+    }
+
+    /// Returns the size of what an archive cannot take over.
+    pub(crate) fn count_resident_bytes(&self) -> usize {
+        let released_segments = self.released_segments.lock().unwrap();
+        self.count_stored_bytes()
+            - released_segments.iter().map(|id| id.size as usize).sum::<usize>()
     }
 
     pub(crate) fn count_stored_bytes(&self) -> usize {
@@ -68,6 +91,9 @@ impl ChunkStore for TestStore {
         self.inject_failure(CheckpointError::Unavailable(ranges[0].0))?;
         let mut counters = self.counters.lock().unwrap();
         counters.read_call_count += 1;
+        let released_segments = self.released_segments.lock().unwrap();
+        counters.released_read_count +=
+            ranges.iter().filter(|(id, _)| released_segments.contains(id)).count();
         counters.read_bytes += ranges.iter().map(|(_, range)| range.len()).sum::<usize>();
         Ok(self.chunks.read_ranges(ranges).expect("the latest checkpoint has all of its chunks"))
     }

@@ -1,9 +1,10 @@
 //! The id window: its edges and its budget.
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
-use fernhollow::{LedgerLimits, Transfer, TransferState};
+use fernhollow::{LedgerLimits, Transfer};
+use vsrlog::OpNumber;
 
-use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_transfer};
+use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_state, build_transfer};
 
 #[test]
 fn both_edges_are_inclusive() {
@@ -20,7 +21,7 @@ fn both_edges_are_inclusive() {
 }
 
 #[test]
-fn id_is_remembered_for_a_day_and_never_executes_again() {
+fn id_leaves_the_window_after_a_day_and_never_executes_again() {
     let mut ledger = TestLedger::new();
     let transfer = build_transfer(START_MS, 0);
     assert_eq!(ledger.create_transfer(transfer), Ok);
@@ -29,10 +30,13 @@ fn id_is_remembered_for_a_day_and_never_executes_again() {
     ledger.now_ms += PERIOD_MS;
     assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
     assert_eq!(ledger.ledger.get_summary().remembered_id_count, 0);
-    assert_eq!(ledger.lookup_transfer(transfer.id), TransferState::BelowWindow);
+    assert_eq!(
+        ledger.lookup_transfer(transfer.id),
+        build_state((OpNumber(2), 0), START_MS, transfer, Ok)
+    );
 
     ledger.now_ms = START_MS;
-    assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
+    assert_eq!(ledger.create_transfer(transfer), Exists);
     assert_eq!(ledger.get_totals(1), (10, 0));
 }
 
@@ -49,7 +53,7 @@ fn extreme_log_times_are_handled() {
 }
 
 #[test]
-fn budget_forgets_the_lowest_period_and_raises_the_window() {
+fn budget_raises_the_window_above_the_lowest_period() {
     let mut ledger = TestLedger::with_id_budget(4);
     let oldest = build_transfer(START_MS - 100 * PERIOD_MS, 0);
     let older = build_transfer(START_MS - 10 * PERIOD_MS, 0);

@@ -15,10 +15,10 @@ use crate::process::{install_logger, run_async, watch_stop_signals};
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    config: ConfigArguments,
+    pub(crate) config: ConfigArguments,
     /// The replica's index in the configuration file.
     #[arg(long, short, value_name = "ID")]
-    replica: u8,
+    pub(crate) replica: u8,
     /// Vouch, for this start only, that the data directory is the one that the replica last wrote. It
     /// lets a cluster resume with one replica fewer. If the directory is an older copy, committed
     /// requests can be lost.

@@ -62,7 +62,7 @@ fn id_budget_forgets_the_lowest_period() {
     for transfer in transfers {
         assert_eq!(execute_request(&mut ledger, &[transfer]), [Ok]);
     }
-    assert_eq!(ledger.get_transfer(transfers[0].id), TransferState::BelowWindow);
+    assert_eq!(ledger.get_transfer(transfers[0].id), TransferState::Deleted);
     assert_eq!(ledger.get_summary().remembered_id_count, 2);
     assert_eq!(execute_request(&mut ledger, &transfers[..1]), [IdOutOfWindow]);
 }

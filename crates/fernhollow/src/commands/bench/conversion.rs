@@ -23,10 +23,10 @@ pub(crate) fn export_account_state(state: AccountState) -> records::AccountState
 pub(crate) fn export_transfer_state(state: TransferState) -> records::TransferState {
     match state {
         TransferState::NotFound => records::TransferState::NotFound,
-        TransferState::Found { op, item_index, result } => {
+        TransferState::Found { op, item_index, result, .. } => {
             records::TransferState::Found { op: op.0, item_index, result_code: result as u8 }
         }
-        TransferState::BelowWindow => records::TransferState::BelowWindow,
+        TransferState::Deleted => records::TransferState::BelowWindow,
     }
 }
 

@@ -9,14 +9,14 @@ const BUCKETED_KEY_COUNTS: std::ops::Range<usize> = 32..1 << 18;
 const MAX_BUCKET_SIZE: u32 = 32;
 
 #[derive(Default)]
-pub(super) struct KeySorter {
+pub(in crate::ledger) struct KeySorter {
     /// The size of each bucket, and then the index of its next key.
     bucket_offsets: Vec<u32>,
     sorted_keys: Vec<u128>,
 }
 
 impl KeySorter {
-    pub(super) fn sort_keys(&mut self, keys: &mut Vec<u128>) {
+    pub(in crate::ledger) fn sort_keys(&mut self, keys: &mut Vec<u128>) {
         if !BUCKETED_KEY_COUNTS.contains(&keys.len()) {
             return keys.sort_unstable();
         }

@@ -1,43 +1,50 @@
-//! The ledger's checkpoints: a small value, and chunks of account fields, totals and transfer ids.
+//! The ledger's checkpoints: a small value, chunks of account fields and totals, and the journal.
 //!
-//! A snapshot never reads memory that `apply` changes. The fields of new accounts are kept for it, and the
-//! records decided since the previous capture are both the new ids and a redo log of the totals.
-//! Capturing therefore only seals those records, and the work that follows is proportional to the changes.
+//! A snapshot never reads memory that `apply` changes. The fields of accounts are immutable, and the
+//! records decided since the previous capture are both the journal's new part and a redo log of the totals.
+//! Capturing therefore only shares those, and the work that follows is proportional to the changes.
 //!
 //! Every chunk is a function of the previous checkpoint and those changes, so it is the same on every
 //! replica, whether or not it has restored. `journal/ledger-checkpoints.md` compares the alternatives.
 
 mod account_loader;
-mod chunk_cache;
-mod field_chunks;
-mod id_chunks;
-mod id_writer;
 mod key_sorter;
 mod packing;
 mod runs;
 mod total_chunks;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
-pub(super) use self::chunk_cache::ChunkCache;
-pub(super) use self::id_chunks::find_records;
-pub(super) use self::total_chunks::TotalWriter;
-use super::accounts::FieldChunks;
-use super::history::{CapturedHistory, IdWindow};
-use super::{Counters, Ledger, LedgerLimits};
+pub(super) use self::key_sorter::KeySorter;
+pub(super) use self::packing::Layout;
+pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_key};
+pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
+use super::account_fields::FieldTable;
+use super::first_format::{self, FirstFormatIds};
+use super::history::{IdWindow, RecordRange};
+use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
+use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
-/// The checkpoint's value is this and an [`IdWindow`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Header {
     format_version: u32,
     limits: LedgerLimits,
     counters: Counters,
     mark: CaptureMark,
+}
+
+/// The checkpoint's value. In the first format, it is a [`Header`] and an [`IdWindow`].
+#[derive(Serialize, Deserialize)]
+struct Value {
+    header: Header,
+    window: IdWindow,
+    edits: HistoryEdits,
+    journal: JournalState,
 }
 
 /// What a checkpoint covers. The next one writes what lies beyond it.
@@ -48,62 +55,155 @@ pub(super) struct CaptureMark {
     window_start_ms: u64,
 }
 
+/// Receives the state of the journal once a snapshot has been written.
+pub(super) type WrittenJournal = Arc<OnceLock<Arc<JournalState>>>;
+
 struct LedgerSnapshot {
     header: Header,
     previous: CaptureMark,
-    fields: FieldChunks,
-    history: Arc<Mutex<CapturedHistory>>,
+    fields: FieldTable,
+    window: Arc<Mutex<IdWindow>>,
+    records: Vec<RecordRange>,
+    edits: Arc<HistoryEdits>,
+    previous_journal: Arc<JournalState>,
+    written_journal: WrittenJournal,
     total_writer: Arc<Mutex<TotalWriter>>,
 }
 
 impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
-        let history = self.history.lock().map_err(CheckpointError::from_cause)?;
-        let mut total_writer = self.total_writer.lock().map_err(CheckpointError::from_cause)?;
-        let CapturedHistory { window, new_pages } = &*history;
-        let pages: Vec<_> =
-            new_pages.iter().flat_map(|pages| pages.iter().map(|page| &**page)).collect();
-        let (previous, mark) = (self.previous, self.header.mark);
-        writer.write_value(&(self.header, window.clone()))?;
-        field_chunks::write_fields(writer, &self.fields)?;
-        total_writer.write_totals(writer, &pages, mark.account_count, mark.checkpoint_count)?;
-        id_writer::write_records(writer, &pages, previous.window_start_ms..mark.window_start_ms)
+        let window = self.window.lock().map_err(CheckpointError::from_cause)?.clone();
+        self.fields.write_chunks(writer, self.previous.account_count)?;
+        let journal = match writer.get_format() {
+            FIRST_FORMAT => self.write_first_format(writer, window)?,
+            _ => self.write_current_format(writer, window)?,
+        };
+        // A repeated call has the same result.
+        let _ = self.written_journal.set(Arc::new(journal));
+        Ok(())
+    }
+}
+
+impl LedgerSnapshot {
+    fn write_totals(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+        copied_groups: &[usize],
+    ) -> Result<(), CheckpointError> {
+        let Header { mark, counters, .. } = self.header;
+        self.total_writer.lock().map_err(CheckpointError::from_cause)?.write_totals(
+            writer,
+            &self.records,
+            mark.account_count,
+            mark.checkpoint_count,
+            copied_groups,
+            |writer, group, run| write_copy(writer, counters.write_op, group, run),
+        )
+    }
+
+    fn write_current_format(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+        window: IdWindow,
+    ) -> Result<JournalState, CheckpointError> {
+        let (header, mut journal) = (self.header, JournalState::clone(&self.previous_journal));
+        let copied_groups = journal.take_copied_groups(&self.records, header.mark.account_count);
+        self.write_totals(writer, &copied_groups)?;
+        let changes = JournalChanges {
+            records: &self.records,
+            window: &window,
+            edits: &self.edits,
+            write_op: header.counters.write_op,
+            checkpoint_count: header.mark.checkpoint_count,
+        };
+        journal.write_changes(writer, &changes)?;
+        let value = Value { header, window, edits: HistoryEdits::clone(&self.edits), journal };
+        writer.write_value(&value)?;
+        Ok(value.journal)
+    }
+
+    fn write_first_format(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+        window: IdWindow,
+    ) -> Result<JournalState, CheckpointError> {
+        self.write_totals(writer, &[])?;
+        let expired_ms = self.previous.window_start_ms..window.start_ms;
+        first_format::write_records(writer, &self.records, expired_ms)?;
+        let ids = FirstFormatIds::new(&self.header.counters, &window);
+        writer.write_value(&(Header { format_version: FIRST_FORMAT, ..self.header }, window))?;
+        Ok(JournalState::from_first_format(ids))
+    }
+}
+
+fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
+    let (value, expected_version) = if checkpoint.has_first_format_value() {
+        let (header, window): (Header, IdWindow) = checkpoint.read_value()?;
+        let journal =
+            JournalState::from_first_format(FirstFormatIds::new(&header.counters, &window));
+        (Value { header, window, edits: HistoryEdits::default(), journal }, FIRST_FORMAT)
+    } else {
+        (checkpoint.read_value()?, FORMAT_VERSION)
+    };
+    match value.header.format_version {
+        version if version == expected_version => Ok(value),
+        version => Err(CheckpointError::Fatal(format!(
+            "the ledger's checkpoint has format version {version}, expected {expected_version}"
+        ))),
     }
 }
 
 impl Ledger {
     pub(super) fn capture_snapshot(&mut self) -> Box<dyn Snapshot> {
-        let fields = self.accounts.capture_fields(self.capture_mark.account_count);
         let mark = CaptureMark {
             checkpoint_count: self.capture_mark.checkpoint_count + 1,
             account_count: self.accounts.count_accounts(),
             window_start_ms: self.history.get_window().start_ms,
         };
         let Self { limits, counters, .. } = *self;
+        let (window, records) = self.history.capture_changes();
+        assert!(self.written_journal.is_none(), "the previous checkpoint is not finished");
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
-            fields,
-            history: self.history.capture_changes(),
+            fields: self.accounts.get_fields().clone(),
+            window,
+            records,
+            edits: Arc::clone(&self.edits),
+            previous_journal: Arc::clone(&self.journal),
+            written_journal: Arc::clone(self.written_journal.insert(Arc::default())),
             total_writer: Arc::clone(&self.total_writer),
         })
     }
 
-    pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let (header, window): (Header, IdWindow) = checkpoint.read_value()?;
-        if header.format_version != FORMAT_VERSION {
-            return Err(CheckpointError::Fatal(format!(
-                "the ledger's checkpoint has format version {}, expected {FORMAT_VERSION}",
-                header.format_version
-            )));
+    /// Drops from memory what the checkpoint of the latest snapshot holds.
+    pub(super) fn finish_snapshot(&mut self) {
+        let written_journal = self.written_journal.take().expect("a snapshot was captured");
+        self.journal = Arc::clone(written_journal.get().expect("the snapshot was written"));
+        if !self.edits.unsaved_imports.is_empty() {
+            let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
+            imports.retain(|import| import.write_op > self.journal.get_last_op());
         }
+        // A checkpoint in the first format has less than memory does, and all replicas must answer alike.
+        let is_first_format = self.journal.get_first_format_last_op() == self.journal.get_last_op();
+        self.history.evict_records(if is_first_format { 0 } else { self.id_cache_size });
+        self.report_pending_import();
+    }
+
+    pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        let Value { header, window, edits, journal } = read_value(checkpoint)?;
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;
-        *self = ledger.with_id_cache_size(self.id_cache_size);
+        *self = Self {
+            id_cache_size: self.id_cache_size,
+            import_hook: self.import_hook.take(),
+            ..ledger
+        };
         self.capture_mark = header.mark;
         self.counters = header.counters;
-        self.history.restore_window(window);
+        self.history.restore_window(window, journal.iter_id_times_ms());
+        (self.edits, self.journal) = (Arc::new(edits), Arc::new(journal));
         account_loader::load_accounts(
             checkpoint,
             header.mark.account_count,
@@ -111,16 +211,17 @@ impl Ledger {
             &mut self.totals,
         )?;
         self.reserve_working_memory();
+        self.report_pending_import();
         Ok(())
     }
 }
 
 /// Fails unless `checkpoint` has the value of a ledger.
 pub(super) fn check_value(checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-    checkpoint.read_value::<(Header, IdWindow)>().map(drop)
+    read_value(checkpoint).map(drop)
 }
 
 /// Creates the error for a chunk that has its correct hash but not the expected format.
-fn build_format_error(key: u128) -> CheckpointError {
+pub(super) fn build_format_error(key: u128) -> CheckpointError {
     CheckpointError::Fatal(format!("the ledger's chunk under key {key:#x} has an invalid format"))
 }

@@ -1,7 +1,7 @@
 //! Packs rows of integers by frame of reference: each column stores its distance from the column's
 //! minimum in as few bits as its range needs. Rows have one size, so they can be read by index.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -11,42 +11,124 @@ const MAX_APPEND_WIDTH: u32 = 56;
 /// The encoding of a sequence of rows, which begins with it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, packed)]
-pub(super) struct Layout<const N: usize> {
+pub(in crate::ledger) struct Layout<const N: usize> {
     minimums: [u64; N],
     /// In bits.
     widths: [u8; N],
     row_count: u32,
 }
 
-impl<const N: usize> Layout<N> {
-    /// Returns the smallest layout for `rows`, of which there is at least one.
-    pub(super) fn fit_rows(rows: impl ExactSizeIterator<Item = [u64; N]>) -> Self {
-        let row_count = rows.len() as u32;
-        let (mut minimums, mut maximums) = ([u64::MAX; N], [0; N]);
-        for row in rows {
-            for column in 0..N {
-                minimums[column] = minimums[column].min(row[column]);
-                maximums[column] = maximums[column].max(row[column]);
-            }
+/// The extreme values of each column.
+#[derive(Clone, Copy)]
+struct ColumnRanges<const N: usize> {
+    minimums: [u64; N],
+    maximums: [u64; N],
+}
+
+impl<const N: usize> ColumnRanges<N> {
+    fn new() -> Self {
+        Self { minimums: [u64::MAX; N], maximums: [0; N] }
+    }
+
+    #[inline(always)]
+    fn add_row(&mut self, row: [u64; N]) {
+        for (column, value) in row.into_iter().enumerate() {
+            self.minimums[column] = self.minimums[column].min(value);
+            self.maximums[column] = self.maximums[column].max(value);
         }
+    }
+
+    #[inline(always)]
+    fn to_layout(self, row_count: usize) -> Layout<N> {
+        let Self { minimums, maximums } = self;
         let widths = std::array::from_fn(|column| {
             (u64::BITS - (maximums[column] - minimums[column]).leading_zeros()) as u8
         });
-        Self { minimums, widths, row_count }
+        Layout { minimums, widths, row_count: row_count as u32 }
+    }
+}
+
+impl<const N: usize> Layout<N> {
+    /// The size of what [`Layout::encode_page_header`] appends.
+    pub(in crate::ledger) const PAGE_HEADER_SIZE: usize = 1 + size_of::<Self>();
+
+    /// Returns the smallest layout for `rows`, of which there is at least one.
+    pub(in crate::ledger) fn fit_rows(rows: impl ExactSizeIterator<Item = [u64; N]>) -> Self {
+        let (mut ranges, row_count) = (ColumnRanges::new(), rows.len());
+        rows.for_each(|row| ranges.add_row(row));
+        ranges.to_layout(row_count)
     }
 
-    /// Appends a layout and `rows`, of which there is at least one.
-    pub(super) fn pack_rows(
+    /// Returns the layout of as many of `row_count` rows as fit in `capacity` bytes, but at least one.
+    /// `get_row` returns a row, and the bytes that it needs beside its columns.
+    #[inline(always)]
+    pub(in crate::ledger) fn fit_page(
+        row_count: usize,
+        capacity: usize,
+        get_row: impl Fn(usize) -> ([u64; N], usize),
+    ) -> Self {
+        let (mut range, mut count, mut extra_size) = (ColumnRanges::new(), 0, 0);
+        // The size takes longer to compute than a row takes to add.
+        for step in [32, 4, 1] {
+            while count + step <= row_count {
+                let (mut wider_range, mut new_extra_size) = (range, extra_size);
+                for index in count..count + step {
+                    let (row, size) = get_row(index);
+                    wider_range.add_row(row);
+                    new_extra_size += size;
+                }
+                let row_size = wider_range.to_layout(0).locate_rows(0..count + step).end;
+                if row_size + new_extra_size > capacity && count + step > 1 {
+                    break;
+                }
+                (range, count, extra_size) = (wider_range, count + step, new_extra_size);
+            }
+        }
+        range.to_layout(count)
+    }
+
+    /// Appends the layout after its number of columns, so that a later format can have more of them.
+    pub(in crate::ledger) fn encode_page_header(&self, bytes: &mut Vec<u8>) {
+        bytes.push(N as u8);
+        bytes.extend_from_slice(self.as_bytes());
+    }
+
+    /// Splits a page into its layout, and the rows with what follows them. Columns that the page lacks
+    /// are zero.
+    pub(in crate::ledger) fn split_page(mut page: &[u8]) -> Option<(Self, &[u8])> {
+        let column_count = usize::from(*page.split_off_first()?);
+        let mut header = [[0; 8]; N];
+        let minimums = page.split_off(..8 * column_count)?;
+        header.as_flattened_mut().get_mut(..minimums.len())?.copy_from_slice(minimums);
+        let mut widths = [0; N];
+        widths[..column_count].copy_from_slice(page.split_off(..column_count)?);
+        let (row_count, rows) = u32::read_from_prefix(page).ok()?;
+        let layout = Self { minimums: header.map(u64::from_le_bytes), widths, row_count };
+        let is_valid = widths.iter().all(|&width| width <= 64)
+            && (1..=u32::from(u16::MAX)).contains(&row_count)
+            && layout.locate_rows(0..layout.count_rows()).end <= rows.len();
+        is_valid.then_some((layout, rows))
+    }
+
+    /// Returns a range that contains each value of `column`.
+    pub(in crate::ledger) fn get_bounds(&self, column: usize) -> RangeInclusive<u64> {
+        let (minimum, width) = ({ self.minimums }[column], u32::from(self.widths[column]));
+        minimum..=minimum.saturating_add(!u64::MAX.unbounded_shl(width))
+    }
+
+    /// Appends a layout and `rows`, of which there is at least one, and returns the layout.
+    pub(in crate::ledger) fn pack_rows(
         rows: impl ExactSizeIterator<Item = [u64; N]> + Clone,
         bytes: &mut Vec<u8>,
-    ) {
+    ) -> Self {
         let layout = Self::fit_rows(rows.clone());
         bytes.extend_from_slice(layout.as_bytes());
         layout.encode_rows(rows, bytes);
+        layout
     }
 
     /// Removes what [`Layout::pack_rows`] appended from the start of `bytes`, and returns the rows.
-    pub(super) fn unpack_rows<'a>(
+    pub(in crate::ledger) fn unpack_rows<'a>(
         bytes: &mut &'a [u8],
     ) -> Option<impl ExactSizeIterator<Item = [u64; N]> + use<'a, N>> {
         let (layout, rows) = Self::split_chunk(bytes)?;
@@ -55,12 +137,12 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Splits the start of a chunk into its layout and the bytes that follow.
-    pub(super) fn split_chunk(bytes: &[u8]) -> Option<(Self, &[u8])> {
+    pub(in crate::ledger) fn split_chunk(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (layout, remainder) = Self::read_from_prefix(bytes).ok()?;
         { layout.widths }.iter().all(|&width| width <= 64).then_some((layout, remainder))
     }
 
-    pub(super) fn count_rows(&self) -> usize {
+    pub(in crate::ledger) fn count_rows(&self) -> usize {
         self.row_count as usize
     }
 
@@ -70,12 +152,16 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Returns the bytes that hold `rows`. A row whose index is a multiple of 8 begins a byte.
-    pub(super) fn locate_rows(&self, rows: Range<usize>) -> Range<usize> {
+    pub(in crate::ledger) fn locate_rows(&self, rows: Range<usize>) -> Range<usize> {
         rows.start * self.get_row_width() / 8..(rows.end * self.get_row_width()).div_ceil(8)
     }
 
     /// Appends `rows`, which are those that the layout was fitted to.
-    pub(super) fn encode_rows(&self, rows: impl Iterator<Item = [u64; N]>, bytes: &mut Vec<u8>) {
+    pub(in crate::ledger) fn encode_rows(
+        &self,
+        rows: impl Iterator<Item = [u64; N]>,
+        bytes: &mut Vec<u8>,
+    ) {
         let Self { minimums, widths, .. } = *self;
         let end = bytes.len() + self.locate_rows(0..self.count_rows()).end;
         let (mut offset, mut pending_bits, mut pending_width) = (bytes.len(), 0, 0);
@@ -113,13 +199,13 @@ impl<const N: usize> Layout<N> {
 
     /// Decodes the row at `index` of `rows`.
     #[inline]
-    pub(super) fn decode_row(&self, rows: &[u8], index: usize) -> [u64; N] {
+    pub(in crate::ledger) fn decode_row(&self, rows: &[u8], index: usize) -> [u64; N] {
         self.decode_first_columns(rows, index)
     }
 
     /// Decodes the first `M` columns of the row at `index` of `rows`.
     #[inline(always)]
-    pub(super) fn decode_first_columns<const M: usize>(
+    pub(in crate::ledger) fn decode_first_columns<const M: usize>(
         &self,
         rows: &[u8],
         index: usize,
@@ -168,6 +254,30 @@ mod tests {
             let unpacked = Layout::<3>::unpack_rows(&mut remainder).unwrap();
             prop_assert!(unpacked.eq(rows.iter().map(narrow_row)));
             prop_assert!(remainder.is_empty());
+        }
+
+        #[test]
+        fn page_is_full_and_is_read_by_a_format_with_more_columns(
+            rows in vec((any::<[u64; 2]>(), 0..64_u32), 1..200),
+            capacity in 16..1_000_usize,
+        ) {
+            let rows: Vec<_> = rows.iter().map(|(row, shift)| row.map(|it| it >> shift)).collect();
+            let layout = Layout::fit_page(rows.len(), capacity, |index| (rows[index], 1));
+            let count = layout.count_rows();
+            let get_size = |count: usize| {
+                Layout::fit_rows(rows[..count].iter().copied()).locate_rows(0..count).end + count
+            };
+            prop_assert!(get_size(count) <= capacity);
+            prop_assert!(count == rows.len() || get_size(count + 1) > capacity);
+
+            let mut page = Vec::new();
+            layout.encode_page_header(&mut page);
+            layout.encode_rows(rows[..count].iter().copied(), &mut page);
+            let (wider, bytes) = Layout::<3>::split_page(&page).unwrap();
+            for (index, &[first, second]) in rows[..count].iter().enumerate() {
+                prop_assert_eq!(wider.decode_row(bytes, index), [first, second, 0]);
+            }
+            prop_assert!(Layout::<1>::split_page(&page).is_none());
         }
     }
 }

@@ -1,8 +1,9 @@
 //! The keys of the ledger's chunks, and the policy by which runs are merged.
 //!
-//! Totals and ids are each divided into *groups*: ranges of accounts, and of id time. A
-//! checkpoint adds one sorted *run* of chunks to each group that changed, and sometimes merges it with
-//! the group's latest runs. All of this structure is in the keys, so the manifest is the only catalog:
+//! Totals are divided into *groups*, which are ranges of accounts. A checkpoint adds one sorted *run* of
+//! chunks to each group that changed, and sometimes merges it with the group's latest runs. The ids of
+//! the first format have the same structure, with ranges of id time as groups. All of it is in the keys,
+//! so the manifest is the only catalog:
 //!
 //! | Bits | 4 | 15, or 8 for sparse ids | 17 | 92, or 99 for sparse ids |
 //! |---|---|---|---|---|
@@ -13,55 +14,97 @@ use std::ops::RangeInclusive;
 use vsrlog::{Checkpoint, CheckpointWriter};
 
 const KIND_SHIFT: u32 = 124;
+const MAX_KEY_OP: u64 = (1 << (KIND_SHIFT - 64)) - 1;
 const RUN_BITS: u32 = 17;
 const DEFAULT_SUFFIX_BITS: u32 = 92;
 
+/// The top bits of a key. No two kinds of ordinary chunks and of history chunks share a value.
 #[derive(Clone, Copy)]
-pub(super) enum ChunkKind {
+pub(in crate::ledger) enum ChunkKind {
     Fields = 1,
     Totals = 2,
-    DenseIds = 3,
-    SparseIds = 4,
+    FirstDenseIds = 3,
+    FirstSparseIds = 4,
+    Imports = 5,
+    /// The runs of sparse groups that may still be merged.
+    OpenIndex = 6,
+    DenseIndex = 7,
+    SparseIndex = 8,
+    Journal = 9,
+    PastTotals = 10,
+}
+
+impl ChunkKind {
+    pub(in crate::ledger) fn compose_key(self, suffix: u128) -> u128 {
+        assert!(suffix >> KIND_SHIFT == 0, "key suffix {suffix:#x} exceeds {KIND_SHIFT} bits");
+        (self as u128) << KIND_SHIFT | suffix
+    }
+
+    pub(in crate::ledger) fn get_keys(self) -> RangeInclusive<u128> {
+        self.compose_key(0)..=self.compose_key((1 << KIND_SHIFT) - 1)
+    }
+
+    /// Returns a key that is ordered by `op`, which saturates at 60 bits, and then by `suffix`.
+    pub(in crate::ledger) fn compose_op_key(self, op: u64, suffix: u64) -> u128 {
+        self.compose_key(u128::from(op.min(MAX_KEY_OP)) << 64 | u128::from(suffix))
+    }
+
+    /// Returns the keys of [`ChunkKind::compose_op_key`] from `first_op` on.
+    pub(in crate::ledger) fn get_keys_from_op(self, first_op: u64) -> RangeInclusive<u128> {
+        self.compose_op_key(first_op, 0)..=*self.get_keys().end()
+    }
+}
+
+/// Returns the arguments of [`ChunkKind::compose_op_key`].
+pub(in crate::ledger) fn split_op_key(key: u128) -> (u64, u64) {
+    ((key >> 64) as u64 & MAX_KEY_OP, key as u64)
 }
 
 /// The chunks of one kind and group. Its runs are numbered from 0, oldest first, without gaps.
 #[derive(Clone, Copy)]
-pub(super) struct Group {
+pub(in crate::ledger) struct Group {
     first_key: u128,
     suffix_bits: u32,
 }
 
 impl Group {
-    pub(super) fn new(kind: ChunkKind, index: u64) -> Self {
+    pub(in crate::ledger) fn new(kind: ChunkKind, index: u64) -> Self {
         Self::with_suffix_bits(kind, index, DEFAULT_SUFFIX_BITS)
     }
 
-    pub(super) fn with_suffix_bits(kind: ChunkKind, index: u64, suffix_bits: u32) -> Self {
+    pub(in crate::ledger) fn with_suffix_bits(
+        kind: ChunkKind,
+        index: u64,
+        suffix_bits: u32,
+    ) -> Self {
         let group_bits = KIND_SHIFT - RUN_BITS - suffix_bits;
         assert!(index < 1 << group_bits, "group index {index} exceeds {group_bits} bits");
-        let first_key =
-            (kind as u128) << KIND_SHIFT | u128::from(index) << (RUN_BITS + suffix_bits);
+        let first_key = kind.compose_key(u128::from(index) << (RUN_BITS + suffix_bits));
         Self { first_key, suffix_bits }
     }
 
     /// Returns the key for as many low bits of `suffix` as it has room for.
-    pub(super) fn compose_key(self, run: usize, suffix: u128) -> u128 {
+    pub(in crate::ledger) fn compose_key(self, run: usize, suffix: u128) -> u128 {
         assert!(run < 1 << RUN_BITS, "run number {run} exceeds {RUN_BITS} bits");
         self.first_key | (run as u128) << self.suffix_bits | suffix & ((1 << self.suffix_bits) - 1)
     }
 
     /// Returns the keys of `run` from `first_suffix` on.
-    pub(super) fn get_run_keys(self, run: usize, first_suffix: u128) -> RangeInclusive<u128> {
+    pub(in crate::ledger) fn get_run_keys(
+        self,
+        run: usize,
+        first_suffix: u128,
+    ) -> RangeInclusive<u128> {
         self.compose_key(run, first_suffix)..=self.compose_key(run, u128::MAX)
     }
 
     /// Returns the keys of `first_run` and of all later runs.
-    pub(super) fn get_keys_from(self, first_run: usize) -> RangeInclusive<u128> {
+    pub(in crate::ledger) fn get_keys_from(self, first_run: usize) -> RangeInclusive<u128> {
         self.compose_key(first_run, 0)..=self.compose_key((1 << RUN_BITS) - 1, u128::MAX)
     }
 
     /// Returns the size in bytes of each run.
-    pub(super) fn list_run_sizes(self, checkpoint: &Checkpoint) -> Vec<usize> {
+    pub(in crate::ledger) fn list_run_sizes(self, checkpoint: &Checkpoint) -> Vec<usize> {
         let mut sizes = Vec::new();
         for (key, size) in checkpoint.iter_chunks(self.get_keys_from(0)) {
             let run = ((key - self.first_key) >> self.suffix_bits) as usize;
@@ -72,7 +115,11 @@ impl Group {
     }
 
     /// Removes what the previous checkpoint holds of `first_run` and of all later runs.
-    pub(super) fn remove_runs(self, writer: &mut CheckpointWriter<'_>, first_run: usize) {
+    pub(in crate::ledger) fn remove_runs(
+        self,
+        writer: &mut CheckpointWriter<'_>,
+        first_run: usize,
+    ) {
         for (key, _) in writer.get_previous().iter_chunks(self.get_keys_from(first_run)) {
             writer.remove_chunk(key);
         }
@@ -84,7 +131,7 @@ impl Group {
 /// A run is merged once it is at most twice the size of everything after it, unless the result would
 /// exceed `max_size`. Sizes then fall geometrically, so both the number of runs and the number of
 /// times that a byte is rewritten are logarithmic.
-pub(super) fn select_first_merged_run(
+pub(in crate::ledger) fn select_first_merged_run(
     run_sizes: &[usize],
     new_size: usize,
     max_size: usize,

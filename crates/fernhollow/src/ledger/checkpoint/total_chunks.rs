@@ -12,12 +12,12 @@ use zerocopy::FromZeros;
 use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
-use crate::ledger::history::RecordPage;
+use crate::ledger::history::RecordRange;
 use crate::ledger::totals::Totals;
 use crate::results::TransferResult;
 use crate::table::{Column, Prefaulter, prefetch};
 
-pub(super) const GROUP_ACCOUNTS: usize = 1 << 18;
+pub(in crate::ledger) const GROUP_ACCOUNTS: usize = 1 << 18;
 const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
 /// A large increment widens only the rows of its block.
 const BLOCK_ROWS: usize = 256;
@@ -67,16 +67,19 @@ impl TotalWriter {
         self.postings.clone_prefaulter()
     }
 
-    /// Adds the successful transfers in `pages` to the totals of `account_count` accounts.
+    /// Adds the successful transfers in `records` to the totals of `account_count` accounts. Each of
+    /// `whole_groups` is merged into one run, which `keep_run` receives with the group's index.
     pub(super) fn write_totals(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        pages: &[&RecordPage],
+        records: &[RecordRange],
         account_count: usize,
         checkpoint_count: u64,
+        whole_groups: &[usize],
+        keep_run: impl Fn(&mut CheckpointWriter<'_>, usize, &[u8]) -> Result<(), CheckpointError>,
     ) -> Result<(), CheckpointError> {
         let previous = writer.get_previous();
-        let group_ends = self.group_postings(pages, account_count.div_ceil(GROUP_ACCOUNTS));
+        let group_ends = self.group_postings(records, account_count.div_ceil(GROUP_ACCOUNTS));
         let (increments, mut bytes, mut start) = (&mut self.increments, Vec::new(), 0);
         increments.sums.resize(GROUP_TOTALS.min(2 * account_count), 0);
         increments.changed_bits.resize(increments.sums.len().div_ceil(64), 0);
@@ -84,7 +87,8 @@ impl TotalWriter {
         increments.take_run(&mut bytes);
         for (index, end) in group_ends.into_iter().enumerate() {
             let postings = &self.postings[std::mem::replace(&mut start, end)..end];
-            if postings.is_empty() {
+            let is_whole = whole_groups.contains(&index);
+            if postings.is_empty() && !is_whole {
                 continue;
             }
             increments.add_postings(postings);
@@ -93,7 +97,9 @@ impl TotalWriter {
             let group = Group::new(ChunkKind::Totals, index as u64);
             let run_sizes = group.list_run_sizes(previous);
             let mut run = run_sizes.len();
-            if (checkpoint_count + index as u64).is_multiple_of(MERGE_STRIDE)
+            if is_whole {
+                run = 0;
+            } else if (checkpoint_count + index as u64).is_multiple_of(MERGE_STRIDE)
                 || run >= MAX_RUN_COUNT
             {
                 run = select_first_merged_run(&run_sizes, bytes.len(), usize::MAX);
@@ -108,21 +114,24 @@ impl TotalWriter {
             for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
                 writer.write_chunk(group.compose_key(run, suffix), chunk)?;
             }
+            if is_whole {
+                keep_run(writer, index, &bytes)?;
+            }
         }
         Ok(())
     }
 
     /// Fills `postings` by a counting sort, and returns the end of each group in it.
-    fn group_postings(&mut self, pages: &[&RecordPage], group_count: usize) -> Vec<usize> {
+    fn group_postings(&mut self, records: &[RecordRange], group_count: usize) -> Vec<usize> {
         let mut offsets = vec![0; group_count];
-        visit_postings(pages, |group_index, _| offsets[group_index] += 1);
+        visit_postings(records, |group_index, _| offsets[group_index] += 1);
         let mut posting_count = 0;
         for offset in &mut offsets {
             posting_count += std::mem::replace(offset, posting_count);
         }
         self.postings.clear_rows();
         let postings = self.postings.append_rows(posting_count);
-        visit_postings(pages, |group_index, posting| {
+        visit_postings(records, |group_index, posting| {
             let offset = offsets[group_index];
             postings[offset] = posting;
             // There are more groups than the processor has prefetch streams.
@@ -135,9 +144,9 @@ impl TotalWriter {
 
 /// Calls `visit` with the group index and the posting of each side of each successful transfer.
 #[inline(always)]
-fn visit_postings(pages: &[&RecordPage], mut visit: impl FnMut(usize, Posting)) {
-    for page in pages {
-        for record in (0..page.count_records()).map(|index| page.get_record(index)) {
+fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)) {
+    for range in records {
+        for record in range.iter_records() {
             if record.result == TransferResult::Ok as u8 {
                 for (side, row) in (0..2).zip(record.rows) {
                     let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
@@ -204,7 +213,7 @@ pub(super) fn read_group_totals(
 
 /// Passes each number and increment of a run to `add_increment`. Returns `None` if that does, or if
 /// `bytes` is not a run.
-fn decode_run(
+pub(in crate::ledger) fn decode_run(
     mut bytes: &[u8],
     add_increment: &mut impl FnMut(usize, u128) -> Option<()>,
 ) -> Option<()> {

@@ -1,36 +1,37 @@
-//! The id history: what was decided for each transfer id in the id window.
+//! The id history in memory: the latest records, and what finds them by id.
 //!
-//! Id time is divided into *slices* of 64 ms. A new record enters the *open* segment of its slice. A
-//! busy slice has that segment to itself, and quiet slices share one. A capture *seals* all segments and
-//! passes those that were open to the snapshot. Once the checkpoint is finished, the sealed segments with
-//! the earliest ids are *evicted*: first their records, and later their indexes, which until then show
-//! without a read that a late id is new.
+//! Id time is divided into *slices* of 64 ms. A new id enters the *open* segment of its slice. A busy
+//! slice has that segment to itself, and quiet slices share one. A capture *seals* all segments. Once the
+//! checkpoint is finished, the earliest records are *evicted*, and later the segments with the earliest
+//! ids, which until then show without a read that a late id is new.
 //!
-//! A slice that names an evicted segment has *stored* records, which only the checkpoint holds.
+//! A slice that names evicted records has *stored* records, which only the checkpoint holds.
 //! `fetch_records` loads those before the request that needs them. Where a record is differs between
 //! replicas, and affects only speed. `journal/ledger-apply.md` and `journal/late-ids.md` have the figures.
 
+mod fetch;
+mod recent;
 mod record;
 mod segment;
 mod window;
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
 use std::io;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
-use vsrlog::{Checkpoint, CheckpointError};
 
-pub(super) use self::record::{RecordPage, TransferRecord};
-pub(super) use self::segment::RecordPages;
+use self::fetch::FetchedRecords;
+pub(super) use self::recent::RecentRecords;
+pub(super) use self::record::{
+    FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records, list_spans,
+};
 use self::segment::{Segment, SegmentPool};
-pub(crate) use self::window::WINDOW_MS;
-pub(super) use self::window::{IdWindow, PERIOD_MS, RING_SIZE};
-use super::checkpoint::{ChunkCache, find_records};
+pub(super) use self::window::{IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
+pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use crate::records::get_id_time_ms;
 use crate::table::{IdHash, IdHasher};
-use crate::wire::MAX_BATCH_SIZE;
 
 const SLICE_MS: u64 = 64;
 const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
@@ -40,8 +41,11 @@ const SHARED_SEGMENT_RECORDS: usize = 4_096;
 const EVICTED_INDEX_MULTIPLE: usize = 4;
 /// The records for which address space is reserved. They would take over 120 GB of memory.
 const MAX_MEMORY_RECORDS: usize = 1 << 31;
-/// Bounds the answers that `warm_records` keeps for later requests.
-const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
+/// After log time has gone back, ids this far ahead of it are indexed. They share no slot of the ring
+/// with the window.
+const INDEXED_LEAD_MS: u64 = WINDOW_MS / 2;
+
+const _: () = assert!(WINDOW_MS + INDEXED_LEAD_MS + SLICE_MS < RING_SIZE as u64 * PERIOD_MS);
 
 /// Segments are numbered from 1. A number recurs only long after its slices have left the window.
 type SegmentNumber = u32;
@@ -56,33 +60,26 @@ const SLICE_SEGMENT_COUNT: usize = 7;
 /// the latest first. Each of those was open between a different pair of captures.
 type SliceEntry = [u32; 1 + SLICE_SEGMENT_COUNT];
 
-/// What a snapshot needs of the history. Each capture reuses its memory.
-pub(super) struct CapturedHistory {
-    pub(super) window: IdWindow,
-    /// The records since the capture before, those of expired periods included.
-    pub(super) new_pages: Vec<RecordPages>,
-}
-
 pub(super) struct IdHistory {
     window: IdWindow,
-    budget: u64,
+    /// The window at the latest capture. Each capture reuses its memory.
+    captured_window: Arc<Mutex<IdWindow>>,
+    records: RecentRecords,
     slices: Vec<SliceEntry>,
     segments: HashMap<SegmentNumber, Segment>,
     /// In order of creation.
     open_segments: Vec<SegmentNumber>,
     last_segment_number: SegmentNumber,
-    /// The slices below this one may have records from before the latest restore.
+    /// The log times at which the segments cover the window. It starts at the latest one.
+    valid_times_ms: Range<u64>,
+    /// The slices below this one may have records from before the segments were rebuilt.
     restored_slice_end: u64,
-    /// No slice from this one on has stored records.
+    /// No slice of the window from this one on has stored records.
     stored_slice_end: u64,
     pool: SegmentPool,
-    captured: Arc<Mutex<CapturedHistory>>,
-    chunk_cache: ChunkCache,
-    /// The stored records that the current request needs.
-    fetched_records: HashMap<u128, TransferRecord>,
-    /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
-    /// without being named, so an entry is never out of date.
-    warmed_records: HashMap<u128, Option<TransferRecord>>,
+    fetched: FetchedRecords,
+    /// The buffer of `insert_records`.
+    hashes: Vec<IdHash>,
 }
 
 /// Returns the slice of `id`.
@@ -95,7 +92,7 @@ pub(crate) fn get_id_slice(id: u128) -> u64 {
 #[derive(Clone, Copy)]
 pub(super) struct SliceRecords<'a> {
     history: &'a IdHistory,
-    /// Those that have at least their indexes, and then `None`.
+    /// Those that are not evicted, and then `None`.
     segments: [Option<&'a Segment>; SLICE_SEGMENT_COUNT],
     has_stored_records: bool,
     /// Whether some of the stored records are in no index.
@@ -120,28 +117,34 @@ impl SliceRecords<'_> {
     /// Returns the record of `id`, which must have been passed to the latest `fetch_records`.
     #[inline(always)]
     pub(super) fn find_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
-        if let Some(record) = self.find_resident_record(id, hash) {
-            return Some(record);
+        if let Some(number) = self.find_record_number(id, hash) {
+            return Some(self.history.records.get_record(number));
         }
-        self.has_stored_records.then(|| self.history.fetched_records.get(&id).copied())?
+        self.has_stored_records.then(|| self.history.fetched.find_record(id))?
     }
 
-    /// Returns whether `id` may have a record that only the checkpoint holds.
-    fn may_be_stored(&self, id: u128, hash: IdHash) -> bool {
+    /// Returns whether `id`, which has no record in memory, may have one in the checkpoint.
+    pub(super) fn may_be_stored(&self, id: u128, hash: IdHash) -> bool {
         let contains_hash = |segment: &Segment| {
-            !segment.has_records() && segment.contains_hash(&self.history.pool, id, hash)
+            segment.find_number(&self.history.pool, id, hash, |_| true).is_some()
         };
-        (self.has_unindexed_records || self.iter_segments().any(contains_hash))
-            && self.find_resident_record(id, hash).is_none()
+        self.has_unindexed_records
+            || (self.has_stored_records && self.iter_segments().any(contains_hash))
     }
 
+    /// Returns the number of the record of `id`, if that is in memory.
     #[inline(always)]
-    fn find_resident_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
+    pub(super) fn find_record_number(&self, id: u128, hash: IdHash) -> Option<u64> {
+        let IdHistory { records, pool, .. } = self.history;
+        let is_match = |low_bits| {
+            records.expand_number(low_bits).is_some_and(|number| {
+                let (page, index) = records.locate_record(number);
+                page.get_id(index) == id
+            })
+        };
         for segment in self.iter_segments() {
-            if segment.has_records()
-                && let Some(record) = segment.find_record(&self.history.pool, id, hash)
-            {
-                return Some(record);
+            if let Some(low_bits) = segment.find_number(pool, id, hash, is_match) {
+                return records.expand_number(low_bits);
             }
         }
         None
@@ -149,39 +152,41 @@ impl SliceRecords<'_> {
 }
 
 impl IdHistory {
-    /// Creates a history that remembers at most `budget` ids, or one batch if that is larger.
-    pub(super) fn new(budget: u64) -> io::Result<Self> {
-        let mut captured = CapturedHistory { window: IdWindow::new(), new_pages: Vec::new() };
-        let window = IdWindow::new();
+    pub(super) fn new() -> io::Result<Self> {
+        let (window, mut captured_window) = (IdWindow::new(), IdWindow::new());
         // This faults in the copy's memory before the first capture.
-        captured.window.copy_from(&window);
+        captured_window.copy_from(&window);
         Ok(Self {
             window,
-            budget,
+            captured_window: Arc::new(Mutex::new(captured_window)),
+            records: RecentRecords::new(MAX_MEMORY_RECORDS)?,
             slices: vec![[0; _]; SLICE_RING_SIZE],
             segments: HashMap::default(),
             open_segments: Vec::new(),
             last_segment_number: NO_SEGMENT,
+            valid_times_ms: 0..u64::MAX,
             restored_slice_end: 0,
             stored_slice_end: 0,
             pool: SegmentPool::new(MAX_MEMORY_RECORDS)?,
-            captured: Arc::new(Mutex::new(captured)),
-            chunk_cache: ChunkCache::default(),
-            fetched_records: HashMap::default(),
-            warmed_records: HashMap::default(),
+            fetched: FetchedRecords::default(),
+            hashes: Vec::new(),
         })
     }
 
     /// Commits, in the background, the memory of `record_count` records and of the indexes that outlast
     /// a cache of `cache_size`.
     pub(super) fn reserve_memory(&mut self, record_count: usize, cache_size: usize) {
-        self.pool.reserve_memory(record_count, record_count + EVICTED_INDEX_MULTIPLE * cache_size);
+        self.records.reserve_memory(record_count);
+        self.pool.reserve_memory(record_count + EVICTED_INDEX_MULTIPLE * cache_size);
     }
 
-    /// Gives a new history the `window` of a checkpoint, which holds all of its records.
-    pub(super) fn restore_window(&mut self, window: IdWindow) {
-        self.restored_slice_end = window.last_id_time_ms / SLICE_MS + 1;
-        self.stored_slice_end = self.restored_slice_end;
+    /// Gives a new history the `window` of a checkpoint, whose ids have the `stored_times_ms`.
+    pub(super) fn restore_window(
+        &mut self,
+        window: IdWindow,
+        stored_times_ms: impl Iterator<Item = RangeInclusive<u64>>,
+    ) {
+        self.note_stored_ids(window.end_ms.saturating_sub(MAX_LEAD_MS), stored_times_ms);
         self.window = window;
     }
 
@@ -190,10 +195,80 @@ impl IdHistory {
         &self.window
     }
 
-    /// Moves the window to the log time `now_ms`, which never decreases, and then shortens it until
-    /// `item_count` more ids fit in the budget.
-    pub(super) fn advance_window(&mut self, now_ms: u64, item_count: usize) {
-        self.window.advance_to(now_ms, self.budget.saturating_sub(item_count as u64));
+    #[inline]
+    pub(super) fn get_records(&self) -> &RecentRecords {
+        &self.records
+    }
+
+    /// The segments must follow the same time first.
+    pub(super) fn move_window(&mut self, window_move: &WindowMove) {
+        self.window.move_to(window_move);
+    }
+
+    /// Returns the id times for which [`IdHistory::get_slice_records`] is complete.
+    pub(super) fn get_indexed_times_ms(&self) -> RangeInclusive<u64> {
+        let now_ms = self.valid_times_ms.start;
+        now_ms.saturating_sub(WINDOW_MS)..=now_ms + MAX_LEAD_MS
+    }
+
+    /// Makes the segments cover the window at the log time `now_ms`. The ids of the latest checkpoint
+    /// have the `stored_times_ms`.
+    ///
+    /// The ring of slices holds only the surroundings of one time. It is rebuilt when log time goes back,
+    /// and when it later reaches the ids from before that.
+    #[inline]
+    pub(super) fn follow_time(
+        &mut self,
+        now_ms: u64,
+        hasher: &IdHasher,
+        stored_times_ms: impl Iterator<Item = RangeInclusive<u64>>,
+    ) {
+        if self.valid_times_ms.contains(&now_ms) {
+            self.valid_times_ms.start = now_ms;
+        } else {
+            self.note_stored_ids(now_ms, stored_times_ms);
+            self.rebuild_segments(now_ms, hasher);
+        }
+    }
+
+    #[cold]
+    fn note_stored_ids(
+        &mut self,
+        now_ms: u64,
+        times_ms: impl Iterator<Item = RangeInclusive<u64>>,
+    ) {
+        (self.valid_times_ms, self.restored_slice_end) = (now_ms..u64::MAX, 0);
+        for times_ms in times_ms {
+            if !self.postpone_id_time(*times_ms.start()) {
+                self.restored_slice_end =
+                    self.restored_slice_end.max(times_ms.end() / SLICE_MS + 1);
+            }
+        }
+        self.stored_slice_end = self.restored_slice_end;
+    }
+
+    /// If `id_time_ms` is too far ahead for the ring, schedules a rebuild for it and returns `true`.
+    fn postpone_id_time(&mut self, id_time_ms: u64) -> bool {
+        let is_ahead = id_time_ms > self.valid_times_ms.start + INDEXED_LEAD_MS;
+        if is_ahead {
+            self.valid_times_ms.end = self.valid_times_ms.end.min(id_time_ms - MAX_LEAD_MS);
+        }
+        is_ahead
+    }
+
+    #[cold]
+    fn rebuild_segments(&mut self, now_ms: u64, hasher: &IdHasher) {
+        self.segments.drain().for_each(|(_, segment)| segment.release_pages(&mut self.pool));
+        self.open_segments.clear();
+        self.slices.fill([0; _]);
+        self.fetched = FetchedRecords::default();
+        for number in self.records.get_unsaved_numbers() {
+            let id = self.records.get_record(number).id;
+            let id_time_ms = get_id_time_ms(id);
+            if id_time_ms + WINDOW_MS >= now_ms && !self.postpone_id_time(id_time_ms) {
+                self.index_records(id_time_ms, number, &[hasher.hash_id(id)]);
+            }
+        }
     }
 
     fn get_segment_numbers(&self, slice: u64) -> [SegmentNumber; SLICE_SEGMENT_COUNT] {
@@ -213,7 +288,8 @@ impl IdHistory {
                 has_unindexed_records = true;
                 continue;
             };
-            has_evicted_records |= !segment.has_records();
+            has_evicted_records |=
+                segment.get_first_record_number() < self.records.get_numbers().start;
             segments[segment_count] = Some(segment);
             segment_count += 1;
         }
@@ -223,22 +299,42 @@ impl IdHistory {
 
     /// Remembers `records`, whose ids are in the window and not in the history.
     ///
-    /// Records that were resident may then count as stored, so the request must have finished its
+    /// Records that were in memory may then count as stored, so the request must have finished its
     /// lookups.
     #[inline]
     pub(super) fn insert_records(
         &mut self,
-        mut records: impl Iterator<Item = (TransferRecord, IdHash)> + Clone,
+        records: impl Iterator<Item = (TransferRecord, IdHash)>,
+        get_raw_fields: impl Fn(&TransferRecord) -> RawFields,
     ) {
-        let get_time_ms = |(record, _): (TransferRecord, IdHash)| get_id_time_ms(record.id);
-        while let Some(id_time_ms) = records.clone().next().map(get_time_ms) {
-            let times_ms = records.clone().map(get_time_ms);
-            let record_count = times_ms.take_while(|&time_ms| time_ms == id_time_ms).count();
-            let number = self.open_slice(id_time_ms / SLICE_MS);
-            let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
-            segment.insert_records(&mut self.pool, id_time_ms, record_count, &mut records);
-            self.window.add_records(id_time_ms, record_count as u64);
+        let (mut hashes, mut id_time_ms) = (std::mem::take(&mut self.hashes), 0);
+        for (record, hash) in records {
+            if get_id_time_ms(record.id) != id_time_ms {
+                self.index_latest_records(id_time_ms, &mut hashes);
+                id_time_ms = get_id_time_ms(record.id);
+            }
+            self.records.append_record(&record, || get_raw_fields(&record));
+            hashes.push(hash);
         }
+        self.index_latest_records(id_time_ms, &mut hashes);
+        self.hashes = hashes;
+    }
+
+    /// Takes the `hashes` of the latest records, whose ids have the time `id_time_ms`.
+    #[inline]
+    fn index_latest_records(&mut self, id_time_ms: u64, hashes: &mut Vec<IdHash>) {
+        if !hashes.is_empty() {
+            let record_count = hashes.len() as u64;
+            self.index_records(id_time_ms, self.records.get_numbers().end - record_count, hashes);
+            self.window.add_records(id_time_ms, record_count);
+            hashes.clear();
+        }
+    }
+
+    fn index_records(&mut self, id_time_ms: u64, first_number: u64, hashes: &[IdHash]) {
+        let number = self.open_slice(id_time_ms / SLICE_MS);
+        let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
+        segment.insert_hashes(&mut self.pool, id_time_ms, first_number, hashes);
     }
 
     /// Returns the open segment of `slice`, after assigning one if there is none.
@@ -272,102 +368,36 @@ impl IdHistory {
         number
     }
 
-    /// Returns those of `ids` that only the checkpoint can hold, in ascending order.
-    ///
-    /// The window may move before their records are used. That is harmless: an id above the current
-    /// window has no record, because the window's end never decreases.
-    fn list_missing_ids(&self, ids: impl Iterator<Item = u128>, hasher: &IdHasher) -> Vec<u128> {
-        let (mut missing_ids, mut latest) = (Vec::new(), None);
-        for id in ids.filter(|&id| get_id_slice(id) < self.stored_slice_end) {
-            let slice = get_id_slice(id);
-            latest.take_if(|(latest_slice, _)| *latest_slice != slice);
-            let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
-            if records.has_stored_records
-                && self.window.contains_id(id)
-                && records.may_be_stored(id, hasher.hash_id(id))
-            {
-                missing_ids.push(id);
-            }
-        }
-        missing_ids.sort_unstable();
-        missing_ids.dedup();
-        missing_ids
-    }
-
-    /// Loads the stored records of `ids` from the latest `checkpoint`, for the next request.
-    pub(super) fn fetch_records(
-        &mut self,
-        ids: impl Iterator<Item = u128>,
-        hasher: &IdHasher,
-        checkpoint: &Checkpoint,
-    ) -> Result<(), CheckpointError> {
-        self.fetched_records.clear();
-        let mut missing_ids = self.list_missing_ids(ids, hasher);
-        missing_ids.retain(|id| {
-            let Some(record) = self.warmed_records.remove(id) else { return true };
-            self.fetched_records.extend(record.map(|record| (*id, record)));
-            false
-        });
-        if missing_ids.is_empty() {
-            return Ok(());
-        }
-        let records = find_records(checkpoint, &mut self.chunk_cache, &missing_ids)?;
-        self.fetched_records.extend(records.into_iter().map(|record| (record.id, record)));
-        Ok(())
-    }
-
-    /// Loads the stored records of `ids` from the latest `checkpoint`, for some later request.
-    pub(super) fn warm_records(
-        &mut self,
-        ids: impl Iterator<Item = u128>,
-        hasher: &IdHasher,
-        checkpoint: &Checkpoint,
-    ) -> Result<(), CheckpointError> {
-        let missing_ids = self.list_missing_ids(ids, hasher);
-        let records = find_records(checkpoint, &mut self.chunk_cache, &missing_ids)?;
-        if self.warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
-            self.warmed_records.clear();
-        }
-        self.warmed_records.extend(missing_ids.into_iter().map(|id| (id, None)));
-        self.warmed_records.extend(records.into_iter().map(|record| (record.id, Some(record))));
-        Ok(())
-    }
-
-    /// Seals the open segments, and returns them with a copy of the window.
-    pub(super) fn capture_changes(&mut self) -> Arc<Mutex<CapturedHistory>> {
-        let mut captured = self.captured.lock().expect("the previous snapshot has been written");
-        assert!(captured.new_pages.is_empty(), "the previous checkpoint is not finished");
-        captured.window.copy_from(&self.window);
+    /// Seals the open segments. Returns a copy of the window, and the records since the capture before.
+    pub(super) fn capture_changes(&mut self) -> (Arc<Mutex<IdWindow>>, Vec<RecordRange>) {
+        let mut window = self.captured_window.lock().expect("the previous snapshot is written");
+        window.copy_from(&self.window);
         for number in self.open_segments.drain(..) {
-            let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
-            captured.new_pages.push(segment.seal_pages());
+            self.segments.get_mut(&number).expect("an open segment is not evicted").seal_indexes();
         }
-        Arc::clone(&self.captured)
+        (Arc::clone(&self.captured_window), self.records.capture_records())
     }
 
-    /// Evicts sealed segments, which the latest checkpoint now holds, until at most `cache_size`
-    /// records are in memory. Those with the latest ids stay, even if a client's clock is ahead.
-    pub(super) fn evict_segments(&mut self, cache_size: usize) {
-        self.captured.lock().expect("the snapshot has been written").new_pages.clear();
-        self.chunk_cache = ChunkCache::default();
-        let mut segments: Vec<_> = (self.segments.iter())
-            .map(|(&number, segment)| {
-                (number, segment.is_open(), segment.count_records(), segment.get_last_id_time_ms())
-            })
-            .collect();
-        segments.sort_unstable_by_key(|&(_, is_open, _, time_ms)| Reverse((is_open, time_ms)));
-        let mut total_count = 0;
-        for (number, is_open, record_count, last_id_time_ms) in segments {
-            total_count += record_count;
-            if !is_open && total_count > cache_size {
-                let Entry::Occupied(mut segment) = self.segments.entry(number) else { continue };
-                if total_count > cache_size.saturating_mul(1 + EVICTED_INDEX_MULTIPLE) {
-                    segment.remove().release_pages(&mut self.pool);
-                } else if segment.get().has_records() {
-                    segment.get_mut().evict_records(&mut self.pool);
-                }
-                self.stored_slice_end = self.stored_slice_end.max(last_id_time_ms / SLICE_MS + 1);
+    /// Evicts what the latest checkpoint now holds, until at most `cache_size` records are in memory.
+    /// The segments with the latest ids stay, even if a client's clock is ahead.
+    pub(super) fn evict_records(&mut self, cache_size: usize) {
+        self.records.evict_records(cache_size);
+        self.fetched.clear_chunks();
+        let mut segments: Vec<_> = self.segments.iter().collect();
+        segments.sort_unstable_by_key(|(_, it)| Reverse((it.is_open(), it.get_last_id_time_ms())));
+        let (mut total_count, mut evicted_numbers) = (0, Vec::new());
+        for (&number, segment) in segments {
+            total_count += segment.count_records();
+            let is_evicted = !segment.is_open()
+                && total_count > cache_size.saturating_mul(1 + EVICTED_INDEX_MULTIPLE);
+            if is_evicted || segment.get_first_record_number() < self.records.get_numbers().start {
+                let slice_end = segment.get_last_id_time_ms() / SLICE_MS + 1;
+                self.stored_slice_end = self.stored_slice_end.max(slice_end);
             }
+            evicted_numbers.extend(is_evicted.then_some(number));
+        }
+        for number in evicted_numbers {
+            self.segments.remove(&number).expect("it was listed").release_pages(&mut self.pool);
         }
     }
 }
@@ -376,26 +406,33 @@ impl IdHistory {
 mod tests {
     use super::*;
     use crate::records::compose_transfer_id;
+    use crate::wire::MAX_BATCH_SIZE;
 
     #[test]
     fn history_at_its_budget_reuses_memory() {
         let (budget, hasher) = (20_000, IdHasher::new());
-        let mut history = IdHistory::new(budget as u64).unwrap();
-        // Without reuse, this pool would be exhausted after 16 of the 100 batches.
+        let mut history = IdHistory::new().unwrap();
+        // Without reuse, these pools would be exhausted after 16 of the 100 batches.
         history.pool = SegmentPool::new(1 << 17).unwrap();
+        history.records = RecentRecords::new(1 << 17).unwrap();
         for op in 1..=100 {
             let now_ms = op * PERIOD_MS;
             let records = (0..MAX_BATCH_SIZE as u16).map(|item_index| {
                 let id = compose_transfer_id(now_ms, item_index.into());
-                let (amount, rows, code, result, is_linked) = Default::default();
-                let record =
-                    TransferRecord { id, op, amount, rows, item_index, code, result, is_linked };
+                let record = TransferRecord { id, op, rows: [0, 1], ..TransferRecord::default() };
                 (record, hasher.hash_id(id))
             });
-            history.advance_window(now_ms, MAX_BATCH_SIZE);
-            history.insert_records(records.clone());
+            let max_record_count = (budget - MAX_BATCH_SIZE) as u64;
+            let (floor_ms, max_resident_count) = (0, u64::MAX);
+            history.move_window(&WindowMove {
+                now_ms,
+                floor_ms,
+                max_record_count,
+                max_resident_count,
+            });
+            history.insert_records(records.clone(), |_| unreachable!("the records are valid"));
             history.capture_changes();
-            history.evict_segments(budget);
+            history.evict_records(budget);
             let slice = history.get_slice_records(now_ms / SLICE_MS);
             for (record, hash) in records.step_by(80) {
                 assert_eq!(slice.find_record(record.id, hash).map(|found| found.op), Some(op));

@@ -1,18 +1,23 @@
 //! The record of a decided transfer, and the pages that hold records in memory.
 
-use zerocopy::FromZeros;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::ledger::accounts::AccountRow;
+use crate::records::get_id_time_ms;
 use crate::results::TransferResult;
+use crate::table::{OwnedRow, prefetch};
 use crate::wire::MAX_BATCH_SIZE;
 
-pub(super) const PAGE_RECORDS: usize = 512;
+pub(super) const PAGE_RECORDS: usize = 4_096;
 
 // The fields of `PackedRecord::details`, from the lowest bit: the code, and then these.
 const ITEM_INDEX_SHIFT: u32 = u16::BITS;
 const RESULT_SHIFT: u32 = ITEM_INDEX_SHIFT + 13;
 const LINKED_SHIFT: u32 = RESULT_SHIFT + 6;
-const OP_SHIFT: u32 = LINKED_SHIFT + 1;
+const OP_INDEX_SHIFT: u32 = LINKED_SHIFT + 1;
 
 const _: () = {
     assert!(MAX_BATCH_SIZE <= 1 << (RESULT_SHIFT - ITEM_INDEX_SHIFT));
@@ -20,14 +25,15 @@ const _: () = {
     assert!(size_of::<PackedRecord>() == 40);
 };
 
-/// A decided transfer. It keeps every field of a successful one, so comparing a retry is exact: the
-/// accounts' rows determine their ids and the ledger.
-#[derive(Clone, Copy)]
+/// A decided transfer. The accounts' rows determine their ids and the ledger, so it has every field
+/// of a transfer whose fields are valid.
+#[derive(Clone, Copy, Default)]
 pub(in crate::ledger) struct TransferRecord {
     pub(in crate::ledger) id: u128,
     pub(in crate::ledger) op: u64,
+    pub(in crate::ledger) timestamp_ns: u64,
     pub(in crate::ledger) amount: u64,
-    /// Of the debit and the credit account. They mean nothing if the transfer failed.
+    /// Of the debit and the credit account. Both are 0 if a field is invalid.
     pub(in crate::ledger) rows: [AccountRow; 2],
     pub(in crate::ledger) item_index: u16,
     pub(in crate::ledger) code: u16,
@@ -35,67 +41,230 @@ pub(in crate::ledger) struct TransferRecord {
     pub(in crate::ledger) is_linked: bool,
 }
 
+impl TransferRecord {
+    /// Returns whether the transfer has an invalid field, and therefore needs [`RawFields`].
+    #[inline(always)]
+    pub(in crate::ledger) fn is_invalid(&self) -> bool {
+        self.rows[0] == self.rows[1]
+    }
+}
+
+/// The fields of an invalid transfer that its record cannot express.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub(in crate::ledger) struct RawFields {
+    pub(in crate::ledger) account_ids: [u128; 2],
+    pub(in crate::ledger) ledger: u32,
+    pub(in crate::ledger) flags: u16,
+}
+
+/// A record and, if it is invalid, its raw fields, unless release 0.1.0 stored it.
+pub(in crate::ledger) type FullRecord = (TransferRecord, Option<RawFields>);
+
 #[derive(Clone, Copy, FromZeros)]
 #[repr(C, packed(8))]
-struct PackedRecord {
+pub(super) struct PackedRecord {
     id: u128,
     amount: u64,
     rows: [AccountRow; 2],
     details: u64,
 }
 
-/// Records in the order of their ops, which they store as distances from the first.
-#[derive(Clone, Copy, FromZeros)]
+pub(super) type PageMemory = OwnedRow<[PackedRecord; PAGE_RECORDS]>;
+
+enum PageRecords {
+    Pooled(PageMemory),
+    /// Those of a page that is still being filled, for another thread.
+    Copied(Vec<PackedRecord>),
+}
+
+/// Consecutive records in the order of their ops.
 pub(in crate::ledger) struct RecordPage {
-    first_op: u64,
+    records: PageRecords,
     record_count: usize,
-    records: [PackedRecord; PAGE_RECORDS],
+    /// Each op that has a record, and its timestamp.
+    ops: Vec<[u64; 2]>,
+    /// The index and the fields of each invalid record, in order.
+    raw_fields: Vec<(u16, RawFields)>,
+    /// The earliest and the latest id time.
+    id_times_ms: [u64; 2],
 }
 
 impl RecordPage {
-    pub(super) fn clear_records(&mut self, first_op: u64) {
-        (self.first_op, self.record_count) = (first_op, 0);
+    pub(super) fn new(memory: PageMemory) -> Self {
+        Self {
+            records: PageRecords::Pooled(memory),
+            record_count: 0,
+            ops: Vec::new(),
+            raw_fields: Vec::new(),
+            id_times_ms: [u64::MAX, 0],
+        }
     }
 
-    pub(in crate::ledger) fn count_records(&self) -> usize {
+    pub(super) fn clear_records(&mut self) {
+        (self.record_count, self.id_times_ms) = (0, [u64::MAX, 0]);
+        self.ops.clear();
+        self.raw_fields.clear();
+    }
+
+    pub(super) fn count_records(&self) -> usize {
         self.record_count
     }
 
     #[inline(always)]
-    pub(super) fn can_append(&self, op: u64) -> bool {
-        self.record_count < PAGE_RECORDS && op.wrapping_sub(self.first_op) <= u64::MAX >> OP_SHIFT
+    fn get_records(&self) -> &[PackedRecord] {
+        match &self.records {
+            PageRecords::Pooled(memory) => &memory[..],
+            PageRecords::Copied(records) => records,
+        }
     }
 
-    /// Appends a record for whose op [`RecordPage::can_append`] holds, and returns its index.
+    /// Appends a record to a page that is not full.
     #[inline(always)]
-    pub(super) fn append_record(&mut self, record: &TransferRecord) -> usize {
-        let &TransferRecord { id, op, amount, rows, item_index, code, result, is_linked } = record;
+    pub(super) fn append_record(
+        &mut self,
+        record: &TransferRecord,
+        get_raw_fields: impl FnOnce() -> RawFields,
+    ) {
+        let PageRecords::Pooled(memory) = &mut self.records else {
+            unreachable!("a copy of a page is immutable")
+        };
+        if self.ops.last().is_none_or(|&[op, _]| op != record.op) {
+            self.ops.push([record.op, record.timestamp_ns]);
+        }
+        let &TransferRecord { id, amount, rows, item_index, code, result, is_linked, .. } = record;
         let details = u64::from(code)
             | u64::from(item_index) << ITEM_INDEX_SHIFT
             | u64::from(result) << RESULT_SHIFT
             | u64::from(is_linked) << LINKED_SHIFT
-            | (op - self.first_op) << OP_SHIFT;
+            | (self.ops.len() as u64 - 1) << OP_INDEX_SHIFT;
         let index = self.record_count;
-        self.records[index] = PackedRecord { id, amount, rows, details };
+        memory[index] = PackedRecord { id, amount, rows, details };
         // Stores that miss the cache would fill the store buffer.
-        crate::table::prefetch(self.records.as_ptr().wrapping_add(index + 16));
+        prefetch(memory.as_ptr().wrapping_add(index + 16));
+        if record.is_invalid() {
+            self.raw_fields.push((index as u16, get_raw_fields()));
+        }
+        let ([first_ms, last_ms], id_time_ms) = (self.id_times_ms, get_id_time_ms(id));
+        self.id_times_ms = [first_ms.min(id_time_ms), last_ms.max(id_time_ms)];
         self.record_count += 1;
-        index
+    }
+
+    /// Copies the records at `indexes`.
+    pub(super) fn copy_records(&self, indexes: Range<usize>) -> Self {
+        let raw_fields = (self.raw_fields.iter())
+            .filter(|(index, _)| indexes.contains(&usize::from(*index)))
+            .map(|&(index, fields)| (index - indexes.start as u16, fields));
+        Self {
+            raw_fields: raw_fields.collect(),
+            record_count: indexes.len(),
+            records: PageRecords::Copied(self.get_records()[indexes].to_vec()),
+            ops: self.ops.clone(),
+            id_times_ms: self.id_times_ms,
+        }
+    }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn get_id(&self, index: usize) -> u128 {
+        self.get_records()[index].id
     }
 
     #[inline(always)]
     pub(in crate::ledger) fn get_record(&self, index: usize) -> TransferRecord {
-        let PackedRecord { id, amount, rows, details } = self.records[index];
+        self.unpack_record(&self.get_records()[index])
+    }
+
+    #[inline(always)]
+    fn unpack_record(&self, record: &PackedRecord) -> TransferRecord {
+        let PackedRecord { id, amount, rows, details } = *record;
         let extract_bits = |start: u32, end: u32| details >> start & ((1 << (end - start)) - 1);
+        // Without a panic, the lookup vanishes from a caller that needs neither value.
+        let [op, timestamp_ns] =
+            self.ops.get((details >> OP_INDEX_SHIFT) as usize).copied().unwrap_or_default();
         TransferRecord {
             id,
-            op: self.first_op + (details >> OP_SHIFT),
+            op,
+            timestamp_ns,
             amount,
             rows,
             item_index: extract_bits(ITEM_INDEX_SHIFT, RESULT_SHIFT) as u16,
             code: details as u16,
             result: extract_bits(RESULT_SHIFT, LINKED_SHIFT) as u8,
-            is_linked: extract_bits(LINKED_SHIFT, OP_SHIFT) != 0,
+            is_linked: extract_bits(LINKED_SHIFT, OP_INDEX_SHIFT) != 0,
         }
     }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn get_full_record(&self, index: usize) -> FullRecord {
+        let record = self.get_record(index);
+        (record, record.is_invalid().then(|| self.get_raw_fields(index)))
+    }
+
+    #[inline(never)]
+    fn get_raw_fields(&self, index: usize) -> RawFields {
+        let position = self.raw_fields.partition_point(|(other, _)| usize::from(*other) < index);
+        self.raw_fields[position].1
+    }
+}
+
+/// Consecutive records that another thread can read.
+#[derive(Clone)]
+pub(in crate::ledger) struct RecordRange {
+    pub(in crate::ledger) page: Arc<RecordPage>,
+    pub(in crate::ledger) indexes: Range<usize>,
+}
+
+impl RecordRange {
+    #[inline(always)]
+    pub(in crate::ledger) fn iter_records(&self) -> impl Iterator<Item = TransferRecord> {
+        let records = &self.page.get_records()[self.indexes.clone()];
+        records.iter().map(|record| self.page.unpack_record(record))
+    }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn iter_full_records(&self) -> impl Iterator<Item = FullRecord> {
+        self.indexes.clone().map(|index| self.page.get_full_record(index))
+    }
+
+    /// Returns a range that contains the time of each id.
+    pub(in crate::ledger) fn get_id_times_ms(&self) -> RangeInclusive<u64> {
+        self.page.id_times_ms[0]..=self.page.id_times_ms[1]
+    }
+}
+
+/// Consecutive records of one page that have the same id time.
+#[derive(Clone)]
+pub(in crate::ledger) struct Span<'a> {
+    pub(in crate::ledger) id_time_ms: u64,
+    pub(in crate::ledger) page: &'a RecordPage,
+    pub(in crate::ledger) indexes: Range<u16>,
+    /// The number of records that precede the span in its ranges.
+    pub(in crate::ledger) offset: u32,
+}
+
+/// Divides `ranges` into spans, and orders those by id time. Records arrive almost in that order, so
+/// there are far fewer spans than records.
+pub(in crate::ledger) fn list_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
+    let (mut spans, mut offset) = (Vec::new(), 0);
+    for RecordRange { page, indexes } in ranges {
+        let mut start = indexes.start as u16;
+        let get_time_ms = |record: &PackedRecord| get_id_time_ms(record.id);
+        let records = &page.get_records()[indexes.clone()];
+        for records in records.chunk_by(|first, second| get_time_ms(first) == get_time_ms(second)) {
+            let end = start + records.len() as u16;
+            spans.push(Span {
+                id_time_ms: get_time_ms(&records[0]),
+                page,
+                indexes: start..end,
+                offset,
+            });
+            (start, offset) = (end, offset + records.len() as u32);
+        }
+    }
+    spans.sort_by_key(|span| span.id_time_ms);
+    spans
+}
+
+pub(in crate::ledger) fn count_span_records(spans: &[Span<'_>]) -> usize {
+    spans.iter().map(|span| span.indexes.len()).sum()
 }

@@ -1,7 +1,9 @@
-//! The id window: the part of the history, apart from its records, that is the same on every replica.
+//! The id window: the id times with which a new transfer can execute.
 //!
-//! An id is forgotten only when it is below the window's start, which never decreases. That is why
-//! an id takes effect at most once.
+//! It bounds the history that `apply` needs, which must be on the local disk. An id takes effect at
+//! most once, because the window never contains the time of an id whose record is deleted.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +12,25 @@ use crate::records::get_id_time_ms;
 /// How far an id's time may be behind log time.
 pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How far an id's time may be ahead of log time.
-const MAX_LEAD_MS: u64 = 60_000;
+pub(crate) const MAX_LEAD_MS: u64 = 60_000;
+/// A disk budget never refuses an id that is at most this old.
+const MIN_WINDOW_MS: u64 = 10_000;
 pub(in crate::ledger) const PERIOD_MS: u64 = 4_096;
 
 /// Periods are stored at `period % RING_SIZE`. No two periods of one window share a slot.
 pub(in crate::ledger) const RING_SIZE: usize =
     ((WINDOW_MS + MAX_LEAD_MS) / PERIOD_MS + 2).next_power_of_two() as usize;
+
+/// What moves the window before a batch.
+#[derive(Clone, Copy)]
+pub(in crate::ledger) struct WindowMove {
+    pub(in crate::ledger) now_ms: u64,
+    /// When log time goes back, the start of the window follows only down to this.
+    pub(in crate::ledger) floor_ms: u64,
+    pub(in crate::ledger) max_record_count: u64,
+    /// The records that the local disk is meant to hold.
+    pub(in crate::ledger) max_resident_count: u64,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::ledger) struct IdWindow {
@@ -23,7 +38,7 @@ pub(in crate::ledger) struct IdWindow {
     pub(in crate::ledger) end_ms: u64,
     pub(in crate::ledger) record_count: u64,
     /// No id with a later time has been remembered.
-    pub(super) last_id_time_ms: u64,
+    pub(in crate::ledger) last_id_time_ms: u64,
     /// The number of records of the period in each ring slot.
     period_record_counts: Box<[u64]>,
 }
@@ -54,22 +69,45 @@ impl IdWindow {
         (self.start_ms..=self.end_ms).contains(&get_id_time_ms(id))
     }
 
-    /// Moves the window to the log time `now_ms`, which never decreases, and then shortens it until
-    /// it has at most `max_record_count` records.
-    pub(super) fn advance_to(&mut self, now_ms: u64, max_record_count: u64) {
-        self.end_ms = now_ms + MAX_LEAD_MS;
-        self.raise_start(now_ms.saturating_sub(WINDOW_MS));
-        while self.record_count > max_record_count {
-            self.raise_start((self.get_first_period() + 1) * PERIOD_MS);
+    /// Returns the start after `window_move`, unless a budget raises it further.
+    pub(super) fn predict_start_ms(&self, window_move: &WindowMove) -> u64 {
+        let start_ms = window_move.now_ms.saturating_sub(WINDOW_MS);
+        if window_move.now_ms + MAX_LEAD_MS < self.end_ms {
+            self.start_ms.min(start_ms.max(window_move.floor_ms))
+        } else {
+            self.start_ms.max(start_ms)
         }
     }
 
-    fn raise_start(&mut self, start_ms: u64) {
-        for period in (self.get_first_period()..start_ms / PERIOD_MS).take(RING_SIZE) {
+    /// Moves the window to the log time, and then shortens it until its records are within the budgets.
+    pub(super) fn move_to(&mut self, window_move: &WindowMove) {
+        let &WindowMove { now_ms, max_record_count, max_resident_count, .. } = window_move;
+        let (start_ms, end_ms) = (self.predict_start_ms(window_move), now_ms + MAX_LEAD_MS);
+        self.forget_counts(end_ms / PERIOD_MS + 1..self.end_ms / PERIOD_MS + 1);
+        self.end_ms = end_ms;
+        self.set_start(start_ms);
+        loop {
+            let next_start_ms = (self.get_first_period() + 1) * PERIOD_MS;
+            let can_shorten = next_start_ms + MIN_WINDOW_MS <= now_ms;
+            if self.record_count <= max_record_count
+                && (self.record_count <= max_resident_count || !can_shorten)
+            {
+                return;
+            }
+            self.set_start(next_start_ms);
+        }
+    }
+
+    fn set_start(&mut self, start_ms: u64) {
+        self.forget_counts(self.get_first_period()..start_ms / PERIOD_MS);
+        self.start_ms = start_ms;
+    }
+
+    fn forget_counts(&mut self, periods: Range<u64>) {
+        for period in periods.take(RING_SIZE) {
             self.record_count -=
                 std::mem::take(&mut self.period_record_counts[get_ring_slot(period)]);
         }
-        self.start_ms = self.start_ms.max(start_ms);
     }
 
     /// Counts `record_count` new records of one period, the latest of which has `id_time_ms`.

@@ -1,4 +1,4 @@
-//! The id history on disk: for each range of id time, runs of records that are sorted by id.
+//! The id history of release 0.1.0: for each range of id time, runs of records that are sorted by id.
 //!
 //! A chunk's key ends with its last id, so the manifest finds the one chunk of a run that can hold an
 //! id, and shows without a read that an id is above the whole run. A chunk is a *directory* (its
@@ -10,11 +10,9 @@ use std::ops::Range;
 use vsrlog::{Checkpoint, CheckpointError, MAX_CHUNK_SIZE};
 use zerocopy::IntoBytes;
 
-use super::build_format_error;
-use super::chunk_cache::ChunkCache;
-use super::packing::Layout;
-use super::runs::{ChunkKind, Group};
+use crate::ledger::checkpoint::{ChunkKind, Group, Layout, build_format_error};
 use crate::ledger::history::{PERIOD_MS, RING_SIZE, TransferRecord};
+use crate::ledger::journal::{ChunkCache, ChunkSource, StoredChunk};
 use crate::records::{compose_transfer_id, get_id_time_ms};
 
 /// A multiple of 8, so that a block begins a byte.
@@ -27,7 +25,8 @@ const MAX_RECORD_SIZE: usize = 13 + 8 + 8 + 4 + 4 + 2 + 2 + 1;
 /// All groups of a tier together cover this much id time, which exceeds the window by a group.
 const RING_MS: u64 = RING_SIZE as u64 * PERIOD_MS;
 
-type RecordLayout = Layout<10>;
+pub(super) type RecordLayout = Layout<10>;
+pub(super) const OP_COLUMN: usize = 3;
 
 const _: () = assert!(MAX_DIRECTORY_SIZE + CHUNK_RECORDS * MAX_RECORD_SIZE <= MAX_CHUNK_SIZE);
 
@@ -43,7 +42,7 @@ pub(super) enum Tier {
 impl Tier {
     pub(super) const ALL: [Self; 2] = [Self::Dense, Self::Sparse];
 
-    fn get_group_ms(self) -> u64 {
+    pub(super) fn get_group_ms(self) -> u64 {
         match self {
             Self::Dense => PERIOD_MS,
             Self::Sparse => 128 * PERIOD_MS,
@@ -57,8 +56,8 @@ impl Tier {
     /// A key identifies an id within the window: a ring slot, and the bits of the id below its group.
     pub(super) fn get_group(self, id_time_ms: u64) -> Group {
         let kind = match self {
-            Self::Dense => ChunkKind::DenseIds,
-            Self::Sparse => ChunkKind::SparseIds,
+            Self::Dense => ChunkKind::FirstDenseIds,
+            Self::Sparse => ChunkKind::FirstSparseIds,
         };
         let suffix_bits = compose_transfer_id(self.get_group_ms(), 0).ilog2();
         Group::with_suffix_bits(kind, self.get_group_number(id_time_ms % RING_MS), suffix_bits)
@@ -111,6 +110,7 @@ fn convert_to_record(row: [u64; 10]) -> TransferRecord {
     TransferRecord {
         id: convert_to_id([time_ms, id_middle, id_low]),
         op,
+        timestamp_ns: 0,
         amount,
         rows: [debit as u32, credit as u32],
         item_index: item_index as u16,
@@ -189,61 +189,39 @@ struct BlockSearch<'a> {
     ids: &'a [u128],
 }
 
-/// Returns the records of `checkpoint` that have one of `ids`, which ascend. It makes at most
-/// three calls to the store: for the chunks that enter `cache`, for directories, and for blocks.
+/// Returns the records of `source` that have one of `ids`, which ascend. It reads directories, and
+/// then blocks.
 pub(in crate::ledger) fn find_records(
-    checkpoint: &Checkpoint,
+    source: &ChunkSource,
     cache: &mut ChunkCache,
     ids: &[u128],
 ) -> Result<Vec<TransferRecord>, CheckpointError> {
     let (mut records, mut chunk_searches) = (Vec::new(), Vec::new());
     for tier in Tier::ALL {
-        plan_chunk_searches(checkpoint, tier, ids, &mut chunk_searches);
-    }
-    let needed_chunks = chunk_searches.iter().map(|search| (search.key, search.chunk_size));
-    cache.record_request(checkpoint, needed_chunks)?;
-    let mut uncached_searches = Vec::new();
-    for search in chunk_searches {
-        let Some(chunk) = cache.find_chunk(search.key) else {
-            uncached_searches.push(search);
-            continue;
-        };
-        for block_search in search.plan_block_searches(chunk)? {
-            block_search.collect_records(&chunk[block_search.range.clone()], &mut records);
-        }
-    }
-    read_records(checkpoint, &uncached_searches, &mut records)?;
-    Ok(records)
-}
-
-/// Performs `chunk_searches` on the store, and appends their results to `records`.
-fn read_records(
-    checkpoint: &Checkpoint,
-    chunk_searches: &[ChunkSearch<'_>],
-    records: &mut Vec<TransferRecord>,
-) -> Result<(), CheckpointError> {
-    if chunk_searches.is_empty() {
-        return Ok(());
+        plan_chunk_searches(&source.checkpoint, tier, ids, &mut chunk_searches);
     }
     let directory_ranges: Vec<_> = (chunk_searches.iter())
-        .map(|search| (search.key, 0..search.chunk_size.min(MAX_DIRECTORY_SIZE)))
+        .map(|search| (search.get_chunk(), 0..search.chunk_size.min(MAX_DIRECTORY_SIZE)))
         .collect();
     let (mut block_searches, mut block_ranges) = (Vec::new(), Vec::new());
-    for (search, prefix) in chunk_searches.iter().zip(checkpoint.read_ranges(&directory_ranges)?) {
+    for (search, prefix) in chunk_searches.iter().zip(cache.read_ranges(source, &directory_ranges)?)
+    {
         for block_search in search.plan_block_searches(&prefix)? {
-            block_ranges.push((search.key, block_search.range.clone()));
+            block_ranges.push((search.get_chunk(), block_search.range.clone()));
             block_searches.push(block_search);
         }
     }
-    if !block_ranges.is_empty() {
-        for (search, rows) in block_searches.iter().zip(checkpoint.read_ranges(&block_ranges)?) {
-            search.collect_records(&rows, records);
-        }
+    for (search, rows) in block_searches.iter().zip(cache.read_ranges(source, &block_ranges)?) {
+        search.collect_records(&rows, &mut records);
     }
-    Ok(())
+    Ok(records)
 }
 
 impl<'a> ChunkSearch<'a> {
+    fn get_chunk(&self) -> StoredChunk {
+        StoredChunk::Ordinary { key: self.key, size: self.chunk_size }
+    }
+
     /// Divides the search by the directory at the start of `prefix`, which is the start of the chunk.
     fn plan_block_searches(&self, prefix: &[u8]) -> Result<Vec<BlockSearch<'a>>, CheckpointError> {
         let directory = Directory::decode_prefix(self.key, self.chunk_size, prefix)?;

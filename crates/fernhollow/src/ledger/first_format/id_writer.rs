@@ -1,17 +1,15 @@
 //! Adds the new records of a checkpoint to the runs of ids, and removes the expired runs.
 //!
-//! Records arrive almost in order of id time. Only *spans* of records with one id time are therefore
-//! sorted globally, and the records of each millisecond are sorted in the cache.
+//! Only a replica that replays a `Checkpoint` entry of release 0.1.0 runs this. It must write the same
+//! bytes as its peers did before the upgrade.
 
 use std::ops::Range;
 
 use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::id_chunks::{CHUNK_RECORDS, Tier, decode_chunk, encode_chunk};
-use super::key_sorter::KeySorter;
-use super::runs::{Group, select_first_merged_run};
-use crate::ledger::history::{RecordPage, TransferRecord};
-use crate::records::get_id_time_ms;
+use crate::ledger::checkpoint::{Group, KeySorter, select_first_merged_run};
+use crate::ledger::history::{RecordRange, Span, TransferRecord, count_span_records, list_spans};
 
 /// A period with fewer new records shares a run with its neighbors: a chunk costs a write, however
 /// small it is. `journal/first-checkpoint-of-a-sparse-history.md` has the figures.
@@ -24,32 +22,23 @@ const UNMERGED_RUN_COUNT: usize = 3;
 /// Bounds the memory of a merge.
 const MAX_MERGE_SIZE: usize = 64 << 20;
 
-/// Consecutive records of one page that have the same id time.
-#[derive(Clone)]
-struct Span<'a> {
-    id_time_ms: u64,
-    page: &'a RecordPage,
-    indexes: Range<u16>,
-}
-
 /// Removes the groups that expire when the window's start moves over `expired_ms`, and adds the records
-/// of `pages` that are in the window.
-pub(super) fn write_records(
+/// of `ranges` that are in the window.
+pub(in crate::ledger) fn write_records(
     writer: &mut CheckpointWriter<'_>,
-    pages: &[&RecordPage],
+    ranges: &[RecordRange],
     expired_ms: Range<u64>,
 ) -> Result<(), CheckpointError> {
     for tier in Tier::ALL {
         tier.iter_expired_groups(&expired_ms).for_each(|group| group.remove_runs(writer, 0));
     }
-    let mut spans = list_spans(pages);
+    let mut spans = list_spans(ranges);
     spans.retain(|span| span.id_time_ms >= expired_ms.end);
-    spans.sort_by_key(|span| span.id_time_ms);
     let mut run_writer = RunWriter { previous_start_ms: expired_ms.start, ..RunWriter::default() };
     for spans in split_groups(&spans, Tier::Sparse) {
         let mut sparse_spans = Vec::new();
         for spans in split_groups(spans, Tier::Dense) {
-            if count_records(spans) < MIN_DENSE_RECORD_COUNT {
+            if count_span_records(spans) < MIN_DENSE_RECORD_COUNT {
                 sparse_spans.extend_from_slice(spans);
             } else {
                 run_writer.write_run(writer, Tier::Dense, spans)?;
@@ -62,30 +51,10 @@ pub(super) fn write_records(
     Ok(())
 }
 
-fn list_spans<'a>(pages: &[&'a RecordPage]) -> Vec<Span<'a>> {
-    let mut spans = Vec::new();
-    for &page in pages {
-        let get_time_ms = |index: u16| get_id_time_ms(page.get_record(index.into()).id);
-        let (mut start, record_count) = (0, page.count_records() as u16);
-        while start < record_count {
-            let id_time_ms = get_time_ms(start);
-            let end = (start..record_count).find(|&index| get_time_ms(index) != id_time_ms);
-            let end = end.unwrap_or(record_count);
-            spans.push(Span { id_time_ms, page, indexes: start..end });
-            start = end;
-        }
-    }
-    spans
-}
-
 fn split_groups<'a, 'b>(spans: &'a [Span<'b>], tier: Tier) -> impl Iterator<Item = &'a [Span<'b>]> {
     spans.chunk_by(move |first, second| {
         tier.get_group_number(first.id_time_ms) == tier.get_group_number(second.id_time_ms)
     })
-}
-
-fn count_records(spans: &[Span<'_>]) -> usize {
-    spans.iter().map(|span| span.indexes.len()).sum()
 }
 
 /// Its buffers serve all runs of a checkpoint.
@@ -117,7 +86,7 @@ impl RunWriter {
             sort_keys.clear();
             for (span_index, Span { page, indexes, .. }) in (0_u128..).zip(spans) {
                 sort_keys.extend(indexes.clone().map(|index| {
-                    page.get_record(index.into()).id << 48 | span_index << 16 | u128::from(index)
+                    page.get_id(index.into()) << 48 | span_index << 16 | u128::from(index)
                 }));
             }
             // The ids within the window are distinct, so their order does not depend on the spans.
@@ -158,7 +127,7 @@ impl RunWriter {
         let run_sizes = group.list_run_sizes(previous);
         let mut run = run_sizes.len();
         if run >= UNMERGED_RUN_COUNT {
-            let new_size = TYPICAL_DIRECTORY_SIZE + count_records(spans) * TYPICAL_RECORD_SIZE;
+            let new_size = TYPICAL_DIRECTORY_SIZE + count_span_records(spans) * TYPICAL_RECORD_SIZE;
             run = select_first_merged_run(&run_sizes, new_size, MAX_MERGE_SIZE);
         }
         for (key, _) in previous.iter_chunks(group.get_keys_from(run)) {

@@ -1,0 +1,193 @@
+//! Past balances, the search by time, the first answers of old ids, and the deletion of history.
+
+use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
+
+use super::{BatchReply, LedgerClient, LedgerError, SummaryReply, check_batch_size};
+use crate::decisions::TransferState;
+use crate::records::{AccountState, Transfer};
+use crate::results::{Refusal, TransferResult};
+use crate::wire::history::{
+    HistoryCut, LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
+};
+use crate::wire::{LedgerTime, Operation, ReplyError, decode_reply, encode_request};
+
+/// Returns an error unless the history is whole from `first_op` on.
+pub(super) fn check_progress(progress: &Progress, first_op: u64) -> Result<(), LedgerError> {
+    if first_op < progress.first_retained_op {
+        let first_op = OpNumber(progress.first_retained_op);
+        Err(ClientError::from(CallError::Trimmed { first_op }).into())
+    } else if first_op < progress.first_complete_op {
+        Err(LedgerError::IncompleteHistory { first_op: OpNumber(progress.first_complete_op) })
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the result of `transfer`, which was outside the id window at `op`, given the `state` of its id.
+fn resolve_result(transfer: &Transfer, op: OpNumber, state: TransferState) -> TransferResult {
+    match state {
+        TransferState::Found { op: first_op, result, transfer: first, .. } if first_op < op => {
+            match result {
+                TransferResult::Ok if first == *transfer => TransferResult::Exists,
+                TransferResult::Ok => TransferResult::ExistsWithDifferentFields,
+                _ => TransferResult::IdAlreadyFailed,
+            }
+        }
+        TransferState::Deleted => TransferResult::IdHistoryDeleted,
+        _ => TransferResult::IdOutOfWindow,
+    }
+}
+
+impl LedgerClient {
+    /// Replaces each `id_out_of_window` among the `codes` of `transfers` at `op` with what the history
+    /// says of that id. `apply` cannot, because it must never wait for an archive.
+    pub(super) async fn resolve_old_ids(
+        &self,
+        op: OpNumber,
+        transfers: &[Transfer],
+        codes: &mut [u8],
+    ) -> Result<(), LedgerError> {
+        let items = transfers.iter().zip(codes);
+        let items: Vec<_> =
+            items.filter(|(_, code)| **code == TransferResult::IdOutOfWindow as u8).collect();
+        let ids: Vec<_> = items.iter().map(|(transfer, _)| transfer.id).collect();
+        let lookup = self.with_read_replica(None).read_transfers(&ids, Some(op));
+        let reply =
+            lookup.await.map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into() })?;
+        for ((transfer, code), state) in items.into_iter().zip(reply.results) {
+            *code = resolve_result(transfer, op, state) as u8;
+        }
+        Ok(())
+    }
+
+    /// Reads 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) accounts with their totals exactly after
+    /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs no quorum.
+    ///
+    /// It waits until the replica has applied `op`, and fails with [`CallError::Trimmed`] if the next op
+    /// is deleted. An account that was created later has totals of zero. The reply's `time` is current.
+    pub async fn lookup_accounts_at(
+        &self,
+        op: OpNumber,
+        ids: &[u128],
+    ) -> Result<BatchReply<Option<AccountState>>, LedgerError> {
+        check_batch_size(ids.len())?;
+        let (time, mut totals) = self.read_later_totals(op, ids).await?;
+        let mut next_op = op.0 + 1;
+        loop {
+            let open_totals: Vec<_> = totals.iter_mut().filter(|it| it.op >= next_op).collect();
+            let Some(last_op) = open_totals.iter().map(|totals| totals.op).max() else { break };
+            let accounts: Vec<_> = (open_totals.iter())
+                .map(|it| SummedAccount { id: it.state.account.id, last_op: it.op, reserved: 0 })
+                .collect();
+            let query = encode_query_at(Operation::SumTransfers, next_op, &accounts);
+            let reply = self.start_read(query, Some(OpNumber(last_op))).await?;
+            let (_, progress, sums) = decode_step::<TransferSums>(&reply.body, accounts.len())?;
+            if next_op < progress.first_imported_op
+                && next_op < progress.first_complete_op
+                && self.try_import_log().await?
+            {
+                continue;
+            }
+            check_progress(&progress, next_op)?;
+            for (totals, TransferSums { debits, credits }) in open_totals.into_iter().zip(sums) {
+                let state = &mut totals.state;
+                let earlier =
+                    state.debits.checked_sub(debits).zip(state.credits.checked_sub(credits));
+                (state.debits, state.credits) =
+                    earlier.ok_or(ReplyError::Malformed { size: reply.body.len() })?;
+            }
+            next_op = progress.next_op;
+        }
+        let results = totals.iter().map(|it| (it.state.account.id != 0).then_some(it.state));
+        Ok(BatchReply { op, first_item_index: 0, time, results: results.collect() })
+    }
+
+    /// Reads the first totals of each of `ids` that the ledger has kept from `op` on.
+    async fn read_later_totals(
+        &self,
+        op: OpNumber,
+        ids: &[u128],
+    ) -> Result<(LedgerTime, Vec<LaterTotals>), LedgerError> {
+        let mut totals = vec![LaterTotals { is_pending: 1, ..LaterTotals::default() }; ids.len()];
+        loop {
+            let pending = totals.iter_mut().zip(ids).filter(|(totals, _)| totals.is_pending != 0);
+            let (pending_totals, ids): (Vec<_>, Vec<u128>) = pending.unzip();
+            let query = encode_query_at(Operation::LookupLaterTotals, op.0, &ids);
+            let reply = self.start_read(query, Some(op)).await?;
+            let (time, progress, items) = decode_step(&reply.body, ids.len())?;
+            check_progress(&progress, progress.next_op)?;
+            pending_totals.into_iter().zip(items).for_each(|(totals, item)| *totals = item);
+            if totals.iter().all(|totals| totals.is_pending == 0) {
+                return Ok((time, totals));
+            }
+        }
+    }
+
+    /// Returns the op from which an export has the transfers with a timestamp of `timestamp_ns` or later.
+    ///
+    /// If some of those may be deleted, the op is too. If release 0.1.0 did not keep the timestamps that
+    /// would tell, the op is an earlier one.
+    pub async fn find_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
+        Ok(self.read_op_at_time(timestamp_ns).await?.results[0])
+    }
+
+    async fn read_op_at_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> Result<BatchReply<OpNumber>, LedgerError> {
+        self.try_import_log().await?;
+        let query = encode_request(Operation::FindOpAtTime, &[timestamp_ns]);
+        let reply = self.start_read(query, None).await?;
+        let (time, results) = decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?;
+        Ok(BatchReply { op: reply.op, first_item_index: 0, time, results })
+    }
+
+    /// Deletes the transfers of all ops before `op`, for ever. It needs the operator's role, and `op`
+    /// must not lie beyond the next op of the log.
+    ///
+    /// Reads of those ops fail at once. Their space is freed once their ids have left the id window.
+    pub async fn delete_history(&self, op: OpNumber) -> Result<(), LedgerError> {
+        let op = self.client.resolve_position(op).await?.op.0;
+        let SummaryReply { op: last_op, time, .. } = self.get_summary().await?;
+        if op > last_op.0 + 1 {
+            return Err(ReplyError::Refused(Refusal::OpOutOfRange).into());
+        }
+        let mut export = self.export_transfers(OpNumber(op)).allow_incomplete();
+        let kept = match export.next_batch_until(OpNumber(time.write_op)).await {
+            Err(LedgerError::Client(ClientError::Call(CallError::Trimmed { .. }))) => None,
+            kept => kept?,
+        };
+        let first_kept = kept.map(|kept| kept[0]).filter(|first| !first.lost_fields.timestamp);
+        let timestamp_ns = first_kept.map_or(time.timestamp_ns, |first| first.timestamp_ns);
+        self.submit_cut(HistoryCut { op, timestamp_ns }).await
+    }
+
+    /// Like [`LedgerClient::delete_history`], for the transfers with a timestamp before `timestamp_ns`.
+    /// Returns the first op that is kept.
+    pub async fn delete_history_before_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> Result<OpNumber, LedgerError> {
+        let BatchReply { time, results, .. } = self.read_op_at_time(timestamp_ns).await?;
+        let timestamp_ns = timestamp_ns.saturating_sub(1).min(time.timestamp_ns);
+        self.submit_cut(HistoryCut { op: results[0].0, timestamp_ns }).await?;
+        Ok(results[0])
+    }
+
+    async fn submit_cut(&self, cut: HistoryCut) -> Result<(), LedgerError> {
+        self.submit_edit(encode_request(Operation::DeleteHistory, &[cut])).await
+    }
+
+    /// Submits a request that changes the history.
+    pub(super) async fn submit_edit(&self, request: Vec<u8>) -> Result<(), LedgerError> {
+        let reply = self.writer.submit_request(request.into(), Vec::new()).receive_reply(0).await?;
+        match decode_reply::<u8, u8>(&reply.body, 0, Some) {
+            Ok(_) => Ok(()),
+            Err(ReplyError::Refused(Refusal::OperatorRequired)) => {
+                Err(ClientError::from(CallError::NotPermitted { required: ClientRole::Operator })
+                    .into())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! `fernhollow delete-history`: the only way in which a decided transfer is ever removed.
+
+use std::io::Write;
+
+use fernhollow::LedgerClient;
+use vsrlog::OpNumber;
+use vsrlog_cli::ClientArguments;
+
+use super::parse_time;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    position: Position,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Position {
+    /// The first op to keep.
+    #[arg(long, value_name = "OP")]
+    before_op: Option<u64>,
+    /// The first log time to keep: RFC 3339 in UTC, such as 2027-01-31T00:00:00Z, or Unix nanoseconds.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    before_time: Option<u64>,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let first_op = arguments.client.run_with_operator(async |client| {
+        let client = LedgerClient::new(client.clone());
+        Ok(match arguments.position {
+            Position { before_op: Some(op), .. } => {
+                client.delete_history(OpNumber(op)).await.map(|()| OpNumber(op))?
+            }
+            Position { before_time, .. } => {
+                client.delete_history_before_time(before_time.expect("one is required")).await?
+            }
+        })
+    })?;
+    Ok(writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?)
+}

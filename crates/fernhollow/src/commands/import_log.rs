@@ -1,0 +1,67 @@
+//! `fernhollow import-log`, and the same import in the background of a replica that finds one pending.
+
+use std::io::Write;
+use std::sync::Once;
+use std::thread;
+use std::time::Duration;
+
+use fernhollow::{Ledger, LedgerClient, LedgerError};
+use vsrlog::{CallError, ClientError, Config, ReplicaId};
+use vsrlog_cli::ClientArguments;
+
+use super::run_with_ledger;
+
+/// Each replica waits this much longer than the one before, so that normally only one does the work.
+const REPLICA_DELAY: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
+    run_with_ledger(&arguments.client, async |client| Ok(client.import_log().await?))?;
+    Ok(writeln!(std::io::stdout(), "The log of release 0.1.0 is imported")?)
+}
+
+/// Makes `ledger`, which replica `id` of `config` runs, start the import when it finds one pending.
+pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId) -> Ledger {
+    let started = Once::new();
+    ledger.with_import_hook(move || {
+        started.call_once(|| {
+            let config = config.clone();
+            thread::spawn(move || {
+                thread::sleep(REPLICA_DELAY * id.0.into());
+                match repeat_import(&config) {
+                    Ok(()) => tracing::info!("the log of release 0.1.0 is imported"),
+                    Err(error) => tracing::warn!(
+                        "cannot import the log of release 0.1.0: {error}; run `fernhollow import-log` \
+                         before the log is trimmed, or its timestamps are lost"
+                    ),
+                }
+            });
+        });
+    })
+}
+
+/// Waits for the cluster for as long as that takes.
+fn repeat_import(config: &Config) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    loop {
+        let result = runtime.block_on(async {
+            let client = LedgerClient::connect(config).await?;
+            let result = client.import_log().await;
+            client.get_log_client().close().await;
+            result
+        });
+        match result {
+            Err(LedgerError::Client(
+                ClientError::Unreachable { .. }
+                | ClientError::Call(CallError::Timeout { .. } | CallError::SessionExpired),
+            )) => thread::sleep(RETRY_DELAY),
+            result => return Ok(result.map(drop)?),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! `fernhollow lookup-transfer`: decided transfers by id, in the format of `export`.
+
+use std::io::Write;
+
+use anyhow::bail;
+use fernhollow::{ExportedTransfer, TransferState};
+use vsrlog::ReplicaId;
+use vsrlog_cli::ClientArguments;
+
+use super::{parse_id, run_with_ledger};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The transfers' ids.
+    #[arg(required = true, value_name = "TRANSFER", value_parser = parse_id)]
+    ids: Vec<u128>,
+    /// Read from this replica only. The answer is equally current.
+    #[arg(long, short, value_name = "ID")]
+    replica: Option<u8>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { ids, replica, client } = arguments;
+    let reply = run_with_ledger(&client, async |client| {
+        Ok(client.with_read_replica(replica.map(ReplicaId)).lookup_transfers(&ids).await?)
+    })?;
+    let mut lines = String::new();
+    for (id, state) in ids.iter().zip(reply.results) {
+        match state {
+            TransferState::Found {
+                op,
+                item_index,
+                result,
+                timestamp_ns,
+                transfer,
+                lost_fields,
+            } => {
+                let mut exported =
+                    ExportedTransfer::new(op, item_index, timestamp_ns, transfer, Some(result));
+                exported.lost_fields = lost_fields;
+                lines += &(serde_json::to_string(&exported)? + "\n");
+            }
+            TransferState::NotFound => bail!("transfer {id} does not exist"),
+            TransferState::Deleted => bail!("the history of the time of transfer {id} is deleted"),
+        }
+    }
+    Ok(std::io::stdout().write_all(lines.as_bytes())?)
+}

@@ -1,0 +1,127 @@
+//! Loads stored records before the request that needs them.
+
+use foldhash::HashMap;
+use vsrlog::{Checkpoint, CheckpointError};
+
+use super::{IdHistory, TransferRecord, WindowMove, get_id_slice};
+use crate::ledger::journal::{ChunkCache, ChunkSource, JournalState, find_records};
+use crate::records::get_id_time_ms;
+use crate::table::IdHasher;
+use crate::wire::MAX_BATCH_SIZE;
+
+/// Bounds the answers that `warm_records` keeps for later requests.
+const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
+
+#[derive(Default)]
+pub(super) struct FetchedRecords {
+    chunk_cache: ChunkCache,
+    /// The stored records that the current request needs.
+    records: HashMap<u128, TransferRecord>,
+    /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
+    /// without being named, so an entry is never out of date.
+    warmed_records: HashMap<u128, Option<TransferRecord>>,
+}
+
+impl FetchedRecords {
+    #[inline]
+    pub(super) fn find_record(&self, id: u128) -> Option<TransferRecord> {
+        self.records.get(&id).copied()
+    }
+
+    /// In a new checkpoint, a key may name another chunk.
+    pub(super) fn clear_chunks(&mut self) {
+        self.chunk_cache = ChunkCache::default();
+    }
+
+    /// Reads the records of `ids`, which ascend and are in the window.
+    fn read_records(
+        &mut self,
+        ids: &[u128],
+        journal: &JournalState,
+        checkpoint: &Checkpoint,
+    ) -> Result<impl Iterator<Item = (u128, TransferRecord)> + use<>, CheckpointError> {
+        // Only a window that has moved back can contain released ids.
+        let history = match ids.iter().any(|&id| journal.may_be_released(get_id_time_ms(id))) {
+            true => checkpoint.get_history(),
+            false => checkpoint.get_resident_history(),
+        };
+        let source = ChunkSource { checkpoint: checkpoint.clone(), history };
+        let records = find_records(&source, &mut self.chunk_cache, journal, ids)?;
+        Ok(records.into_iter().map(|(record, _)| (record.id, record)))
+    }
+}
+
+impl IdHistory {
+    /// Returns those of `ids`, from `start_ms` to the end of the window, that only the checkpoint can
+    /// hold, in ascending order.
+    fn list_missing_ids(
+        &self,
+        ids: impl Iterator<Item = u128>,
+        start_ms: u64,
+        hasher: &IdHasher,
+    ) -> Vec<u128> {
+        let (mut missing_ids, mut latest) = (Vec::new(), None);
+        let times_ms = start_ms..=*self.get_indexed_times_ms().end();
+        for id in ids.filter(|&id| get_id_slice(id) < self.stored_slice_end) {
+            let slice = get_id_slice(id);
+            latest.take_if(|(latest_slice, _)| *latest_slice != slice);
+            let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
+            if records.has_stored_records && times_ms.contains(&get_id_time_ms(id)) {
+                let hash = hasher.hash_id(id);
+                if records.may_be_stored(id, hash) && records.find_record_number(id, hash).is_none()
+                {
+                    missing_ids.push(id);
+                }
+            }
+        }
+        missing_ids.sort_unstable();
+        missing_ids.dedup();
+        missing_ids
+    }
+
+    /// Loads the stored records of `ids` from the latest `checkpoint`, whose state is `journal`, for the
+    /// batch that `window_move` precedes.
+    pub(in crate::ledger) fn fetch_records(
+        &mut self,
+        ids: impl Iterator<Item = u128>,
+        window_move: &WindowMove,
+        hasher: &IdHasher,
+        journal: &JournalState,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.follow_time(window_move.now_ms, hasher, journal.iter_id_times_ms());
+        let start_ms = self.window.predict_start_ms(window_move);
+        let mut missing_ids = self.list_missing_ids(ids, start_ms, hasher);
+        let fetched = &mut self.fetched;
+        fetched.records.clear();
+        missing_ids.retain(|id| {
+            let Some(record) = fetched.warmed_records.remove(id) else { return true };
+            fetched.records.extend(record.map(|record| (*id, record)));
+            false
+        });
+        if !missing_ids.is_empty() {
+            let records = fetched.read_records(&missing_ids, journal, checkpoint)?;
+            fetched.records.extend(records);
+        }
+        Ok(())
+    }
+
+    /// Like [`IdHistory::fetch_records`], for some later batch.
+    pub(in crate::ledger) fn warm_records(
+        &mut self,
+        ids: impl Iterator<Item = u128>,
+        hasher: &IdHasher,
+        journal: &JournalState,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let missing_ids = self.list_missing_ids(ids, self.window.start_ms, hasher);
+        let records = self.fetched.read_records(&missing_ids, journal, checkpoint)?;
+        let warmed_records = &mut self.fetched.warmed_records;
+        if warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
+            warmed_records.clear();
+        }
+        warmed_records.extend(missing_ids.into_iter().map(|id| (id, None)));
+        warmed_records.extend(records.map(|(id, record)| (id, Some(record))));
+        Ok(())
+    }
+}

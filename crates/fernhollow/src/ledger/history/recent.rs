@@ -1,0 +1,163 @@
+//! The latest records in the order of their ops: all that no finished checkpoint holds, and a cache of
+//! those before them.
+//!
+//! Records are numbered from the latest restore. A full page never changes, so snapshots and deferred
+//! reads share it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::record::{
+    PAGE_RECORDS, PackedRecord, RawFields, RecordPage, RecordRange, TransferRecord,
+};
+use crate::table::RowPool;
+
+pub(in crate::ledger) struct RecentRecords {
+    /// The first one holds the record with `first_number`, unless the open page does.
+    full_pages: VecDeque<Arc<RecordPage>>,
+    open_page: RecordPage,
+    /// Evicted pages. Those that a read still shares are reused later.
+    spare_pages: VecDeque<Arc<RecordPage>>,
+    pool: RowPool<[PackedRecord; PAGE_RECORDS]>,
+    /// Earlier records are evicted.
+    first_number: u64,
+    /// Earlier records are in the latest finished checkpoint.
+    first_unsaved_number: u64,
+    /// Earlier records are in that checkpoint, or in the snapshot that is being written.
+    first_uncaptured_number: u64,
+    end_number: u64,
+}
+
+impl RecentRecords {
+    /// Creates a table of which at most `capacity` records are in memory at a time.
+    pub(super) fn new(capacity: usize) -> io::Result<Self> {
+        let mut pool = RowPool::new(capacity / PAGE_RECORDS)?;
+        Ok(Self {
+            full_pages: VecDeque::new(),
+            open_page: RecordPage::new(pool.allocate_row()),
+            spare_pages: VecDeque::new(),
+            pool,
+            first_number: 0,
+            first_unsaved_number: 0,
+            first_uncaptured_number: 0,
+            end_number: 0,
+        })
+    }
+
+    /// Commits the memory of `record_count` records in the background.
+    pub(super) fn reserve_memory(&mut self, record_count: usize) {
+        self.pool.reserve_memory(record_count / PAGE_RECORDS);
+    }
+
+    /// Returns the numbers of the records that are not evicted.
+    #[inline(always)]
+    pub(super) fn get_numbers(&self) -> Range<u64> {
+        self.first_number..self.end_number
+    }
+
+    pub(in crate::ledger) fn get_unsaved_numbers(&self) -> Range<u64> {
+        self.first_unsaved_number..self.end_number
+    }
+
+    #[inline(always)]
+    pub(super) fn append_record(
+        &mut self,
+        record: &TransferRecord,
+        get_raw_fields: impl FnOnce() -> RawFields,
+    ) {
+        self.open_page.append_record(record, get_raw_fields);
+        if self.open_page.count_records() == PAGE_RECORDS {
+            self.open_next_page();
+        }
+        self.end_number += 1;
+    }
+
+    #[inline(never)]
+    fn open_next_page(&mut self) {
+        let spare_page = self.spare_pages.pop_front().and_then(|page| {
+            Arc::try_unwrap(page).map_err(|shared| self.spare_pages.push_back(shared)).ok()
+        });
+        let mut page = spare_page.unwrap_or_else(|| RecordPage::new(self.pool.allocate_row()));
+        page.clear_records();
+        self.full_pages.push_back(Arc::new(std::mem::replace(&mut self.open_page, page)));
+    }
+
+    #[inline(always)]
+    fn find_full_page(&self, number: u64) -> Option<&Arc<RecordPage>> {
+        let page_records = PAGE_RECORDS as u64;
+        self.full_pages.get((number / page_records - self.first_number / page_records) as usize)
+    }
+
+    /// Returns the page and the index of a record that is not evicted.
+    #[inline(always)]
+    pub(in crate::ledger) fn locate_record(&self, number: u64) -> (&RecordPage, usize) {
+        let page = self.find_full_page(number).map_or(&self.open_page, Arc::as_ref);
+        (page, number as usize % PAGE_RECORDS)
+    }
+
+    /// Returns the number of the record in memory whose number ends with `low_bits`.
+    #[inline(always)]
+    pub(super) fn expand_number(&self, low_bits: u32) -> Option<u64> {
+        let number = self.first_number + u64::from(low_bits.wrapping_sub(self.first_number as u32));
+        (number < self.end_number).then_some(number)
+    }
+
+    pub(in crate::ledger) fn get_record(&self, number: u64) -> TransferRecord {
+        let (page, index) = self.locate_record(number);
+        page.get_record(index)
+    }
+
+    /// Returns the number of the first unsaved record that satisfies `is_match`, as all later ones do.
+    pub(in crate::ledger) fn find_unsaved_record(
+        &self,
+        is_match: impl Fn(&TransferRecord) -> bool,
+    ) -> u64 {
+        let Range { mut start, mut end } = self.get_unsaved_numbers();
+        while start < end {
+            let middle = start.midpoint(end);
+            if is_match(&self.get_record(middle)) { end = middle } else { start = middle + 1 }
+        }
+        start
+    }
+
+    /// Shares the records with `numbers`. Copies at most one page.
+    pub(in crate::ledger) fn share_records(&self, numbers: Range<u64>) -> Vec<RecordRange> {
+        let (mut ranges, mut number) = (Vec::new(), numbers.start);
+        while number < numbers.end {
+            let start = number as usize % PAGE_RECORDS;
+            let indexes = start..PAGE_RECORDS.min(start + (numbers.end - number) as usize);
+            number += indexes.len() as u64;
+            ranges.push(match self.find_full_page(number - 1) {
+                Some(page) => RecordRange { page: Arc::clone(page), indexes },
+                None => RecordRange {
+                    page: Arc::new(self.open_page.copy_records(indexes.clone())),
+                    indexes: 0..indexes.len(),
+                },
+            });
+        }
+        ranges
+    }
+
+    /// Returns the records since the previous capture.
+    pub(super) fn capture_records(&mut self) -> Vec<RecordRange> {
+        assert_eq!(
+            self.first_uncaptured_number, self.first_unsaved_number,
+            "the previous checkpoint is not finished"
+        );
+        self.first_uncaptured_number = self.end_number;
+        self.share_records(self.get_unsaved_numbers())
+    }
+
+    /// Evicts captured records, which the latest checkpoint now holds, until `cache_size` remain.
+    pub(super) fn evict_records(&mut self, cache_size: usize) {
+        self.first_unsaved_number = self.first_uncaptured_number;
+        let first_number = (self.end_number.saturating_sub(cache_size as u64))
+            .clamp(self.first_number, self.first_unsaved_number);
+        let page_count =
+            first_number as usize / PAGE_RECORDS - self.first_number as usize / PAGE_RECORDS;
+        self.spare_pages.extend(self.full_pages.drain(..page_count));
+        self.first_number = first_number;
+    }
+}

@@ -1,0 +1,269 @@
+//! The reads of decided transfers. The apply thread only collects what a read needs from memory, and
+//! a job on another thread does the rest, so that no commit waits for a disk or an archive.
+
+use std::sync::Arc;
+
+use vsrlog::{Checkpoint, CheckpointError, ReadJob};
+use zerocopy::{IntoBytes, Unalign};
+
+use super::Ledger;
+use super::history::{FullRecord, RecordRange, TransferRecord, get_id_slice};
+use super::journal::{ChunkSource, JournalView, TimeReset, TransferAdder, resolve_records};
+use crate::decisions::TransferState;
+use crate::records::get_id_time_ms;
+use crate::wire::history::{
+    ExportPage, ExportRange, HistoryQuery, ImportStatus, LaterTotals, PAGE_HINT_COUNT, Progress,
+    SummedAccount, encode_step,
+};
+use crate::wire::{LedgerTime, begin_reply};
+
+/// A lookup of more ids is deferred even if they are all in memory.
+const MAX_INLINE_LOOKUP_COUNT: usize = 256;
+/// A page of unsaved records ends with the op of this many.
+const PAGE_RECORD_COUNT: u64 = 12_000;
+/// The same for a step of a sum.
+const STEP_RECORD_COUNT: u64 = 4 << 20;
+
+/// What memory shows of the ids of a lookup.
+#[derive(Default)]
+struct LookupPlan {
+    /// In the order of the ids.
+    records: Vec<FullRecord>,
+    /// The ids that may have other records.
+    missing_ids: Vec<u128>,
+    /// Whether one of those is outside the times that the segments cover.
+    has_unindexed_ids: bool,
+}
+
+fn encode_states(
+    time: LedgerTime,
+    states: impl ExactSizeIterator<Item = TransferState>,
+) -> Vec<u8> {
+    let mut reply = begin_reply::<[u8; 96]>(time, states.len());
+    states.for_each(|state| reply.extend_from_slice(&state.to_bytes()));
+    reply
+}
+
+fn encode_item(time: LedgerTime, item: &[u8]) -> Vec<u8> {
+    [&begin_reply::<u8>(time, 1), item].concat()
+}
+
+fn create_job(
+    view: JournalView,
+    answer: impl FnOnce(&JournalView) -> Result<Vec<u8>, CheckpointError> + Send + 'static,
+) -> ReadJob {
+    Box::new(move || answer(&view))
+}
+
+impl Ledger {
+    fn create_view(&self, checkpoint: &Checkpoint) -> JournalView {
+        JournalView {
+            source: ChunkSource {
+                checkpoint: checkpoint.clone(),
+                history: checkpoint.get_history(),
+            },
+            journal: Arc::clone(&self.journal),
+            edits: Arc::clone(&self.edits),
+            fields: self.accounts.get_fields().clone(),
+            catalog: self.catalog.clone(),
+            time: self.get_time(),
+        }
+    }
+
+    fn plan_lookup(&self, ids: &[Unalign<u128>]) -> LookupPlan {
+        let (mut plan, indexed_times_ms) =
+            (LookupPlan::default(), self.history.get_indexed_times_ms());
+        for id in ids.iter().map(Unalign::get) {
+            let (slice, hash) =
+                (self.history.get_slice_records(get_id_slice(id)), self.hasher.hash_id(id));
+            if let Some(number) = slice.find_record_number(id, hash) {
+                let (page, index) = self.history.get_records().locate_record(number);
+                plan.records.push(page.get_full_record(index));
+            } else if !indexed_times_ms.contains(&get_id_time_ms(id)) {
+                plan.has_unindexed_ids = true;
+                plan.missing_ids.push(id);
+            } else if slice.may_be_stored(id, hash)
+                || get_id_time_ms(id) < self.get_time().window_start_ms
+            {
+                plan.missing_ids.push(id);
+            }
+        }
+        plan
+    }
+
+    /// Answers a lookup for which [`Ledger::defer_lookup`] returned no job.
+    pub(super) fn lookup_transfers(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
+        let LookupPlan { records, missing_ids, .. } = self.plan_lookup(ids);
+        assert!(missing_ids.is_empty(), "defer_read must precede read");
+        let transfers = resolve_records(&records, self.accounts.get_fields(), &self.journal);
+        let mut transfers = transfers.into_iter().peekable();
+        let states = ids.iter().map(|id| {
+            let transfer = transfers.next_if(|found| found.transfer.id == id.get());
+            transfer.map_or(TransferState::NotFound, TransferState::from)
+        });
+        encode_states(self.get_time(), states)
+    }
+
+    pub(super) fn defer_lookup(
+        &self,
+        ids: &[Unalign<u128>],
+        checkpoint: &Checkpoint,
+    ) -> Option<ReadJob> {
+        let LookupPlan { records, mut missing_ids, has_unindexed_ids } = self.plan_lookup(ids);
+        if ids.len() <= MAX_INLINE_LOOKUP_COUNT
+            && missing_ids.is_empty()
+            && records.iter().all(|(record, _)| record.op >= self.edits.first_retained_op)
+        {
+            return None;
+        }
+        let recent = self.history.get_records();
+        let unsaved = recent.share_records(if has_unindexed_ids {
+            recent.get_unsaved_numbers()
+        } else {
+            0..0
+        });
+        let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
+        Some(create_job(self.create_view(checkpoint), move |view| {
+            missing_ids.sort_unstable();
+            missing_ids.dedup();
+            let states = view.lookup_transfers(&ids, records, &missing_ids, &unsaved)?;
+            Ok(encode_states(view.time, states.into_iter()))
+        }))
+    }
+
+    pub(super) fn defer_history_query(
+        &self,
+        query: HistoryQuery<'_>,
+        checkpoint: &Checkpoint,
+    ) -> ReadJob {
+        let view = self.create_view(checkpoint);
+        match query {
+            HistoryQuery::Export(ops) => self.defer_export(view, ops),
+            HistoryQuery::FindOpAtTime { timestamp_ns } => {
+                self.defer_time_search(view, timestamp_ns)
+            }
+            HistoryQuery::LookupLaterTotals { op, ids } => self.defer_later_totals(view, op, ids),
+            HistoryQuery::SumTransfers { first_op, accounts } => {
+                self.defer_sums(view, first_op, accounts)
+            }
+            HistoryQuery::GetImportStatus => {
+                let status = ImportStatus {
+                    next_op: self.edits.imported_ops.end.max(1),
+                    last_op: self.journal.get_first_format_last_op(),
+                    max_account_count: self.limits.max_account_count.into(),
+                    id_budget: self.limits.id_budget,
+                };
+                create_job(view, move |view| Ok(encode_item(view.time, status.as_bytes())))
+            }
+        }
+    }
+
+    /// Returns the op of the unsaved record that is `record_count` after the first one from `first_op` on.
+    fn find_later_op(&self, first_op: u64, record_count: u64) -> Option<u64> {
+        let recent = self.history.get_records();
+        let number = recent.find_unsaved_record(|record| record.op >= first_op) + record_count;
+        recent.get_unsaved_numbers().contains(&number).then(|| recent.get_record(number).op)
+    }
+
+    /// Shares the unsaved records of `ops`, after shortening those to about `record_count` records.
+    fn share_unsaved(&self, ops: &mut ExportRange, record_count: u64) -> Vec<RecordRange> {
+        ops.last_op =
+            ops.last_op.min(self.find_later_op(ops.first_op, record_count).unwrap_or(u64::MAX));
+        let recent = self.history.get_records();
+        let start = recent.find_unsaved_record(|record| record.op >= ops.first_op);
+        recent.share_records(start..recent.find_unsaved_record(|record| record.op > ops.last_op))
+    }
+
+    fn defer_export(&self, view: JournalView, mut ops: ExportRange) -> ReadJob {
+        ops.first_op = ops.first_op.max(1);
+        if ops.first_op < self.edits.first_retained_op || ops.first_op > ops.last_op {
+            let page =
+                ExportPage { progress: view.begin_progress(ops.first_op), ..ExportPage::default() };
+            return create_job(view, move |view| Ok(page.encode(view.time)));
+        }
+        if ops.first_op <= self.journal.get_last_op() {
+            return create_job(view, move |view| Ok(view.export_stored(ops)?.encode(view.time)));
+        }
+        let ranges = self.share_unsaved(&mut ops, PAGE_RECORD_COUNT);
+        let find_next_hint = |op: &u64| self.find_later_op(op.checked_add(1)?, PAGE_RECORD_COUNT);
+        let mut later_ops = std::iter::successors(find_next_hint(&ops.last_op), find_next_hint);
+        let hints: [_; PAGE_HINT_COUNT] = std::array::from_fn(|_| later_ops.next().unwrap_or(0));
+        create_job(view, move |view| {
+            Ok(view.export_unsaved(&ranges, ops.last_op, hints).encode(view.time))
+        })
+    }
+
+    /// Searches the latest stretch between resets of log time that began at `timestamp_ns` or earlier.
+    fn defer_time_search(&self, view: JournalView, timestamp_ns: u64) -> ReadJob {
+        let resets = &self.edits.time_resets;
+        let index = resets.iter().rposition(|reset| reset.timestamp_ns <= timestamp_ns);
+        let get_op = |reset: &TimeReset| reset.op;
+        let ops = index.map_or(0, |index| resets[index].op)
+            ..resets.get(index.map_or(0, |index| index + 1)).map_or(u64::MAX, get_op);
+        let recent = self.history.get_records();
+        let number =
+            recent.find_unsaved_record(|&TransferRecord { op, timestamp_ns: time_ns, .. }| {
+                op >= self.edits.first_retained_op
+                    && (op >= ops.end || (op >= ops.start && time_ns >= timestamp_ns))
+            });
+        let unsaved_op = match recent.get_unsaved_numbers().contains(&number) {
+            true => recent.get_record(number).op,
+            false => self.counters.write_op + 1,
+        };
+        create_job(view, move |view| {
+            let op = view.find_stored_op(ops, timestamp_ns)?.unwrap_or(unsaved_op);
+            Ok(encode_item(view.time, op.as_bytes()))
+        })
+    }
+
+    fn defer_later_totals(&self, view: JournalView, op: u64, ids: &[Unalign<u128>]) -> ReadJob {
+        let current_op = op.max(self.counters.write_op);
+        let (rows, mut totals): (Vec<_>, Vec<_>) = (self
+            .find_account_states(ids.iter().map(Unalign::get)))
+        .map(|account| {
+            let (row, state) = account.unzip();
+            let op = if row.is_some() { current_op } else { op };
+            (row, LaterTotals { state: state.unwrap_or_default(), op, is_pending: 0 })
+        })
+        .unzip();
+        create_job(view, move |view| {
+            let progress = view.begin_progress(op.saturating_add(1));
+            if progress.next_op < progress.first_retained_op {
+                totals.clear();
+            }
+            view.rewind_totals(op, &rows, &mut totals)?;
+            Ok(encode_step(view.time, progress, &totals))
+        })
+    }
+
+    fn defer_sums(
+        &self,
+        view: JournalView,
+        first_op: u64,
+        accounts: &[Unalign<SummedAccount>],
+    ) -> ReadJob {
+        let first_op = first_op.max(1);
+        let last_ops: Vec<_> = accounts.iter().map(|account| account.get().last_op).collect();
+        let states = self.find_account_states(accounts.iter().map(|account| account.get().id));
+        let rows: Vec<_> = states.map(|account| account.map(|(row, _)| row)).collect();
+        let mut ops =
+            ExportRange { first_op, last_op: last_ops.iter().copied().fold(first_op, u64::max) };
+        let is_stored = first_op <= self.journal.get_last_op();
+        let ranges =
+            if is_stored { Vec::new() } else { self.share_unsaved(&mut ops, STEP_RECORD_COUNT) };
+        create_job(view, move |view| {
+            if first_op < view.edits.first_retained_op {
+                return Ok(encode_step::<u8>(view.time, view.begin_progress(first_op), &[]));
+            }
+            let accounts = rows.iter().zip(last_ops).filter_map(|(row, op)| Some(((*row)?, op)));
+            let mut adder = TransferAdder::new(first_op, accounts);
+            adder.add_ranges(&ranges);
+            let progress: Progress = match is_stored {
+                true => view.sum_stored(ops, &mut adder)?,
+                false => view.begin_progress(ops.last_op.saturating_add(1)),
+            };
+            let get_sums = |row: &Option<_>| row.map(|row| adder.get_sums(row)).unwrap_or_default();
+            Ok(encode_step(view.time, progress, &rows.iter().map(get_sums).collect::<Vec<_>>()))
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! What every write records of the log's time and format, and the rules of the writes that change history.
+
+use std::sync::Arc;
+
+use vsrlog::ApplyContext;
+
+use super::journal::{FormatSwitch, TimeReset};
+use super::{FIRST_FORMAT, Ledger};
+use crate::results::Refusal;
+use crate::wire::history::{HistoryWrite, Import};
+use crate::wire::{Write, begin_reply};
+
+impl Ledger {
+    /// Decodes `request`, or returns why it is refused.
+    #[inline]
+    pub(super) fn check_write<'a>(
+        &self,
+        context: &ApplyContext,
+        request: &'a [u8],
+    ) -> Result<Write<'a>, Refusal> {
+        let write = Write::decode_supported(request, context.format != FIRST_FORMAT)?;
+        let Write::History(edit) = &write else { return Ok(write) };
+        let is_in_range = match edit {
+            HistoryWrite::Delete(cut) => cut.op <= context.op.0,
+            HistoryWrite::Import(Import { ops, .. }) => {
+                let switch_op =
+                    self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
+                ops.last_op <= switch_op && ops.first_op <= ops.last_op + 1
+            }
+        };
+        if matches!(edit, HistoryWrite::Delete(_)) && !context.has_operator_permission() {
+            Err(Refusal::OperatorRequired)
+        } else if !is_in_range {
+            Err(Refusal::OpOutOfRange)
+        } else {
+            Ok(write)
+        }
+    }
+
+    #[inline]
+    pub(super) fn begin_write(&mut self, context: &ApplyContext) {
+        if context.format != FIRST_FORMAT && self.edits.format_switch.is_none() {
+            let window_start_ms = self.history.get_window().start_ms;
+            let switch = FormatSwitch { write_op: self.counters.write_op, window_start_ms };
+            Arc::make_mut(&mut self.edits).format_switch = Some(switch);
+        }
+        let (op, timestamp_ns) = (context.op.0, self.get_timestamp_ns(context));
+        let previous_timestamp_ns =
+            std::mem::replace(&mut self.counters.timestamp_ns, timestamp_ns);
+        if timestamp_ns < previous_timestamp_ns {
+            let reset = TimeReset { op, timestamp_ns, previous_timestamp_ns };
+            Arc::make_mut(&mut self.edits).time_resets.push(reset);
+        }
+        self.counters.write_op = op;
+    }
+
+    /// Calls the import hook if the log may hold more of the first format than the latest checkpoint.
+    pub(super) fn report_pending_import(&self) {
+        if self.edits.imported_ops.end.max(1) <= self.journal.get_first_format_last_op() {
+            self.import_hook.iter().for_each(|hook| hook());
+        }
+    }
+
+    pub(super) fn edit_history(&mut self, write: HistoryWrite) -> Vec<u8> {
+        let edits = Arc::make_mut(&mut self.edits);
+        match write {
+            HistoryWrite::Delete(cut) => edits.delete_history(cut, self.counters.timestamp_ns),
+            HistoryWrite::Import(import) => edits.import_transfers(self.counters.write_op, import),
+        }
+        begin_reply::<u8>(self.get_time(), 0)
+    }
+}

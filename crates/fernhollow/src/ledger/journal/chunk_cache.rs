@@ -1,0 +1,100 @@
+//! Whole chunks that lookups keep returning to.
+//!
+//! Ids that arrive late, as in a replay or after an overload, fall into a few neighboring chunks, and
+//! each small request would wait for several disk reads. Scattered ids return to no chunk, and reading whole
+//! chunks for them would only cost. A chunk is therefore loaded once its partial reads have taken about
+//! as long as reading all of it. `journal/late-ids.md` has the figures.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+use vsrlog::{Bytes, CheckpointError};
+
+use super::source::{ChunkSource, StoredChunk};
+
+/// The number of calls that need a chunk, of which the last one loads it. A lookup makes up to two.
+const LOAD_THRESHOLD: u8 = 7;
+/// Bounds the time that loading adds to one call.
+const MAX_LOADS_PER_CALL: usize = 4;
+/// All counts are dropped beyond this many, so that scattered lookups never reach the threshold.
+const MAX_COUNTED_CHUNKS: usize = 1_024;
+/// The index of about 30 million ids.
+const MAX_CACHED_BYTES: usize = 128 << 20;
+
+/// Chunks of one checkpoint: in the next one, a key may name another chunk.
+#[derive(Default)]
+pub(in crate::ledger) struct ChunkCache {
+    chunks: HashMap<u128, Bytes>,
+    /// The keys of `chunks`, oldest first.
+    load_order: VecDeque<u128>,
+    cached_bytes: usize,
+    /// For each chunk that is not cached, the recent calls that needed it.
+    miss_counts: HashMap<u128, u8>,
+}
+
+impl ChunkCache {
+    /// Does what [`ChunkSource::read_ranges`] does, in at most one call to it.
+    pub(in crate::ledger) fn read_ranges(
+        &mut self,
+        source: &ChunkSource,
+        ranges: &[(StoredChunk, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let find_range = |cache: &Self, (chunk, range): &(StoredChunk, Range<usize>)| {
+            Some(cache.chunks.get(&chunk.get_key())?.slice(range.clone()))
+        };
+        let cached: Vec<_> = ranges.iter().map(|range| find_range(self, range)).collect();
+        let misses = ranges.iter().zip(&cached).filter(|(_, bytes)| bytes.is_none());
+        let mut reads: Vec<_> = misses.map(|(range, _)| range.clone()).collect();
+        let loads = self.select_loads(&reads);
+        let miss_count = reads.len();
+        reads.extend(loads.iter().map(|&chunk| (chunk, 0..chunk.get_size())));
+        let mut results = source.read_ranges(&reads)?;
+        for (chunk, bytes) in loads.iter().zip(results.split_off(miss_count)) {
+            self.insert_chunk(chunk.get_key(), bytes);
+        }
+        let mut results = results.into_iter();
+        Ok(cached.into_iter().filter_map(|bytes| bytes.or_else(|| results.next())).collect())
+    }
+
+    /// Counts one call for each chunk of `misses`, and returns those that reach the threshold.
+    fn select_loads(&mut self, misses: &[(StoredChunk, Range<usize>)]) -> Vec<StoredChunk> {
+        let (mut loads, mut counted_keys) = (Vec::new(), HashSet::default());
+        for &(chunk, _) in misses.iter().filter(|(chunk, _)| counted_keys.insert(chunk.get_key())) {
+            if self.miss_counts.len() > MAX_COUNTED_CHUNKS {
+                self.miss_counts.clear();
+            }
+            let miss_count = self.miss_counts.entry(chunk.get_key()).or_default();
+            *miss_count = miss_count.saturating_add(1);
+            if *miss_count >= LOAD_THRESHOLD && loads.len() < MAX_LOADS_PER_CALL {
+                loads.push(chunk);
+            }
+        }
+        loads
+    }
+
+    fn insert_chunk(&mut self, key: u128, bytes: Bytes) {
+        self.miss_counts.remove(&key);
+        self.cached_bytes += bytes.len();
+        self.chunks.insert(key, bytes);
+        self.load_order.push_back(key);
+        while self.cached_bytes > MAX_CACHED_BYTES
+            && let Some(oldest_key) = self.load_order.pop_front()
+        {
+            self.cached_bytes -= self.chunks.remove(&oldest_key).map_or(0, |bytes| bytes.len());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_chunks_are_evicted_beyond_the_size_limit() {
+        let (mut cache, bytes) = (ChunkCache::default(), Bytes::from(vec![0; 1 << 20]));
+        (0..200).for_each(|key| cache.insert_chunk(key, bytes.clone()));
+        assert_eq!(cache.cached_bytes, MAX_CACHED_BYTES);
+        assert!((0..200).filter(|key| cache.chunks.contains_key(key)).eq(72..200));
+    }
+}

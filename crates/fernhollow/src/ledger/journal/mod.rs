@@ -1,0 +1,128 @@
+//! The journal: every decided transfer in the order of its op, in the checkpoint's history.
+//!
+//! Each checkpoint appends the new records, their entries of the id index, and some copies of totals.
+//! Nothing in the history is rewritten, and the stamp of each chunk is an op. `journal/book-of-record.md`
+//! compares the alternatives.
+
+mod balances;
+mod chunk_cache;
+mod edits;
+mod export;
+mod index_chunks;
+mod index_writer;
+mod lookup;
+mod past_totals;
+mod residency;
+mod source;
+mod transfer_chunks;
+mod view;
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use vsrlog::{CheckpointError, CheckpointWriter};
+
+pub(super) use self::balances::TransferAdder;
+pub(super) use self::chunk_cache::ChunkCache;
+pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset};
+use self::index_writer::IndexWriter;
+pub(super) use self::lookup::find_records;
+use self::past_totals::CopySchedule;
+pub(super) use self::past_totals::write_copy;
+use self::residency::Residency;
+pub(super) use self::source::{ChunkSource, StoredChunk};
+pub(super) use self::view::{JournalView, resolve_records};
+use super::first_format::FirstFormatIds;
+use super::history::{IdWindow, RecordRange};
+
+/// The unit in which a lookup reads the index and the journal.
+const PAGE_SIZE: usize = 4_096;
+
+/// Describes what a checkpoint holds. Its snapshot derives it from that of the previous one, so no
+/// reply to a write depends on it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct JournalState {
+    /// The checkpoint holds the transfers up to this op.
+    last_op: u64,
+    /// The ops before the journal, until they are deleted.
+    first_format: Option<FirstFormatIds>,
+    residency: Residency,
+    copy_schedule: CopySchedule,
+}
+
+/// What a checkpoint adds to the journal.
+pub(super) struct JournalChanges<'a> {
+    pub(super) records: &'a [RecordRange],
+    pub(super) window: &'a IdWindow,
+    pub(super) edits: &'a HistoryEdits,
+    pub(super) write_op: u64,
+    pub(super) checkpoint_count: u64,
+}
+
+impl JournalState {
+    /// Returns the state of a checkpoint in the first format.
+    pub(super) fn from_first_format(ids: FirstFormatIds) -> Self {
+        let first_format = (ids.transfer_count > 0).then_some(ids);
+        Self { last_op: ids.last_op, first_format, ..Self::default() }
+    }
+
+    pub(super) fn get_last_op(&self) -> u64 {
+        self.last_op
+    }
+
+    /// Returns the last op whose transfers are not in the journal because release 0.1.0 stored them.
+    pub(super) fn get_first_format_last_op(&self) -> u64 {
+        self.first_format.map_or(0, |ids| ids.last_op)
+    }
+
+    pub(super) fn may_be_released(&self, id_time_ms: u64) -> bool {
+        self.residency.may_be_released(id_time_ms)
+    }
+
+    /// Yields ranges that together contain the time of each stored id.
+    pub(super) fn iter_id_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        (self.first_format.iter().map(FirstFormatIds::get_id_times_ms))
+            .chain(self.residency.iter_id_times_ms())
+    }
+
+    /// Returns the groups of accounts whose totals the checkpoint with `records` must copy.
+    pub(super) fn take_copied_groups(
+        &mut self,
+        records: &[RecordRange],
+        account_count: usize,
+    ) -> Vec<usize> {
+        let record_count = records.iter().map(|range| range.indexes.len()).sum();
+        self.copy_schedule.take_groups(record_count, account_count)
+    }
+
+    pub(super) fn write_changes(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        changes: &JournalChanges<'_>,
+    ) -> Result<(), CheckpointError> {
+        let &JournalChanges { records, window, edits, write_op, checkpoint_count } = changes;
+        let written = transfer_chunks::write_records(writer, records)?;
+        IndexWriter::new(&written.page_indexes, checkpoint_count, write_op).write_index(
+            writer,
+            records,
+            window.start_ms,
+        )?;
+        self.last_op = write_op;
+        self.residency.update_intervals(written.summaries, window);
+        writer.release_history_before(self.residency.get_first_resident_op());
+        let deletable_op_end = self.residency.get_deletable_op_end(window);
+        writer.delete_history_before(edits.first_retained_op.min(deletable_op_end));
+
+        let is_deletable = |ids: &mut FirstFormatIds| {
+            ids.last_op < edits.first_retained_op && *ids.get_id_times_ms().end() < window.start_ms
+        };
+        if self.first_format.take_if(is_deletable).is_some() {
+            FirstFormatIds::remove_chunks(writer);
+        } else if self.first_format.is_some() {
+            for import in &edits.unsaved_imports {
+                writer.write_chunk(import.key, &import.body)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! Copies of the accounts' totals in the history, which bound the transfers between a past op and known totals.
+//!
+//! The groups of accounts take turns, so that each checkpoint copies a few. A group's turn comes after a
+//! number of transfers that follows its size, which keeps the copies at about 2 bytes per transfer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vsrlog::{CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
+
+use super::source::{ChunkSource, StoredChunk};
+use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, split_op_key};
+
+/// All groups are copied once in this many transfers for each account.
+const TRANSFERS_PER_ACCOUNT: usize = 4;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct CopySchedule {
+    next_group: usize,
+    /// The transfers that count toward the turn of `next_group`.
+    transfer_count: usize,
+}
+
+impl CopySchedule {
+    /// Returns the groups whose turn comes with `transfer_count` more transfers.
+    pub(super) fn take_groups(
+        &mut self,
+        transfer_count: usize,
+        account_count: usize,
+    ) -> Vec<usize> {
+        let (mut groups, group_count) = (Vec::new(), account_count.div_ceil(GROUP_ACCOUNTS));
+        self.transfer_count += transfer_count;
+        while groups.len() < group_count {
+            let group_size = GROUP_ACCOUNTS.min(account_count - self.next_group * GROUP_ACCOUNTS);
+            let Some(rest) = self.transfer_count.checked_sub(TRANSFERS_PER_ACCOUNT * group_size)
+            else {
+                return groups;
+            };
+            groups.push(self.next_group);
+            (self.next_group, self.transfer_count) = ((self.next_group + 1) % group_count, rest);
+        }
+        self.transfer_count = 0;
+        groups
+    }
+}
+
+/// Adds `run`, which has the whole totals of `group` after `op`.
+pub(in crate::ledger) fn write_copy(
+    writer: &mut CheckpointWriter<'_>,
+    op: u64,
+    group: usize,
+    run: &[u8],
+) -> Result<(), CheckpointError> {
+    // Totals of zero are an empty run, which also needs its key.
+    for index in 0..run.len().div_ceil(MAX_CHUNK_SIZE).max(1) {
+        let key = ChunkKind::PastTotals.compose_op_key(op, (group << 32 | index) as u64);
+        let bytes = &run[index * MAX_CHUNK_SIZE..run.len().min((index + 1) * MAX_CHUNK_SIZE)];
+        writer.write_history_chunk(key, op, bytes)?;
+    }
+    Ok(())
+}
+
+/// The first copy of each group at or after an op.
+#[derive(Default)]
+pub(super) struct NextCopies {
+    /// The op and the chunks of each group that has one.
+    pub(super) groups: BTreeMap<usize, (u64, Vec<StoredChunk>)>,
+    /// Whether every group had its turn, so that any other one did not exist at the op.
+    pub(super) is_round_complete: bool,
+}
+
+/// Finds the copies of at least `groups`. It visits the keys of at most one round of turns.
+pub(super) fn find_next_copies(
+    source: &ChunkSource,
+    first_op: u64,
+    groups: &BTreeSet<usize>,
+) -> Result<NextCopies, CheckpointError> {
+    let (mut copies, mut missing_count, mut previous_op) = (NextCopies::default(), groups.len(), 0);
+    for chunk in source.iter_history_chunks(ChunkKind::PastTotals.get_keys_from_op(first_op)) {
+        let chunk = chunk?;
+        let (op, suffix) = split_op_key(chunk.get_key());
+        if op != previous_op && (missing_count == 0 || copies.is_round_complete) {
+            break;
+        }
+        previous_op = op;
+        let group = (suffix >> 32) as usize;
+        let (copy_op, chunks) = copies.groups.entry(group).or_insert_with(|| {
+            missing_count -= usize::from(groups.contains(&group));
+            (op, Vec::new())
+        });
+        if *copy_op == op { chunks.push(chunk) } else { copies.is_round_complete = true }
+    }
+    Ok(copies)
+}

@@ -1,0 +1,205 @@
+//! The chunks of the journal: the records of whole ops in order, in pages that are read separately.
+//!
+//! A page has a layout, packed rows, and the [`RawFields`] of its invalid records. A chunk's key has its
+//! last op and that op's timestamp, so the history finds a position by either without reading a chunk.
+
+use std::ops::RangeInclusive;
+
+use vsrlog::{CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::PAGE_SIZE;
+use crate::ledger::checkpoint::{ChunkKind, Layout, build_format_error};
+use crate::ledger::history::{FullRecord, RawFields, RecordRange, TransferRecord, WINDOW_MS};
+use crate::records::{compose_transfer_id, get_id_time_ms};
+use crate::wire::MAX_BATCH_SIZE;
+
+/// An op begins a new chunk if the current one has this many records.
+const MIN_CHUNK_RECORDS: usize = 3_000;
+/// With 128 bits of id, 64 of op, timestamp and amount, 14 of item index, 16 of code and 7 of outcome. An
+/// invalid record has raw fields, and its two rows widen those of the others to at most 32 bits.
+const MAX_RECORD_SIZE: usize = 16 + 3 * 8 + 2 + 2 + 1 + 2 * 4 + size_of::<RawFields>();
+/// Bounds the rows that have no bits at all.
+const MAX_PAGE_RECORDS: usize = 4_096;
+const PAGE_CAPACITY: usize = PAGE_SIZE - RecordLayout::PAGE_HEADER_SIZE;
+/// The first three are those that scans and lookups filter by. A later format appends its own.
+const COLUMN_COUNT: usize = 11;
+const ITEM_INDEX_COLUMN: usize = 8;
+
+type RecordLayout = Layout<COLUMN_COUNT>;
+type Row = [u64; COLUMN_COUNT];
+
+// The records of one op share their op and timestamp, and the index has 8 bits for a page.
+const _: () = assert!(
+    MIN_CHUNK_RECORDS.div_ceil(PAGE_CAPACITY / MAX_RECORD_SIZE)
+        + MAX_BATCH_SIZE.div_ceil(PAGE_CAPACITY / (MAX_RECORD_SIZE - 16))
+        < MAX_CHUNK_SIZE / PAGE_SIZE
+        && MAX_CHUNK_SIZE / PAGE_SIZE <= 1 << u8::BITS
+);
+
+/// The version bits of a UUID begin its middle column and its variant bits its low one, so that neither
+/// is stored.
+#[inline(always)]
+fn convert_to_row(record: &TransferRecord) -> Row {
+    [
+        record.rows[0].into(),
+        record.rows[1].into(),
+        record.id as u64,
+        ((record.id >> 64) as u16).into(),
+        get_id_time_ms(record.id),
+        record.op,
+        record.timestamp_ns,
+        record.amount,
+        record.item_index.into(),
+        record.code.into(),
+        u64::from(record.result) << 1 | u64::from(record.is_linked),
+    ]
+}
+
+/// An item index is stored relative to the row's `index` in its page, which takes no bits in a large op.
+#[inline(always)]
+fn convert_to_stored_row(mut row: Row, index: usize) -> Row {
+    row[ITEM_INDEX_COLUMN] += (MAX_PAGE_RECORDS - index) as u64;
+    row
+}
+
+#[inline(always)]
+fn convert_to_record(row: Row, index: usize) -> TransferRecord {
+    let [debit, credit, id_low, id_middle, time_ms, op, timestamp_ns, amount, item, code, outcome] =
+        row;
+    TransferRecord {
+        id: compose_transfer_id(time_ms, u128::from(id_middle) << 64 | u128::from(id_low)),
+        op,
+        timestamp_ns,
+        amount,
+        rows: [debit as u32, credit as u32],
+        item_index: item.wrapping_add(index as u64).wrapping_sub(MAX_PAGE_RECORDS as u64) as u16,
+        code: code as u16,
+        result: (outcome >> 1) as u8,
+        is_linked: outcome & 1 != 0,
+    }
+}
+
+/// What the residency of a chunk depends on.
+pub(super) struct ChunkSummary {
+    pub(super) last_op: u64,
+    pub(super) timestamp_ms: u64,
+    pub(super) id_times_ms: RangeInclusive<u64>,
+}
+
+/// What [`write_records`] wrote.
+#[derive(Default)]
+pub(super) struct WrittenChunks {
+    pub(super) summaries: Vec<ChunkSummary>,
+    /// For each record, the index of its page in its chunk.
+    pub(super) page_indexes: Vec<u8>,
+}
+
+#[derive(Default)]
+struct ChunkBuilder {
+    rows: Vec<Row>,
+    raw_fields: Vec<RawFields>,
+    last_op: u64,
+    last_timestamp_ns: u64,
+    bytes: Vec<u8>,
+    written: WrittenChunks,
+}
+
+/// Appends `ranges`, which consist of whole ops, to the journal.
+pub(super) fn write_records(
+    writer: &mut CheckpointWriter<'_>,
+    ranges: &[RecordRange],
+) -> Result<WrittenChunks, CheckpointError> {
+    let mut builder = ChunkBuilder::default();
+    builder.written.page_indexes.reserve(ranges.iter().map(|range| range.indexes.len()).sum());
+    for range in ranges {
+        for (record, raw_fields) in range.iter_full_records() {
+            if record.op != builder.last_op {
+                // The ids before and after a step of the clock are released at different times.
+                let step_ms = record.timestamp_ns.abs_diff(builder.last_timestamp_ns) / 1_000_000;
+                if builder.rows.len() >= MIN_CHUNK_RECORDS || step_ms > WINDOW_MS {
+                    builder.write_chunk(writer)?;
+                }
+                (builder.last_op, builder.last_timestamp_ns) = (record.op, record.timestamp_ns);
+            }
+            builder.rows.push(convert_to_row(&record));
+            builder.raw_fields.extend(raw_fields);
+        }
+    }
+    builder.write_chunk(writer)?;
+    Ok(builder.written)
+}
+
+impl ChunkBuilder {
+    /// Writes and removes all rows.
+    fn write_chunk(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        let (bytes, mut rows, mut raw_fields) =
+            (&mut self.bytes, &self.rows[..], &self.raw_fields[..]);
+        let is_invalid = |row: &Row| row[0] == row[1];
+        bytes.clear();
+        while !rows.is_empty() {
+            bytes.resize(bytes.len().next_multiple_of(PAGE_SIZE), 0);
+            let page_index = (bytes.len() / PAGE_SIZE) as u8;
+            let get_row = |index| convert_to_stored_row(rows[index], index);
+            let row_count = rows.len().min(MAX_PAGE_RECORDS);
+            let layout = RecordLayout::fit_page(row_count, PAGE_CAPACITY, |index| {
+                (get_row(index), usize::from(is_invalid(&rows[index])) * size_of::<RawFields>())
+            });
+            layout.encode_page_header(bytes);
+            layout.encode_rows((0..layout.count_rows()).map(get_row), bytes);
+            let page_rows = rows.split_off(..layout.count_rows()).expect("the rows were fitted");
+            if !raw_fields.is_empty() {
+                let raw_count = page_rows.iter().filter(|row| is_invalid(row)).count();
+                let fields = raw_fields.split_off(..raw_count).expect("each invalid row has some");
+                bytes.extend_from_slice(fields.as_bytes());
+            }
+            self.written.page_indexes.extend(std::iter::repeat_n(page_index, page_rows.len()));
+        }
+        let key = ChunkKind::Journal.compose_op_key(self.last_op, self.last_timestamp_ns);
+        writer.write_history_chunk(key, self.last_op, bytes)?;
+        let times_ms = self.rows.iter().map(|row| get_id_time_ms(convert_to_record(*row, 0).id));
+        let (first_ms, last_ms) =
+            times_ms.fold((u64::MAX, 0), |(first, last), time| (time.min(first), time.max(last)));
+        self.written.summaries.push(ChunkSummary {
+            last_op: self.last_op,
+            timestamp_ms: self.last_timestamp_ns / 1_000_000,
+            id_times_ms: first_ms..=last_ms,
+        });
+        self.rows.clear();
+        self.raw_fields.clear();
+        Ok(())
+    }
+}
+
+/// Passes records of `pages`, which are consecutive pages of the chunk under `key`, to `visit`.
+/// `is_selected` chooses them by their first `M` columns: the two rows, and the low half of the id.
+#[inline(always)]
+pub(super) fn visit_records<const M: usize>(
+    key: u128,
+    pages: &[u8],
+    is_selected: impl Fn([u64; M]) -> bool,
+    mut visit: impl FnMut(FullRecord),
+) -> Result<(), CheckpointError> {
+    const { assert!(M >= 2) };
+    for page in pages.chunks(PAGE_SIZE) {
+        let (layout, rows) =
+            RecordLayout::split_page(page).ok_or_else(|| build_format_error(key))?;
+        let mut raw_bytes = &rows[layout.locate_rows(0..layout.count_rows()).end..];
+        for index in 0..layout.count_rows() {
+            let columns: [u64; M] = layout.decode_first_columns(rows, index);
+            let mut raw_fields = None;
+            if columns[0] == columns[1] {
+                let (fields, later_bytes) =
+                    RawFields::read_from_prefix(raw_bytes).map_err(|_| build_format_error(key))?;
+                (raw_fields, raw_bytes) = (Some(fields), later_bytes);
+            }
+            if is_selected(columns) {
+                visit((convert_to_record(layout.decode_row(rows, index), index), raw_fields));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! What a deferred read owns of the ledger's state.
+
+use std::sync::Arc;
+
+use vsrlog::OpNumber;
+
+use super::{ChunkSource, HistoryEdits, JournalState};
+use crate::decisions::{ExportedTransfer, LostFields};
+use crate::ledger::account_fields::FieldTable;
+use crate::ledger::first_format::{FirstFormatIds, SharedCatalog};
+use crate::ledger::history::FullRecord;
+use crate::records::Transfer;
+use crate::results::TransferResult;
+use crate::wire::LedgerTime;
+use crate::wire::history::Progress;
+
+/// How many records ahead of their use the fields of accounts are prefetched.
+const PREFETCH_DISTANCE: usize = 16;
+
+/// The ledger at one op, apart from its totals and its unsaved records. It is cheap to create.
+pub(in crate::ledger) struct JournalView {
+    pub(in crate::ledger) source: ChunkSource,
+    pub(in crate::ledger) journal: Arc<JournalState>,
+    pub(in crate::ledger) edits: Arc<HistoryEdits>,
+    pub(in crate::ledger) fields: FieldTable,
+    pub(in crate::ledger) catalog: SharedCatalog,
+    pub(in crate::ledger) time: LedgerTime,
+}
+
+impl JournalView {
+    pub(in crate::ledger) fn get_first_format_ids(&self) -> Option<&FirstFormatIds> {
+        self.journal.first_format.as_ref()
+    }
+
+    /// Returns the progress of a read that has covered no op from `next_op` on.
+    pub(in crate::ledger) fn begin_progress(&self, next_op: u64) -> Progress {
+        let last_op = self.journal.get_first_format_last_op();
+        let is_imported = self.edits.imported_ops.end > last_op;
+        Progress {
+            first_retained_op: self.edits.first_retained_op,
+            first_complete_op: 1,
+            first_imported_op: if is_imported || last_op == 0 { 0 } else { last_op + 1 },
+            next_op,
+        }
+    }
+}
+
+/// Turns the rows of `records` into account ids.
+pub(in crate::ledger) fn resolve_records(
+    records: &[FullRecord],
+    fields: &FieldTable,
+    journal: &JournalState,
+) -> Vec<ExportedTransfer> {
+    let first_format_last_op = journal.get_first_format_last_op();
+    let resolve_record = |(index, &(record, raw_fields)): (usize, &FullRecord)| {
+        if let Some((later, _)) = records.get(index + PREFETCH_DISTANCE) {
+            later.rows.into_iter().for_each(|row| fields.prefetch_fields(row));
+        }
+        let is_first_format = record.op <= first_format_last_op;
+        let (id, amount, code) = (record.id, record.amount, record.code);
+        let mut transfer =
+            Transfer { id, amount, code, flags: record.is_linked.into(), ..Transfer::default() };
+        if !record.is_invalid() {
+            let [debit, credit] = record.rows.map(|row| fields.get_fields(row));
+            (transfer.debit_account_id, transfer.credit_account_id) = (debit.id, credit.id);
+            transfer.ledger = debit.ledger;
+        } else if let Some(raw_fields) = raw_fields {
+            [transfer.debit_account_id, transfer.credit_account_id] = raw_fields.account_ids;
+            (transfer.ledger, transfer.flags) = (raw_fields.ledger, raw_fields.flags);
+        }
+        ExportedTransfer {
+            op: OpNumber(record.op),
+            item_index: record.item_index.into(),
+            timestamp_ns: record.timestamp_ns,
+            transfer,
+            result: TransferResult::from_code(record.result),
+            lost_fields: LostFields {
+                timestamp: is_first_format,
+                accounts: is_first_format && record.is_invalid(),
+            },
+        }
+    };
+    records.iter().enumerate().map(resolve_record).collect()
+}

@@ -1,0 +1,326 @@
+//! The requests and replies that read, delete and complete the history of decided transfers.
+//!
+//! A read does a bounded amount of work and says how far it got, so a client takes several steps for
+//! a large answer. History is immutable, so any replica can answer any step.
+
+use vsrlog::OpNumber;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
+
+use super::column::{PackedColumn, encode_column};
+use super::{
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, RequestHeader, begin_reply, decode_batch,
+    decode_reply_body,
+};
+use crate::decisions::{ExportedTransfer, LostFields};
+use crate::records::{AccountState, Transfer};
+use crate::results::Refusal;
+
+/// The number of later pages that a page of an export announces.
+pub const PAGE_HINT_COUNT: usize = 8;
+/// Bounds what a decoder allocates for a page.
+const MAX_PAGE_TRANSFER_COUNT: usize = 100_000;
+
+macro_rules! define_records {
+    ($($(#[doc = $documentation:literal])* $name:ident {
+        $($(#[doc = $field_documentation:literal])* $field:ident: $type:ty,)*
+    })*) => {$(
+        $(#[doc = $documentation])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+        )]
+        #[repr(C)]
+        pub struct $name {
+            $($(#[doc = $field_documentation])* pub $field: $type,)*
+        }
+    )*};
+}
+
+define_records! {
+    /// The ops of an export, or of an import. Both ends are inclusive.
+    ExportRange {
+        /// The first op.
+        first_op: u64,
+        /// The last op.
+        last_op: u64,
+    }
+
+    /// How far a read of the history got. It begins the reply to each such read.
+    Progress {
+        /// The transfers of earlier ops are deleted. A read that needs them has no items.
+        first_retained_op: u64,
+        /// Release 0.1.0 may have discarded transfers of earlier ops. Zero while that is being determined.
+        first_complete_op: u64,
+        /// The transfers of earlier ops may lack fields that can still be imported.
+        first_imported_op: u64,
+        /// The first op that the reply does not cover.
+        next_op: u64,
+    }
+
+    /// The position before which history is deleted.
+    HistoryCut {
+        /// The first op that is kept.
+        op: u64,
+        /// No deleted transfer has a later timestamp, in Unix nanoseconds.
+        timestamp_ns: u64,
+    }
+
+    /// The totals of an account at the requested op or a later one.
+    LaterTotals {
+        /// All zeros if no account has the id.
+        state: AccountState,
+        /// The op after which it had the totals.
+        op: u64,
+        /// 1 if the totals have not been read, and must be requested again.
+        is_pending: u64,
+    }
+
+    /// An account whose transfers are summed.
+    SummedAccount {
+        /// Its id.
+        id: u128,
+        /// The last op whose transfers count.
+        last_op: u64,
+        /// Zero.
+        reserved: u64,
+    }
+
+    /// What transfers added to the totals of an account.
+    TransferSums {
+        /// To its debits.
+        debits: u128,
+        /// To its credits.
+        credits: u128,
+    }
+
+    /// The transfers of release 0.1.0 whose log has not been imported.
+    ImportStatus {
+        /// The first op that has not been imported.
+        next_op: u64,
+        /// The last op that an import can complete. Nothing remains if it is below `next_op`.
+        last_op: u64,
+        /// The ledger's `max_account_count`.
+        max_account_count: u64,
+        /// The ledger's `id_budget`.
+        id_budget: u64,
+    }
+}
+
+/// A valid request that changes the history.
+pub enum HistoryWrite {
+    /// Deletes the transfers before an op.
+    Delete(HistoryCut),
+    /// Adds what only the log holds of the transfers of release 0.1.0.
+    Import(Import),
+}
+
+impl HistoryWrite {
+    pub(super) fn decode(header: &RequestHeader, items: &[u8]) -> Result<Self, Refusal> {
+        if header.operation == Operation::DeleteHistory as u8 {
+            decode_single_item(header, items).map(Self::Delete)
+        } else if header.operation != Operation::ImportTransfers as u8 {
+            Err(Refusal::UnsupportedOperation)
+        } else if header.item_count != 1 {
+            Err(Refusal::ItemCountOutOfRange)
+        } else {
+            Import::decode_item(items).map(Self::Import).ok_or(Refusal::MalformedItems)
+        }
+    }
+}
+
+/// A valid request that reads the history.
+pub(crate) enum HistoryQuery<'a> {
+    Export(ExportRange),
+    FindOpAtTime { timestamp_ns: u64 },
+    LookupLaterTotals { op: u64, ids: &'a [Unalign<u128>] },
+    SumTransfers { first_op: u64, accounts: &'a [Unalign<SummedAccount>] },
+    GetImportStatus,
+}
+
+impl<'a> HistoryQuery<'a> {
+    pub(super) fn decode(header: &RequestHeader, items: &'a [u8]) -> Result<Self, Refusal> {
+        let split_op = || u64::read_from_prefix(items).map_err(|_| Refusal::MalformedItems);
+        if header.operation == Operation::ExportTransfers as u8 {
+            decode_single_item(header, items).map(Self::Export)
+        } else if header.operation == Operation::FindOpAtTime as u8 {
+            Ok(Self::FindOpAtTime { timestamp_ns: decode_single_item(header, items)? })
+        } else if header.operation == Operation::LookupLaterTotals as u8 {
+            let (op, items) = split_op()?;
+            Ok(Self::LookupLaterTotals { op, ids: decode_batch(header, items)? })
+        } else if header.operation == Operation::SumTransfers as u8 {
+            let (first_op, items) = split_op()?;
+            Ok(Self::SumTransfers { first_op, accounts: decode_batch(header, items)? })
+        } else if header.operation != Operation::GetImportStatus as u8 {
+            Err(Refusal::UnsupportedOperation)
+        } else if header.item_count != 0 {
+            Err(Refusal::ItemCountOutOfRange)
+        } else {
+            items.is_empty().then_some(Self::GetImportStatus).ok_or(Refusal::MalformedItems)
+        }
+    }
+}
+
+fn decode_single_item<T: FromBytes>(header: &RequestHeader, items: &[u8]) -> Result<T, Refusal> {
+    if header.item_count != 1 {
+        return Err(Refusal::ItemCountOutOfRange);
+    }
+    T::read_from_bytes(items).map_err(|_| Refusal::MalformedItems)
+}
+
+/// Encodes a request whose `items` follow an op.
+pub fn encode_query_at<T: IntoBytes + Immutable>(
+    operation: Operation,
+    op: u64,
+    items: &[T],
+) -> Vec<u8> {
+    [RequestHeader::new(operation, items.len()).as_bytes(), op.as_bytes(), items.as_bytes()]
+        .concat()
+}
+
+pub(crate) fn encode_step<T: IntoBytes + Immutable>(
+    time: LedgerTime,
+    progress: Progress,
+    items: &[T],
+) -> Vec<u8> {
+    [&begin_reply::<u8>(time, items.len()), progress.as_bytes(), items.as_bytes()].concat()
+}
+
+/// Decodes a reply that has a [`Progress`], and then `item_count` items or none.
+pub fn decode_step<T: FromBytes + Immutable + Copy>(
+    body: &[u8],
+    item_count: usize,
+) -> Result<(LedgerTime, Progress, Vec<T>), ReplyError> {
+    let (time, (progress, items)) = decode_reply_body(body, |actual_count, rest| {
+        let (progress, items) = Progress::read_from_prefix(rest).ok()?;
+        let items = <[Unalign<T>]>::ref_from_bytes_with_elems(items, actual_count).ok()?;
+        ([0, item_count].contains(&actual_count))
+            .then(|| (progress, items.iter().map(Unalign::get).collect()))
+    })?;
+    Ok((time, progress, items))
+}
+
+/// The reply to [`Operation::ExportTransfers`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ExportPage {
+    /// Its `next_op` may exceed the op of the reply, which then is the last op covered.
+    pub progress: Progress,
+    /// The last ops of the pages that follow, so that they can be requested together, and then zeros.
+    pub hints: [u64; PAGE_HINT_COUNT],
+    /// The transfers of whole ops, in order.
+    pub transfers: Vec<ExportedTransfer>,
+}
+
+impl ExportPage {
+    pub(crate) fn encode(&self, time: LedgerTime) -> Vec<u8> {
+        let mut reply = begin_reply::<Transfer>(time, self.transfers.len());
+        reply.extend_from_slice(self.progress.as_bytes());
+        reply.extend_from_slice(self.hints.as_bytes());
+        encode_decisions(&self.transfers, &mut reply);
+        reply
+    }
+
+    /// Decodes the body of a reply.
+    pub fn decode(body: &[u8]) -> Result<Self, ReplyError> {
+        let (_, page) = decode_reply_body(body, |transfer_count, rest| {
+            let (progress, rest) = Progress::read_from_prefix(rest).ok()?;
+            let (hints, rest) = FromBytes::read_from_prefix(rest).ok()?;
+            (transfer_count <= MAX_PAGE_TRANSFER_COUNT).then_some(())?;
+            Some(Self { progress, hints, transfers: decode_decisions(rest, transfer_count)? })
+        })?;
+        Ok(page)
+    }
+}
+
+/// The item of [`Operation::ImportTransfers`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Import {
+    /// The ops that it covers. It may cover none.
+    pub ops: ExportRange,
+    /// At most [`MAX_BATCH_SIZE`] transfers of those ops, in order.
+    pub transfers: Vec<ExportedTransfer>,
+}
+
+impl Import {
+    /// Encodes the request.
+    pub fn encode(&self) -> Vec<u8> {
+        [RequestHeader::new(Operation::ImportTransfers, 1).as_bytes(), &self.encode_item()].concat()
+    }
+
+    pub(crate) fn encode_item(&self) -> Vec<u8> {
+        let mut item = [self.ops.as_bytes(), (self.transfers.len() as u64).as_bytes()].concat();
+        encode_decisions(&self.transfers, &mut item);
+        item
+    }
+
+    pub(crate) fn decode_item(item: &[u8]) -> Option<Self> {
+        let (ops, rest) = ExportRange::read_from_prefix(item).ok()?;
+        let (transfer_count, rest) = u64::read_from_prefix(rest).ok()?;
+        (transfer_count <= MAX_BATCH_SIZE as u64).then_some(())?;
+        let transfers = decode_decisions(rest, transfer_count as usize)?;
+        let is_valid = transfers
+            .is_sorted_by(|first, second| first.get_position() < second.get_position())
+            && transfers.iter().all(|it| (ops.first_op..=ops.last_op).contains(&it.op.0));
+        is_valid.then_some(Self { ops, transfers })
+    }
+}
+
+/// Appends a column for each field of `transfers`.
+fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
+    encode_column(transfers, |it| it.op.0, body);
+    encode_column(transfers, |it| it.item_index.into(), body);
+    encode_column(transfers, |it| it.timestamp_ns, body);
+    encode_column(transfers, |it| it.transfer.id as u64, body);
+    encode_column(transfers, |it| (it.transfer.id >> 64) as u64, body);
+    encode_column(transfers, |it| it.transfer.debit_account_id as u64, body);
+    encode_column(transfers, |it| (it.transfer.debit_account_id >> 64) as u64, body);
+    encode_column(transfers, |it| it.transfer.credit_account_id as u64, body);
+    encode_column(transfers, |it| (it.transfer.credit_account_id >> 64) as u64, body);
+    encode_column(transfers, |it| it.transfer.amount, body);
+    encode_column(transfers, |it| it.transfer.ledger.into(), body);
+    encode_column(transfers, |it| it.transfer.code.into(), body);
+    encode_column(transfers, |it| it.transfer.flags.into(), body);
+    encode_column(transfers, |it| it.get_result_code().into(), body);
+    encode_column(transfers, |it| it.lost_fields.to_bits().into(), body);
+}
+
+fn decode_decisions(mut body: &[u8], count: usize) -> Option<Vec<ExportedTransfer>> {
+    let body = &mut body;
+    let ops = PackedColumn::split_from::<u64>(body, count)?;
+    let item_indexes = PackedColumn::split_from::<u16>(body, count)?;
+    let timestamps = PackedColumn::split_from::<u64>(body, count)?;
+    let mut split_id_columns = || {
+        let low = PackedColumn::split_from::<u64>(body, count)?;
+        let high = PackedColumn::split_from::<u64>(body, count)?;
+        Some(move |index| {
+            u128::from(high.get_value(index)) << 64 | u128::from(low.get_value(index))
+        })
+    };
+    let (get_id, get_debit_id, get_credit_id) =
+        (split_id_columns()?, split_id_columns()?, split_id_columns()?);
+    let amounts = PackedColumn::split_from::<u64>(body, count)?;
+    let ledgers = PackedColumn::split_from::<u32>(body, count)?;
+    let codes = PackedColumn::split_from::<u16>(body, count)?;
+    let flags = PackedColumn::split_from::<u16>(body, count)?;
+    let results = PackedColumn::split_from::<u8>(body, count)?;
+    let lost_fields = PackedColumn::split_from::<u8>(body, count)?;
+    body.is_empty().then_some(())?;
+    let mut transfers = Vec::with_capacity(count);
+    for index in 0..count {
+        transfers.push(ExportedTransfer {
+            op: OpNumber(ops.get_value(index)),
+            item_index: item_indexes.get_value(index) as u32,
+            timestamp_ns: timestamps.get_value(index),
+            transfer: Transfer {
+                id: get_id(index),
+                debit_account_id: get_debit_id(index),
+                credit_account_id: get_credit_id(index),
+                amount: amounts.get_value(index),
+                ledger: ledgers.get_value(index) as u32,
+                code: codes.get_value(index) as u16,
+                flags: flags.get_value(index) as u16,
+            },
+            result: ExportedTransfer::decode_result(results.get_value(index) as u8)?,
+            lost_fields: LostFields::from_bits(lost_fields.get_value(index) as u8),
+        });
+    }
+    Some(transfers)
+}
