@@ -77,5 +77,5 @@ pub use preparer::SegmentPreparer;
 pub use reader::{EntryLocation, LogReader};
 pub use scrubber::Scrubber;
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_FILE_NAMES};
-pub use usage::{BlockContent, UsedBlocks, list_used_blocks};
+pub use usage::{BlockContent, UsedBlocks, list_history_blocks, list_used_blocks};
 pub use writer::LogWriter;

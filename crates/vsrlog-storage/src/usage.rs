@@ -2,12 +2,16 @@
 //! Recycled space is full of old data, so the content of a block does not tell.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use vsrlog_core::checkpoint::ChunkId;
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, ChunkId};
+use vsrlog_core::history_store::TieredStore;
 
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, list_stored_chunks};
 use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};
 use crate::error::StorageError;
+use crate::history_files::format_history_file_name;
+use crate::inspection::DirectoryMetadata;
 use crate::record::RecordHeader;
 use crate::segment::{Position, format_segment_name};
 use crate::superblock::{SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
@@ -24,6 +28,8 @@ pub enum BlockContent {
     Log,
     /// One chunk.
     Chunk(ChunkId),
+    /// One segment of the history.
+    History,
 }
 
 /// Consecutive blocks that are in use. Unless they are metadata, they do not change while they are.
@@ -37,7 +43,8 @@ pub struct UsedBlocks {
     pub content: BlockContent,
 }
 
-/// Lists the used blocks of `disk`. It reads only the metadata and the last segment, and never writes.
+/// Lists the used blocks of `disk`, except those of the [history](list_history_blocks). It reads only the
+/// metadata and the last segment of the log, and never writes.
 pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError> {
     let mut used = Vec::new();
     for name in SUPERBLOCK_FILE_NAMES.into_iter().chain(CHUNK_INDEX_FILE_NAMES) {
@@ -60,6 +67,25 @@ pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError
     for (id, blocks) in list_stored_chunks(disk)? {
         let (file_name, content) = (CHUNK_FILE_NAME.to_owned(), BlockContent::Chunk(id));
         used.push(UsedBlocks { file_name, blocks, content });
+    }
+    Ok(used)
+}
+
+/// Lists the complete segments of the history on `disk`, or none if its manifest is unreadable.
+pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, CheckpointError> {
+    let DirectoryMetadata { checkpoint, chunks, segments, .. } =
+        DirectoryMetadata::read_from(Arc::clone(&disk))?;
+    let history = match Checkpoint::open(Arc::clone(&chunks), checkpoint.manifest) {
+        Err(CheckpointError::Unavailable(_)) => return Ok(Vec::new()),
+        checkpoint => checkpoint?.get_history(),
+    };
+    let mut used = Vec::new();
+    for number in TieredStore::open(chunks, segments, None)?.list_held_numbers(&history) {
+        let file_name = format_history_file_name(number);
+        let blocks = 0..count_blocks(&*disk, &file_name)?;
+        if !blocks.is_empty() {
+            used.push(UsedBlocks { file_name, blocks, content: BlockContent::History });
+        }
     }
     Ok(used)
 }

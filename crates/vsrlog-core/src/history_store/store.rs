@@ -300,7 +300,10 @@ impl TieredStore {
         let holdings = self.lock_state().holdings.clone();
         if holdings != saved.1 {
             let (index, block) = holdings.encode(saved.0 + 1);
-            self.files.allocate_segment(HOLDINGS_FILE_NUMBER, 2 * BLOCK_SIZE as u64)?;
+            let size = 2 * BLOCK_SIZE as u64;
+            if self.files.get_size(HOLDINGS_FILE_NUMBER)? < size {
+                self.files.allocate_segment(HOLDINGS_FILE_NUMBER, size)?;
+            }
             self.files.write_blocks(HOLDINGS_FILE_NUMBER, index, &block)?;
             *saved = (saved.0 + 1, holdings);
         }

@@ -21,6 +21,14 @@ pub struct HistoryVerification {
 }
 
 impl TieredStore {
+    /// Returns the numbers of the segments of `history` whose files should be complete. It reads none.
+    pub fn list_held_numbers(&self, history: &History) -> Vec<u64> {
+        let holdings = self.get_saved_holdings();
+        let local = holdings.local.iter().flat_map(|range| range.start.number..range.end.number);
+        let known_count = holdings.last_segment.map_or(0, |id| id.number + 1);
+        local.chain(known_count..history.root.count_segments()).collect()
+    }
+
     /// Reads the files of all segments of `history`, which is that of this store's checkpoint. A segment
     /// whose entry in the index cannot be read counts as unreadable.
     pub fn verify_history(

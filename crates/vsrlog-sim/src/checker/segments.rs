@@ -33,12 +33,15 @@ pub(crate) struct FileActivity {
     erased_numbers: BTreeSet<u64>,
     /// Those that were deleted since the last check.
     freed_numbers: Vec<u64>,
+    /// Those whose allocation has succeeded, and that must therefore exist after any crash.
+    pub(crate) allocated_numbers: BTreeSet<u64>,
 }
 
 impl FileActivity {
     pub(crate) fn record_erasure(&mut self) {
         self.erased_numbers.append(&mut self.owned_numbers);
         self.unwritten_blocks.clear();
+        self.allocated_numbers.clear();
     }
 
     pub(crate) fn record_installation(&mut self, list: &SegmentList) {
@@ -90,7 +93,9 @@ impl SegmentFiles for ObservedFiles {
             let list_blocks = || (0..size as usize / BLOCK_SIZE).collect();
             activity.unwritten_blocks.entry(number).or_insert_with(list_blocks);
         });
-        self.files.allocate_segment(number, size)
+        self.files.allocate_segment(number, size)?;
+        self.record_activity(number, |activity| _ = activity.allocated_numbers.insert(number));
+        Ok(())
     }
 
     fn read_blocks(&self, number: u64, blocks: Range<usize>) -> Result<Vec<u8>, CheckpointError> {
@@ -123,6 +128,7 @@ impl SegmentFiles for ObservedFiles {
         if self.files.get_size(number)? > 0 {
             self.record_activity(number, |activity| activity.freed_numbers.push(number));
         }
+        self.record_activity(number, |activity| _ = activity.allocated_numbers.remove(&number));
         self.files.delete_segment(number)
     }
 }

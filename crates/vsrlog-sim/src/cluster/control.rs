@@ -197,6 +197,7 @@ impl Cluster {
         );
         (host.process, host.fatal_error) = (Some(Box::new(process)), None);
         self.check_stored_chunks(id);
+        self.check_segment_files(id);
         self.schedule_task(id, Duration::ZERO, Task::HandleInputs);
         self.schedule_task(id, self.options.delays.idle, Task::BackgroundWork);
         self.iter_clients().for_each(|client| self.reset_connection(client, id));
@@ -299,6 +300,7 @@ impl Cluster {
         self.crash_replica(replica);
         self.trace(Node::from(replica), format_args!("gets an old copy of its disk"));
         self.get_disk(replica).restore_image(image);
+        self.lock_file_activity(replica).allocated_numbers.clear();
     }
 
     /// Inverts a bit in the last byte of the entry at `op` on the disk of `replica`. That damages

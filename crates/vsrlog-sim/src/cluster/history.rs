@@ -208,6 +208,16 @@ impl Cluster {
         );
     }
 
+    /// Checks that no crash has removed the file of a segment.
+    pub(super) fn check_segment_files(&self, replica: ReplicaId) {
+        let expected = self.lock_file_activity(replica).allocated_numbers.clone();
+        if !expected.is_empty() && !self.get_disk(replica).may_have_lost_chunks() {
+            let (name, actual) = (Node::from(replica), self.list_segment_files(replica));
+            let missing = expected.iter().find(|number| !actual.contains(number));
+            assert!(missing.is_none(), "{name} has lost segment {missing:?}, without a disk fault");
+        }
+    }
+
     /// Checks the copies of the segments of `checkpoint`, which `replica` has just saved.
     pub(super) fn check_segment_copies(
         &mut self,

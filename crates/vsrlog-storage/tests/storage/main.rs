@@ -7,6 +7,7 @@ mod damage;
 mod directory;
 mod file_disk;
 mod fixture;
+mod history;
 mod memory_disk;
 mod model;
 mod read_write;

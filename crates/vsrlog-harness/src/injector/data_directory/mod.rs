@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -18,7 +19,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustix::fs::FallocateFlags;
 use vsrlog_storage::{
     BLOCK_SIZE, Block, BlockContent, CHUNK_INDEX_FILE_NAMES, Disk, FileDisk, SUPERBLOCK_FILE_NAMES,
-    UsedBlocks, list_used_blocks,
+    UsedBlocks, list_history_blocks, list_used_blocks,
 };
 use zerocopy::IntoBytes;
 
@@ -60,9 +61,10 @@ struct Listing {
 impl Listing {
     fn read_from(directory: &Path) -> anyhow::Result<Self> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let disk = FileDisk::open_unlocked(directory)?;
+            let disk = Arc::new(FileDisk::open_unlocked(directory)?);
             let metadata = read_metadata(&disk)?;
-            let mut ranges = list_used_blocks(&disk)?;
+            let mut ranges = list_used_blocks(&*disk)?;
+            ranges.extend(list_history_blocks(disk.clone())?);
             if read_metadata(&disk)? == metadata {
                 ranges.retain(|range| range.content != BlockContent::Metadata);
                 return Ok(Self { metadata, ranges });
@@ -102,6 +104,10 @@ pub(crate) fn copy_directory(directory: &Path) -> anyhow::Result<PathBuf> {
         let source = FileDisk::open_unlocked(directory)?;
         let mut targets = HashMap::new();
         for range in &listing.ranges {
+            // Each segment of the history is a file, and too many would stay open.
+            if range.content == BlockContent::History {
+                targets.clear();
+            }
             let start = copied_ends.get(&get_key(range)).copied().unwrap_or(range.blocks.start);
             let remainder = UsedBlocks { blocks: start..range.blocks.end, ..range.clone() };
             match copy_range(&source, &remainder, &copy, &mut targets) {
@@ -165,8 +171,8 @@ pub(crate) fn corrupt_blocks(
     count: usize,
     rng: &mut impl Rng,
 ) -> anyhow::Result<()> {
-    let disk = FileDisk::open(directory)?;
-    let ranges = list_used_blocks(&disk)?;
+    let disk = Arc::new(FileDisk::open(directory)?);
+    let ranges = [list_used_blocks(&*disk)?, list_history_blocks(disk.clone())?].concat();
     // The number of blocks in the ranges before each one.
     let (mut first_indexes, mut block_count) = (Vec::new(), 0);
     for range in &ranges {

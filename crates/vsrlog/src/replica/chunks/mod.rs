@@ -128,7 +128,8 @@ impl ManagedStore {
                 if Instant::now() >= deadline {
                     return Err(CheckpointError::Unavailable(id));
                 }
-                if store.contains_chunk(id) {
+                // The background copy can supply the blocks of a piece under other names.
+                if store.contains_chunk(id) || id.is_piece() && store.read_chunk(id).is_ok() {
                     break;
                 }
             }

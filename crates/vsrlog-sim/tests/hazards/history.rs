@@ -1,0 +1,226 @@
+//! Replaced replicas, erased disks and a failing archive, with a history that the logs no longer cover.
+
+use std::time::Duration;
+
+use vsrlog_core::history_store::HistoryStatus;
+use vsrlog_core::message::Payload;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, F};
+use vsrlog_sim::{HistoryOptions, Nondeterminism, Stage};
+
+use crate::script::*;
+
+const BUDGET_BYTES: u64 = 32 << 10;
+
+fn create_options(has_archive: bool) -> ClusterOptions {
+    let history = Some(HistoryOptions { has_archive, ..Default::default() });
+    let mut options = ClusterOptions { history, ..Default::default() }.with_checkpoints();
+    options.protocol.history_budget_bytes = has_archive.then_some(BUDGET_BYTES);
+    options
+}
+
+fn commit_checkpoints(
+    cluster: &mut Cluster,
+    client: ClientId,
+    replicas: &[ReplicaId],
+    count: usize,
+) {
+    (0..count).for_each(|_| _ = cluster.commit_checkpoint(client, replicas));
+}
+
+fn start_with_history(options: ClusterOptions) -> (Cluster, ClientId) {
+    let replicas: Vec<_> = (0..options.zones.len() as u8).map(ReplicaId).collect();
+    let (mut cluster, client) = start_with_options(options);
+    commit_checkpoints(&mut cluster, client, &replicas, 30);
+    cluster.run_for_timeouts(16);
+    (cluster, client)
+}
+
+fn get_history(cluster: &Cluster, replica: ReplicaId) -> HistoryStatus {
+    cluster.get_status(replica).history.clone().unwrap_or_default()
+}
+
+fn count_stored_segments(cluster: &Cluster, replica: ReplicaId) -> usize {
+    cluster.select_stored_segments(replica, &cluster.list_segments(replica)).len()
+}
+
+fn replace_replica(cluster: &mut Cluster, replica: ReplicaId) {
+    cluster.erase_disk(replica);
+    cluster.restart_replica(replica);
+    cluster.wait_for_convergence();
+}
+
+#[track_caller]
+fn assert_history_is_readable(cluster: &mut Cluster, replica: ReplicaId) {
+    for _ in 0..200 {
+        if cluster.read_whole_history(replica) {
+            return;
+        }
+        cluster.run_for_timeouts(1);
+    }
+    panic!("replica {replica} cannot read its history\n{cluster}");
+}
+
+#[test]
+fn replaced_replica_serves_before_it_copies_the_history_and_resumes_the_copy_after_a_crash() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    cluster.stall_stage(F, Stage::History);
+    replace_replica(&mut cluster, F);
+    assert_eq!(count_stored_segments(&cluster, F), 0);
+    commit_checkpoints(&mut cluster, client, &ALL, 1);
+    assert_history_is_readable(&mut cluster, F);
+    assert_eq!(get_history(&cluster, A).copy_count, 5);
+
+    cluster.resume_stage(F, Stage::History);
+    cluster.wait_until(|cluster| count_stored_segments(cluster, F) >= 10);
+    let segments = cluster.list_segments(F);
+    assert!(cluster.select_stored_segments(F, &segments[..10]).is_empty(), "the newest come first");
+    cluster.restart_replica(F);
+    assert!(count_stored_segments(&cluster, F) >= 10);
+
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 6);
+    assert_eq!(count_stored_segments(&cluster, F), segments.len());
+}
+
+#[test]
+fn erasing_every_disk_without_waiting_for_the_copy_leaves_a_quorum_of_copies() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    let oldest = [cluster.list_segments(A)[0]];
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::History));
+    for replica in ALL {
+        replace_replica(&mut cluster, replica);
+        cluster.commit_request(client);
+        let has_copy = |&id: &ReplicaId| cluster.select_stored_segments(id, &oldest) == oldest;
+        assert!(ALL.into_iter().filter(has_copy).count() >= 3, "after replica {replica}");
+    }
+    assert_history_is_readable(&mut cluster, A);
+}
+
+#[test]
+fn lagging_replica_keeps_the_quorum_of_a_segment_whose_entries_it_discards() {
+    let (mut cluster, client) =
+        start_with_history(ClusterOptions { zones: vec![0, 1, 2], ..create_options(false) });
+    cluster.crash_replica(C);
+    commit_checkpoints(&mut cluster, client, &[A, B], 5);
+    cluster.crash_replica(B);
+    cluster.stall_stage(C, Stage::History);
+    cluster.restart_trusted(C);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, C]));
+
+    assert!(cluster.get_status(C).transfer_count > 0);
+    assert_eq!(count_stored_segments(&cluster, C), cluster.list_segments(C).len());
+}
+
+#[test]
+fn segment_that_is_lost_everywhere_blocks_neither_commits_nor_the_copy_of_the_others() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    let (segments, lost_number) = (cluster.list_segments(A), 15);
+    for replica in ALL {
+        let name = vsrlog_storage::format_history_file_name(lost_number);
+        cluster.get_disk(replica).remove_file(&name);
+    }
+    replace_replica(&mut cluster, F);
+    commit_checkpoints(&mut cluster, client, &ALL, 2);
+
+    let is_copied =
+        |cluster: &Cluster| !cluster.select_stored_segments(F, &segments[..1]).is_empty();
+    assert!(cluster.run_until(Duration::from_secs(20), is_copied));
+    assert!(!cluster.read_whole_history(F));
+    assert!(get_history(&cluster, F).missing_bytes > 0);
+    assert_eq!(get_history(&cluster, F).copy_count, 0);
+}
+
+#[test]
+fn archive_that_is_down_or_hangs_delays_no_commit_and_frees_no_segment() {
+    let hang = ArchiveFaults {
+        delay: Duration::from_secs(5),
+        error_probability: 1.0,
+        ..Default::default()
+    };
+    for faults in [ArchiveFaults { error_probability: 1.0, ..Default::default() }, hang] {
+        let (mut cluster, client) = start_with_history(create_options(true));
+        assert!(get_history(&cluster, B).local_bytes <= BUDGET_BYTES);
+        let first_file = cluster.list_segment_files(B)[0];
+        assert!(first_file > 10);
+        cluster.set_archive_faults(faults);
+
+        let max_latency = run_load(&mut cluster, client, Duration::from_millis(300));
+        assert!(max_latency < Duration::from_millis(10), "{max_latency:?}");
+        replace_replica(&mut cluster, F);
+        commit_checkpoints(&mut cluster, client, &ALL, 2);
+        assert_eq!(cluster.list_segment_files(B)[0], first_file);
+        assert!(!cluster.read_whole_history(B));
+        cluster.run_for(faults.delay);
+        assert!(get_history(&cluster, A).archive_error.is_some());
+
+        cluster.set_archive_faults(ArchiveFaults::default());
+        let is_settled = |cluster: &Cluster| {
+            let mut statuses = ALL.into_iter().map(|replica| get_history(cluster, replica));
+            statuses.all(|it| {
+                it.local_bytes <= BUDGET_BYTES && it.copy_count == 6 && it.archive_error.is_none()
+            })
+        };
+        assert!(cluster.run_until(Duration::from_secs(20), is_settled));
+        assert_history_is_readable(&mut cluster, F);
+    }
+}
+
+#[test]
+fn object_that_is_damaged_after_its_upload_is_replaced_before_a_copy_is_freed() {
+    let (mut cluster, client) = start_with_history(create_options(true));
+    let id = *cluster.list_segments(A).last().unwrap();
+    assert!(cluster.list_objects().contains(&(id, true)));
+    cluster.damage_object(id);
+
+    commit_checkpoints(&mut cluster, client, &ALL, 15);
+    cluster.wait_until(|it| {
+        ALL.iter().all(|&replica| !it.list_segment_files(replica).contains(&id.number))
+    });
+    assert!(cluster.list_objects().contains(&(id, true)));
+}
+
+#[test]
+fn last_copies_of_the_history_are_not_removed_from_the_membership() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    let (mut cluster, client) = start_with_history(options);
+    cluster.stall_stage(B, Stage::History);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_for_convergence();
+    cluster.commit_membership(&[B], &[A]);
+    cluster.wait_for_convergence();
+
+    let change = cluster.create_change(&[B], &[]);
+    cluster.request_membership_change(client, B, change);
+    cluster.run_for_timeouts(16);
+    assert!(cluster.get_membership().contains(A));
+
+    cluster.resume_stage(B, Stage::History);
+    cluster.wait_until(|cluster| get_history(cluster, B).copy_count == 2);
+    cluster.commit_membership(&[B], &[]);
+    assert_history_is_readable(&mut cluster, B);
+}
+
+#[test]
+fn segments_of_a_nondeterministic_replica_are_replaced_after_a_transfer() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    let others: Vec<_> = ALL.into_iter().filter(|&replica| replica != D).collect();
+    // D saves a wrong checkpoint, and crashes before it compares its results with anyone's.
+    let rule =
+        cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| it.destination == D));
+    cluster.set_nondeterminism(D, Some(Nondeterminism::Replies));
+    let op = cluster.commit_checkpoint(client, &others);
+    cluster.commit_request(client);
+    cluster.wait_until(|cluster| cluster.get_status(D).checkpoint.head.op == op);
+    cluster.run_for_timeouts(1);
+    assert_ne!(cluster.list_segments(D).last(), cluster.list_segments(A).last());
+    cluster.crash_replica(D);
+    cluster.set_nondeterminism(D, None);
+    commit_checkpoints(&mut cluster, client, &others, 5);
+
+    cluster.remove_rule(rule);
+    cluster.restart_replica(D);
+    cluster.wait_for_convergence();
+    cluster.wait_until(|cluster| get_history(cluster, D).copy_count == 6);
+    assert_eq!(cluster.list_segments(D), cluster.list_segments(A));
+    assert_eq!(count_stored_segments(&cluster, D), cluster.list_segments(D).len());
+}
