@@ -78,6 +78,7 @@ fn verify_finds_planted_damage_and_neither_command_writes() {
                 expect_error(&mut build_verify(), &format!("damaged chunks: {id}"));
             }
             BlockContent::Log => drop(expect_error(&mut build_verify(), "damaged ops")),
+            BlockContent::History => unreachable!("`list_history_blocks` lists those"),
             BlockContent::Metadata => {
                 assert!(expect_success(&mut build_verify()).contains("a copy of"))
             }

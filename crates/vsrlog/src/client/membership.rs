@@ -160,14 +160,17 @@ impl Client {
 }
 
 fn is_temporary(error: &ClientError) -> bool {
-    use ChangeRefusal::{Busy, NoLiveQuorum, NotReady, WrongEpoch};
+    use ChangeRefusal::{Busy, HistoryNotCopied, NoLiveQuorum, NotReady, WrongEpoch};
     matches!(
         error,
         ClientError::Call(CallError::Timeout { .. } | CallError::UnknownReplica { .. })
             | ClientError::Operator(
                 OperatorError::NotPrimary { .. }
                     | OperatorError::ChangeRefused(
-                        Busy | WrongEpoch { .. } | NotReady { .. } | NoLiveQuorum { .. }
+                        Busy | WrongEpoch { .. }
+                            | NotReady { .. }
+                            | NoLiveQuorum { .. }
+                            | HistoryNotCopied { .. }
                     )
             )
     )
