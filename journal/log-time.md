@@ -34,6 +34,8 @@ Corrections to the first design:
 - **A start from disagreeing clocks must be provisional.** Two replicas of which one is behind at boot start from the
   earlier clock. Its correction then looked like a jump, and cost 10 minutes of refused transfers. The same holds
   if all clocks boot behind the log, as after the loss of their batteries.
+- **So must a copy that the own wall clock limits.** Seed 15625 had one clock two years behind. That replica restarted, copied
+  the one peer that it heard only up to its own clock, and then outlived the others, which took its time for confirmed.
 - **A monotonic jump needs the wall clock's confirmation.** Otherwise one jump on a single replica moves log time ahead.
   The steady clock advances by a long step only as far as both clocks do.
 - **A suspended machine is not a jump.** `CLOCK_MONOTONIC` stops during a suspension, so a cluster on a laptop would have

@@ -50,7 +50,7 @@ pub enum SteadyState {
     /// It has no time.
     #[default]
     Unset = 1,
-    /// It was started from wall clocks that disagreed or were behind the log, and may be behind.
+    /// It may be behind, because the clocks disagreed or were behind the log when it was set.
     Provisional = 2,
     /// It goes back to a time on which a majority of the wall clocks agreed.
     Confirmed = 3,

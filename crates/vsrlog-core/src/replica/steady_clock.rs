@@ -102,17 +102,23 @@ impl ClockSample {
 
     /// Returns the time to copy from the peers. A copy counts as this replica's vote, so it needs
     /// the support of a quorum or of the own wall clock, unless that clock is certainly wrong.
-    fn find_peer_time(&self) -> Option<u64> {
+    /// A copy that falls short of the median for lack of that support is provisional.
+    fn find_peer_time(&self) -> Option<(u64, SteadyState)> {
         let state = Some(self.get_peer_state()).filter(|&state| state != SteadyState::Unset)?;
         let peers = self.iter_readings().filter(|it| !it.is_own && it.steady_state == state);
         let median_ns = SortedTimes::new(peers.map(|it| it.steady_ns)).find_lower_median()?;
         let supported_ns = self.own_wall_ns.max(self.find_quorum_time().unwrap_or(0));
-        Some(if self.own_wall_ns < self.past_ns { median_ns } else { median_ns.min(supported_ns) })
+        let time_ns =
+            if self.own_wall_ns < self.past_ns { median_ns } else { median_ns.min(supported_ns) };
+        let is_complete = median_ns - time_ns <= self.tolerance_ns;
+        Some((time_ns, if is_complete { state } else { SteadyState::Provisional }))
     }
 
     /// Returns the time from which a primary without a steady clock starts one.
     pub(super) fn find_start_time(&self) -> Option<u64> {
-        self.find_peer_time().or_else(|| self.clamp_to_wall_clocks(self.past_ns))
+        self.find_peer_time()
+            .map(|(time_ns, _)| time_ns)
+            .or_else(|| self.clamp_to_wall_clocks(self.past_ns))
     }
 
     fn count_agreeing_wall_clocks(&self, time_ns: u64) -> usize {
@@ -184,7 +190,8 @@ impl SteadyClock {
 
     /// Applies rule 2, and returns whether that replaced a time.
     pub(super) fn follow_peers(&mut self, now: Instant, sample: &ClockSample) -> bool {
-        let (Some(peer_ns), own_ns) = (sample.find_peer_time(), self.find_time(now)) else {
+        let (Some((peer_ns, peer_state)), own_ns) = (sample.find_peer_time(), self.find_time(now))
+        else {
             return false;
         };
         let is_outvoted = own_ns.is_some_and(|own_ns| {
@@ -193,7 +200,7 @@ impl SteadyClock {
                     > sample.count_agreeing_wall_clocks(own_ns)
         });
         if is_outvoted || sample.get_peer_state() > self.state {
-            self.set_time(now, peer_ns, sample.get_peer_state());
+            self.set_time(now, peer_ns, peer_state);
         }
         is_outvoted
     }

@@ -202,6 +202,20 @@ fn clocks_that_boot_behind_the_log_are_followed_as_soon_as_they_are_corrected() 
 }
 
 #[test]
+fn replica_that_restarted_with_a_clock_behind_does_not_pass_that_time_on() {
+    let (mut cluster, client) = start_replicas(3);
+    cluster.crash_replica(A);
+    cluster.set_wall_clock_offset(B, -YEAR_MS);
+    cluster.restart_replica(B);
+    cluster.run_for(SECOND);
+    cluster.crash_replica(C);
+    cluster.run_for(SECOND * 4);
+    [A, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
 fn short_jump_of_all_clocks_is_not_adopted_across_restarts_and_view_changes() {
     for offset_ms in [YEAR_MS, -YEAR_MS] {
         let (mut cluster, client) = start_replicas(6);
