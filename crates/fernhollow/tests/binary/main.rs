@@ -2,6 +2,9 @@
 
 mod backup;
 mod bench;
+#[path = "../../../vsrlog-cli/tests/binary/clock_fixture.rs"]
+mod clock_fixture;
+mod clocks;
 mod commands;
 mod disk_format;
 mod errors;

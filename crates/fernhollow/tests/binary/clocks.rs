@@ -1,0 +1,47 @@
+//! The ledger while log time is in the future, and after `reset-time`.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fernhollow::{compose_transfer_id, generate_transfer_id};
+
+use crate::clock_fixture::{OffsetClock, YEAR_S};
+use crate::fixture::{TestCluster, expect_error, expect_success};
+
+fn format_transfer(id: u128) -> String {
+    format!("transfer --from 1 --to 2 --amount 1 --id {id}")
+}
+
+#[test]
+fn wrong_clocks_at_boot_and_a_reset_execute_no_transfer_twice() {
+    let (cluster, clock) = (TestCluster::create(3), OffsetClock::create());
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let earlier = format_transfer(generate_transfer_id());
+    cluster.run_client(&earlier);
+    drop(processes);
+
+    clock.set_offset(3 * YEAR_S);
+    let processes = clock.start_replicas(&cluster, 3);
+    let refused = format_transfer(generate_transfer_id());
+    expect_error(&mut cluster.build_client_command(&refused), "id_out_of_window");
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let future = format_transfer(compose_transfer_id(now_ms + 3_000 * YEAR_S as u64, 1));
+    cluster.run_client(&future);
+    assert_eq!(cluster.get_balance("2"), 102);
+
+    clock.set_offset(0);
+    cluster.run_client("reset-time");
+    for transfer in [&earlier, &refused, &refused] {
+        cluster.run_client(transfer);
+    }
+    assert_eq!(cluster.get_balance("2"), 103);
+    drop(processes);
+
+    // The time of the future id arrives a second time.
+    let _processes = clock.start_replicas(&cluster, 3);
+    cluster.run_client(&earlier);
+    clock.set_offset(3 * YEAR_S);
+    expect_success(&mut clock.attach_to(cluster.build_client_command("reset-time")));
+    cluster.run_client(&future);
+    assert_eq!(cluster.get_balance("2"), 103);
+}
