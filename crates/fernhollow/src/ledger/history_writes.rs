@@ -40,7 +40,7 @@ impl Ledger {
     #[inline]
     pub(super) fn begin_write(&mut self, context: &ApplyContext) {
         if context.format != FIRST_FORMAT && self.edits.format_switch.is_none() {
-            let window_start_ms = self.history.get_window().start_ms;
+            let window_start_ms = self.history.get_window().get_expired_end_ms();
             let switch = FormatSwitch { write_op: self.counters.write_op, window_start_ms };
             Arc::make_mut(&mut self.edits).format_switch = Some(switch);
         }

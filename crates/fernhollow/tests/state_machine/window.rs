@@ -4,7 +4,9 @@ use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::{LedgerLimits, Transfer};
 use vsrlog::OpNumber;
 
-use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_state, build_transfer};
+use crate::fixture::{
+    DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_state, build_transfer,
+};
 
 #[test]
 fn both_edges_are_inclusive() {
@@ -94,5 +96,62 @@ fn one_id_in_every_period_is_remembered_over_three_days() {
         assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms + 60_000, 0)), Ok);
         let earlier_ms = START_MS + period.saturating_sub(day_period_count) * PERIOD_MS;
         assert_eq!(ledger.create_transfer(build_transfer(earlier_ms + 60_000, 0)), Exists);
+    }
+}
+
+/// Log time goes ahead, is reset, and later reaches the same time again.
+#[test]
+fn reset_of_log_time_accepts_current_ids_and_executes_none_twice() {
+    for (lead_ms, is_restored) in [20 * PERIOD_MS, 2 * DAY_MS, 1_000 * DAY_MS]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut ledger = TestLedger::new();
+        let [earlier, future, current] = [(0, 0), (lead_ms, 1), (1, 2)]
+            .map(|(offset_ms, index)| build_transfer(START_MS + offset_ms, index));
+        for (offset_ms, transfer, expected) in [
+            (0, earlier, Ok),
+            (lead_ms, future, Ok),
+            (1, current, Ok),
+            (2, earlier, Exists),
+            (3, future, IdOutOfWindow),
+            (4, current, Exists),
+            (lead_ms, future, Exists),
+            (5, current, Exists),
+        ] {
+            ledger.now_ms = START_MS + offset_ms;
+            assert_eq!(ledger.create_transfer(transfer), expected, "{offset_ms} of {lead_ms} ms");
+            if is_restored {
+                ledger.take_checkpoint();
+                ledger.restore_checkpoint();
+            }
+        }
+        assert_eq!(ledger.get_totals(1), (30, 0));
+    }
+}
+
+/// Release 0.1.0 forgot the ids below the window, also when wrong clocks had moved that.
+#[test]
+fn reset_recovers_a_window_that_the_first_format_left_in_the_future() {
+    for is_restored in [false, true] {
+        let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+        ledger.format = 1;
+        ledger.create_accounts(&[build_account(1), build_account(2)]);
+        let [forgotten, current] = [0, 1].map(|offset_ms| build_transfer(START_MS + offset_ms, 0));
+        assert_eq!(ledger.create_transfer(forgotten), Ok);
+        ledger.now_ms += 30 * DAY_MS;
+        assert_eq!(ledger.create_transfer(current), IdOutOfWindow);
+        if is_restored {
+            ledger.take_checkpoint();
+            ledger.restore_checkpoint();
+        }
+
+        (ledger.format, ledger.now_ms) = (2, START_MS + 1_000);
+        for expected in [Ok, Exists] {
+            assert_eq!(ledger.create_transfers(&[forgotten, current]), [IdOutOfWindow, expected]);
+            ledger.take_checkpoint();
+            ledger.restore_checkpoint();
+        }
+        assert_eq!(ledger.get_totals(1), (20, 0));
     }
 }

@@ -62,7 +62,7 @@ impl FirstFormatIds {
 
     /// Each discarded id has an earlier time.
     pub(super) fn get_discarded_end_ms(&self) -> u64 {
-        if self.has_all_records() { 0 } else { self.window_start_ms }
+        if self.has_all_records() { 0 } else { self.window_start_ms.min(self.last_id_time_ms + 1) }
     }
 
     fn get_id_keys() -> RangeInclusive<u128> {

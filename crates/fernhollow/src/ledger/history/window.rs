@@ -60,6 +60,12 @@ impl IdWindow {
         *self = Self { period_record_counts, ..*other };
     }
 
+    /// Returns a time above every id that has left the window. It is below the start if wrong clocks have
+    /// moved that past all ids, so that a reset of log time can make current ids valid again.
+    pub(in crate::ledger) fn get_expired_end_ms(&self) -> u64 {
+        self.start_ms.min(self.last_id_time_ms + 1)
+    }
+
     fn get_first_period(&self) -> u64 {
         self.start_ms / PERIOD_MS
     }

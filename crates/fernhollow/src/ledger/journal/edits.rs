@@ -60,7 +60,8 @@ impl HistoryEdits {
 
     /// Returns the id time below which records may be missing, and to which the window must not return.
     pub(in crate::ledger) fn get_window_floor_ms(&self, window: &IdWindow) -> u64 {
-        let forgotten_end_ms = self.format_switch.map_or(window.start_ms, |it| it.window_start_ms);
+        let forgotten_end_ms =
+            self.format_switch.map_or(window.get_expired_end_ms(), |it| it.window_start_ms);
         forgotten_end_ms.max(self.get_deleted_id_end_ms())
     }
 
