@@ -13,5 +13,6 @@ mod failover;
 mod fixture;
 mod history;
 mod ledger_fixture;
+mod positions;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");
