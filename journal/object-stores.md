@@ -19,6 +19,14 @@ and a gap between two of them was reported by nothing until a `restore --to-op` 
 The first version aborted a task at its deadline. In a hung file system that leaves the blocking closure queued with its 16 MiB buffer,
 once per retry: 11 GB a day. A call on a directory now keeps one of 64 permits until it really ends.
 
+## Readers of a hung archive
+
+With the S3 server under SIGSTOP, eight clients that read archived records held all eight query threads, for 10 s per attempt, and a read
+of 200 MiB of local records on that replica timed out after 60 s. A circuit breaker would let one damaged object, whose reader retries for ever,
+lock out the readers of all intact ones. Instead, 8 of 12 threads may wait for peers or the archive, and a further read that needs them fails
+at once. Beside 16 waiting clients, the local read then took 1.8 s. A test with real processes passed without the fix too, only slowly, so
+the test is one of the store with an archive that blocks on a barrier.
+
 ## Names
 
 A flat prefix needs a listing of the whole history for each deletion, and a retention deletes at every checkpoint. Thirty days at full

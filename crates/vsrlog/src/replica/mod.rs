@@ -275,6 +275,9 @@ impl Replica {
             protocol: Arc::clone(&protocol),
             read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
             cold_read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
+            remote_read_permits: Arc::new(tokio::sync::Semaphore::new(
+                query_threads::MAX_REMOTE_THREAD_COUNT,
+            )),
             disk_load: Arc::clone(&disk_load),
             restore_pacer: Mutex::new(create_restore_pacer()),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,

@@ -1,4 +1,4 @@
-//! The threads that run deferred reads. Connections take turns, and each occupies at most half of the
+//! The threads that run deferred reads. Connections take turns, and each occupies at most a third of the
 //! threads, so that a client whose reads wait for an archive does not hold back the others.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,8 +17,11 @@ use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 
 /// They mostly wait for I/O, so their number does not follow the processors.
-const THREAD_COUNT: usize = 8;
-const MAX_CONNECTION_THREAD_COUNT: usize = THREAD_COUNT / 2;
+const THREAD_COUNT: usize = 12;
+/// So many may wait for peers or the archive. A further read that needs them fails, and its client repeats
+/// it. The other threads keep the local history readable, however many clients wait for a hung archive.
+pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
+const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
 
 #[derive(Default)]
 struct ConnectionReads {

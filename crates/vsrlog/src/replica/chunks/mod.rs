@@ -12,10 +12,11 @@ mod read_pool;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 
@@ -40,6 +41,8 @@ pub(super) struct StoreContext {
     pub(super) read_pool: ReadPool,
     /// Its threads may wait for the archive, so no request shares them.
     pub(super) cold_read_pool: ReadPool,
+    /// A read of the history holds one from its first range that is not on the local disk.
+    pub(super) remote_read_permits: Arc<Semaphore>,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
     pub(super) restore_pacer: Mutex<Pacer>,
@@ -83,9 +86,20 @@ impl ManagedStore {
         }
     }
 
-    /// Asks the source that is likely to have the segment first, and then the other.
-    fn read_cold_range(&self, range: &(ChunkId, Range<usize>)) -> Result<Bytes, CheckpointError> {
-        let store = &self.context.store;
+    /// After the local disk, asks the source that is likely to have the segment, and then the other.
+    fn read_cold_range(
+        &self,
+        range: &(ChunkId, Range<usize>),
+        permit: &OnceLock<Option<OwnedSemaphorePermit>>,
+    ) -> Result<Bytes, CheckpointError> {
+        let StoreContext { store, remote_read_permits, .. } = &*self.context;
+        let acquire_permit = || Arc::clone(remote_read_permits).try_acquire_owned().ok();
+        self.check_active()?;
+        match store.read_ranges(std::slice::from_ref(range)) {
+            Err(CheckpointError::Unavailable(_))
+                if permit.get_or_init(acquire_permit).is_some() => {}
+            result => return Ok(result?.swap_remove(0)),
+        }
         let is_unavailable = |result: &_| matches!(result, Err(CheckpointError::Unavailable(_)));
         if !SegmentId::from_chunk_id(range.0).is_some_and(|id| store.prefers_archive(id.number)) {
             let result = self.read_range(range, PEER_TIMEOUT);
@@ -161,8 +175,10 @@ impl ChunkStore for ManagedStore {
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        let store = self.clone();
-        self.context.cold_read_pool.read_ranges(ranges, move |range| store.read_cold_range(range))
+        let (store, permit) = (self.clone(), OnceLock::new());
+        self.context
+            .cold_read_pool
+            .read_ranges(ranges, move |range| store.read_cold_range(range, &permit))
     }
 
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
@@ -177,30 +193,92 @@ impl ChunkStore for ManagedStore {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::sync::Barrier;
+
+    use vsrlog_core::history_store::{Archive, ArchiveError};
     use vsrlog_core::types::{OpNumber, ReplicaId};
     use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
     use super::*;
     use crate::replica::lifecycle::ThreadGroup;
 
-    /// A state transfer cancels the running job, and a fatal error of any job stops the replica.
-    #[test]
-    fn cancelled_job_fails_without_a_fatal_error() {
+    /// The store stops when the group is dropped.
+    fn open_store(
+        directory: &Path,
+        archive: Option<Arc<dyn Archive>>,
+    ) -> (ManagedStore, ThreadGroup) {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
         let mut threads = ThreadGroup::new(&lifecycle);
-        let directory = tempfile::tempdir().unwrap();
-        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let disk = Arc::new(FileDisk::open(directory).unwrap());
         let storage = DirectoryMetadata::read_from(disk).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
-            store: Arc::new(TieredStore::open(storage.chunks, storage.segments, None).unwrap()),
+            store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
             protocol: ProtocolRunner::new(&lifecycle),
             read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
             cold_read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
+            remote_read_permits: Arc::new(Semaphore::new(1)),
             disk_load: Arc::default(),
             checkpoint_rate_mib_s: 64,
             restore_pacer: Mutex::new(Pacer::with_fixed_rate(64)),
             lifecycle,
         }));
+        (store, threads)
+    }
+
+    /// Each read meets the test twice: when it starts, and before it fails.
+    struct HungArchive(Barrier);
+
+    impl Archive for HungArchive {
+        fn get_location(&self) -> String {
+            "hung".to_owned()
+        }
+
+        fn put_segment(&self, _: SegmentId, _: Bytes) -> Result<(), ArchiveError> {
+            unreachable!()
+        }
+
+        fn read_segment(
+            &self,
+            id: SegmentId,
+            _: Range<u64>,
+        ) -> Result<Option<Bytes>, ArchiveError> {
+            assert_eq!(id.number, 1, "only the read with the permit may reach the archive");
+            self.0.wait();
+            self.0.wait();
+            Err(ArchiveError("no answer".to_owned()))
+        }
+
+        fn delete_segments_before(&self, _: u64) -> Result<(), ArchiveError> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn read_without_a_permit_gets_local_history_and_does_not_wait_for_the_archive() {
+        let (directory, archive) =
+            (tempfile::tempdir().unwrap(), Arc::new(HungArchive(Barrier::new(2))));
+        let (store, _threads) = open_store(directory.path(), Some(archive.clone()));
+        let get_id = |number| SegmentId { number, size: 1, ..SegmentId::default() }.to_chunk_id();
+        let read_segment = |number| store.read_cold_ranges(&[(get_id(number), 0..1)]);
+        store.write_chunk(get_id(0), b"a").unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| read_segment(1).unwrap_err());
+            archive.0.wait();
+            let results = [0, 2].map(|number| scope.spawn(move || read_segment(number)).join());
+            archive.0.wait();
+            let [local, remote] = results.map(Result::unwrap);
+            assert_eq!(local.unwrap(), ["a"]);
+            assert!(matches!(remote, Err(CheckpointError::Unavailable(_))));
+        });
+        assert_eq!(store.context.remote_read_permits.available_permits(), 1);
+    }
+
+    /// A state transfer cancels the running job, and a fatal error of any job stops the replica.
+    #[test]
+    fn cancelled_job_fails_without_a_fatal_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _threads) = open_store(directory.path(), None);
         let (job_store, id) = (JobStore::new(store.clone(), OpNumber(1)), ChunkId::compute(b"a"));
 
         store.cancel_calls();
