@@ -9,13 +9,14 @@ use tokio::runtime::Runtime;
 use vsrlog::testing::find_free_address;
 use vsrlog::{Config, Epoch, Membership, ReplicaId, ReplicaLocation};
 
-use crate::digest::MIN_ID_WINDOW_S;
 use crate::faults::{CLIENTS, FaultOptions, Scheduler, Scope, start_emulator};
 use crate::recorder::{LoadOptions, create_accounts, record_history};
 use crate::run::{Run, RunOptions};
 use crate::{VOTER_COUNT, get_unix_time, print_event};
 
 const ZONE_COUNT: usize = 3;
+/// The id budget must hold this much of the load.
+const MIN_ID_WINDOW_S: u64 = 100;
 
 #[derive(clap::Args)]
 pub(crate) struct ClusterOptions {
@@ -97,7 +98,7 @@ pub(crate) struct SuperviseArguments {
     run: RunOptions,
 }
 
-/// A failed write must still be in the id window when it is looked up.
+/// The checker must still remember a recent batch when it is repeated or looked up.
 fn check_id_budget(load: &LoadOptions, id_budget: u64) -> Result<()> {
     let min_budget = MIN_ID_WINDOW_S.saturating_mul(load.transfers_per_s);
     ensure!(

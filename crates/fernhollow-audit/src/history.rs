@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use fernhollow::{AccountState, Summary, Transfer, TransferResult, TransferState};
+use fernhollow::{AccountState, Summary, TransferResult};
 use vsrlog::{Execution, Standing};
 
 use crate::digest::Digest;
@@ -53,11 +53,23 @@ pub(crate) enum Consistency {
     MinimumOp(u64),
 }
 
+/// What a lookup returns for a decided id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Decision {
+    pub(crate) op: u64,
+    pub(crate) item_index: u32,
+    pub(crate) result: TransferResult,
+    /// The replay has 0 if no call of the op got a reply.
+    pub(crate) timestamp_ns: u64,
+    /// The `hash_transfer` of the transfer.
+    pub(crate) transfer_hash: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Answer {
     Summary(Summary),
     Accounts { ids: Vec<u128>, states: Vec<Option<AccountState>> },
-    Transfers { ids: Vec<u128>, states: Vec<TransferState> },
+    Transfers { ids: Vec<u128>, states: Vec<Option<Decision>> },
 }
 
 /// An answered read of the state after `op`.
@@ -116,6 +128,22 @@ pub(crate) enum Event {
         consumer: Consumer,
         item: StreamItem,
     },
+    /// `lookup_accounts_at` for the op and the ids of an earlier read, whose answer was `expected`.
+    RepeatedRead {
+        replica: Option<u8>,
+        op: u64,
+        expected: Vec<Option<AccountState>>,
+        states: Vec<Option<AccountState>>,
+    },
+    /// After the load, `replica` has exported the ops from 1 to the last one of [`Consumer::Export`].
+    FinalExport {
+        replica: u8,
+        digest: Digest,
+    },
+    /// A call reported that history is deleted, although no operator has deleted any.
+    Deletion {
+        call: String,
+    },
     /// Every call that started before a read of `op` was answered has been reported.
     Barrier {
         op: u64,
@@ -139,7 +167,7 @@ pub(crate) enum Event {
     RecoveryTimeout {
         condition: String,
     },
-    /// The last event. Each of `members` has been sent the final reads, and each consumer has passed
+    /// The last event. Each of `members` has been sent the final reads and export, and each consumer has passed
     /// `last_write_op`.
     End {
         members: Vec<u8>,

@@ -9,6 +9,10 @@ use fernhollow::{Account, Transfer};
 pub(crate) const MAX_BATCH_SIZE: usize = 8_000;
 /// The flag `linked` of a transfer.
 pub(crate) const LINKED_FLAG: u16 = 1;
+/// One batch in this many may be repeated and looked up at any age.
+const LONG_LIVED_INTERVAL: u64 = 64;
+/// Marks the ids of those batches, which the checker never forgets.
+pub(crate) const LONG_LIVED_ID_BIT: u128 = 1 << 79;
 
 /// The function `mix` of `docs/ledger.md`, which is a bijection.
 pub(crate) fn mix_bits(mut value: u64) -> u64 {
@@ -51,9 +55,14 @@ pub(crate) struct BatchSeed {
 }
 
 impl BatchSeed {
+    pub(crate) fn is_long_lived(&self) -> bool {
+        self.number % LONG_LIVED_INTERVAL == 1
+    }
+
     pub(crate) fn get_transfer_id(&self, index: u16) -> u128 {
         let random_bits = mix_bits(self.number << 16 | u64::from(index));
-        u128::from(self.time_ms) << 80 | u128::from(index) << 64 | u128::from(random_bits)
+        let mark = if self.is_long_lived() { LONG_LIVED_ID_BIT } else { 0 };
+        u128::from(self.time_ms) << 80 | mark | u128::from(index) << 64 | u128::from(random_bits)
     }
 
     fn create_transfer(&self, index: u16, account_count: u32) -> Transfer {

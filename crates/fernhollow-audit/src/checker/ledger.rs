@@ -1,29 +1,26 @@
 //! The reference ledger, written from `docs/ledger.md`.
 //!
 //! It has only the rules that the workload can reach: every account exists, amounts are small, and
-//! ids are less than a day old, so that only the id budget moves the window.
+//! ids are less than a day old, so that only the id budget moves the window. Of the ids below the
+//! window it keeps the long-lived ones, because the workload uses no other again.
 
 use std::collections::BTreeMap;
 
-use fernhollow::{AccountState, Summary, Transfer, TransferResult, TransferState};
+use fernhollow::{AccountState, Summary, Transfer, TransferResult};
 use foldhash::HashMap;
 
-use crate::history::{Position, create_found_state};
-use crate::workload::{LINKED_FLAG, create_account, get_account_index, get_id_time_ms, mix_bits};
+use crate::digest::hash_transfer;
+use crate::history::{Decision, Position};
+use crate::workload::{
+    LINKED_FLAG, LONG_LIVED_ID_BIT, create_account, get_account_index, get_id_time_ms, mix_bits,
+};
 
 const PERIOD_MS: u64 = 4_096;
-
-struct Decision {
-    op: u64,
-    item_index: u32,
-    /// The only field in which the workload's repetitions differ.
-    amount: u16,
-    result: TransferResult,
-}
 
 pub(super) struct ReferenceLedger {
     accounts: Vec<AccountState>,
     decisions_by_period: BTreeMap<u64, HashMap<u128, Decision>>,
+    old_decisions: HashMap<u128, Decision>,
     id_budget: u64,
     first_period: u64,
     summary: Summary,
@@ -63,7 +60,14 @@ impl ReferenceLedger {
             .map(|index| AccountState { account: create_account(index), debits: 0, credits: 0 })
             .collect();
         let summary = compute_initial_summary(account_count);
-        Self { accounts, decisions_by_period: BTreeMap::new(), id_budget, first_period: 0, summary }
+        Self {
+            accounts,
+            decisions_by_period: BTreeMap::new(),
+            old_decisions: HashMap::default(),
+            id_budget,
+            first_period: 0,
+            summary,
+        }
     }
 
     pub(super) fn get_summary(&self) -> Summary {
@@ -74,14 +78,10 @@ impl ReferenceLedger {
         self.accounts[get_account_index(id) as usize]
     }
 
-    pub(super) fn get_transfer(&self, id: u128) -> TransferState {
-        match self.find_decision(id) {
-            Some(&Decision { op, item_index, result, .. }) => {
-                create_found_state(vsrlog::OpNumber(op), item_index, result)
-            }
-            None if get_period(id) < self.first_period => TransferState::Deleted,
-            None => TransferState::NotFound,
-        }
+    pub(super) fn find_decision(&self, id: u128) -> Option<Decision> {
+        let decisions =
+            self.decisions_by_period.get(&get_period(id)).unwrap_or(&self.old_decisions);
+        decisions.get(&id).copied()
     }
 
     /// Counts a request of `item_count` transfers, and moves the id window for it.
@@ -93,6 +93,8 @@ impl ReferenceLedger {
         {
             self.summary.remembered_id_count -= decisions.len() as u64;
             self.first_period = period + 1;
+            self.old_decisions
+                .extend(decisions.into_iter().filter(|(id, _)| id & LONG_LIVED_ID_BIT != 0));
         }
     }
 
@@ -100,6 +102,7 @@ impl ReferenceLedger {
     pub(super) fn execute_call(
         &mut self,
         position: Position,
+        timestamp_ns: u64,
         transfers: &[Transfer],
     ) -> Vec<TransferResult> {
         let mut results = Vec::with_capacity(transfers.len());
@@ -112,7 +115,8 @@ impl ReferenceLedger {
                     let decision = Decision {
                         op: position.op,
                         item_index: position.item_index + index as u32,
-                        amount: transfer.amount as u16,
+                        timestamp_ns,
+                        transfer_hash: hash_transfer(transfer),
                         result: results[index],
                     };
                     let decisions = self.decisions_by_period.entry(get_period(transfer.id));
@@ -124,17 +128,13 @@ impl ReferenceLedger {
         results
     }
 
-    fn find_decision(&self, id: u128) -> Option<&Decision> {
-        self.decisions_by_period.get(&get_period(id))?.get(&id)
-    }
-
     /// Returns one of the results 1 to 4, or `Ok` for a new id.
     fn check_id(&self, transfer: &Transfer) -> TransferResult {
         match self.find_decision(transfer.id) {
             None if get_period(transfer.id) < self.first_period => TransferResult::IdOutOfWindow,
             None => TransferResult::Ok,
             Some(first) if first.result != TransferResult::Ok => TransferResult::IdAlreadyFailed,
-            Some(first) if u64::from(first.amount) == transfer.amount => TransferResult::Exists,
+            Some(first) if first.transfer_hash == hash_transfer(transfer) => TransferResult::Exists,
             Some(_) => TransferResult::ExistsWithDifferentFields,
         }
     }

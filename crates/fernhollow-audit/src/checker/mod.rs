@@ -18,7 +18,10 @@ use report::Check;
 pub(crate) use report::Report;
 use stream::Stream;
 
+use crate::digest::Digest;
 use crate::history::{Answer, Consistency, Consumer, Event, Outcome, Read};
+
+const MAX_HISTORY_BYTES_PER_TRANSFER: u64 = 48;
 
 /// The limits for the promises that state none.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -29,7 +32,7 @@ pub(crate) struct Limits {
     /// The largest resident size of a replica
     #[arg(long, default_value_t = 4_096)]
     max_memory_mib: u64,
-    /// The largest size of a data directory
+    /// The largest size of a data directory, apart from 48 bytes of history per executed transfer
     #[arg(long, default_value_t = 3_072)]
     max_disk_mib: u64,
 }
@@ -42,6 +45,9 @@ pub(crate) struct Checker {
     availability: Availability,
     /// For each replica, the number of accounts and summaries in its final reads.
     final_item_counts: BTreeMap<Option<u8>, usize>,
+    final_exports: BTreeMap<u8, Digest>,
+    /// The transfers of the reported writes, which the replay may not have reached.
+    transfer_count: u64,
     report: Report,
 }
 
@@ -54,6 +60,8 @@ impl Checker {
             streams: Consumer::ALL.map(Stream::new),
             availability: Availability::default(),
             final_item_counts: BTreeMap::new(),
+            final_exports: BTreeMap::new(),
+            transfer_count: 0,
             report: Report::default(),
         }
     }
@@ -76,6 +84,7 @@ impl Checker {
                 if matches!(write.outcome, Outcome::Reply { .. }) {
                     self.availability.record_reply(write.end);
                 }
+                self.transfer_count += write.batch.get_size() as u64;
                 self.replay.add_write(write, report);
             }
             Event::Read(read) => self.handle_read(read),
@@ -83,6 +92,23 @@ impl Checker {
             Event::Barrier { op } => {
                 self.replay.advance_to(op, report);
                 self.streams.iter_mut().for_each(|stream| stream.check_items(&self.replay, report));
+                let [export, resumed_export, _] = &self.streams;
+                self.replay.discard_requests(export.last_op.min(resumed_export.last_op));
+            }
+            Event::RepeatedRead { replica, op, expected, states } => {
+                report.add_count("reads of an old op", 1);
+                if states != expected {
+                    let evidence = format_args!(
+                        "replica {replica:?} has {states:?} at op {op}, not {expected:?}"
+                    );
+                    report.add_violation(Check::History, evidence);
+                }
+            }
+            Event::FinalExport { replica, digest } => {
+                _ = self.final_exports.insert(replica, digest)
+            }
+            Event::Deletion { call } => {
+                report.add_violation(Check::History, format_args!("{call}"))
             }
             Event::Sample { time, reports } => {
                 if let Some(diverged) = reports.iter().find(|replica| replica.has_divergence) {
@@ -94,7 +120,10 @@ impl Checker {
             Event::Usage { replica, memory_mib, disk_mib } => {
                 report.record_maximum("MiB of memory per replica, at most", memory_mib);
                 report.record_maximum("MiB of disk per replica, at most", disk_mib);
-                if memory_mib > self.limits.max_memory_mib || disk_mib > self.limits.max_disk_mib {
+                let history_mib = (self.transfer_count * MAX_HISTORY_BYTES_PER_TRANSFER) >> 20;
+                if memory_mib > self.limits.max_memory_mib
+                    || disk_mib > self.limits.max_disk_mib + history_mib
+                {
                     let evidence = format_args!(
                         "replica {replica} uses {memory_mib} MiB of memory and {disk_mib} MiB of disk"
                     );
@@ -131,7 +160,19 @@ impl Checker {
             .iter_mut()
             .for_each(|stream| stream.check_end(&self.replay, last_write_op, report));
         let expected_count = self.account_count as usize + 1;
+        // That consumer has been compared with the replay op by op.
+        let history = self.streams[Consumer::Export as usize].digest;
         for &member in members {
+            let export = self.final_exports.get(&member);
+            report.add_count(
+                "transfers in the final exports",
+                export.map_or(0, |it| it.transfer_count),
+            );
+            if export != Some(&history) {
+                let evidence =
+                    format_args!("replica {member} exports {export:?} from op 1, not {history:?}");
+                report.add_violation(Check::History, evidence);
+            }
             let count = self.final_item_counts.get(&Some(member)).copied().unwrap_or(0);
             if count != expected_count {
                 let evidence = format_args!(

@@ -13,9 +13,9 @@ use vsrlog::Execution;
 use super::ledger::{ReferenceLedger, compute_initial_summary, is_decision};
 use super::report::{Check, Report};
 use crate::digest::Digest;
-use crate::history::{Answer, Consistency, Outcome, Position, Read, Write};
+use crate::history::{Answer, Consistency, Decision, Outcome, Position, Read, Write};
 
-/// How many requests stay available to stale reads and lagging consumers.
+/// How many requests stay available to stale reads and a lagging subscription.
 const MAX_RETAINED_REQUEST_COUNT: usize = 1 << 18;
 /// The allowed distance of a timestamp from the clients' clock, which is that of the id window's end.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
@@ -71,6 +71,14 @@ impl Replay {
     /// Returns the first retained request after `op`.
     pub(super) fn find_request_after(&self, op: u64) -> Option<&Request> {
         self.requests.get(self.requests.partition_point(|request| request.op <= op))
+    }
+
+    /// Discards the oldest requests, but none after `exported_op`, since an export never skips one.
+    pub(super) fn discard_requests(&mut self, exported_op: u64) {
+        while self.requests.len() > MAX_RETAINED_REQUEST_COUNT && self.requests[0].op <= exported_op
+        {
+            self.requests.pop_front();
+        }
     }
 
     pub(super) fn add_account_creation(&mut self, op: u64, account_count: u32) {
@@ -142,7 +150,10 @@ impl Replay {
         report.add_count("transfers executed", item_count as u64);
         report.add_count("writes that share an op", writes.len() as u64 - 1);
         let (mut export_digest, mut subscription_digest) = (Digest::default(), Digest::default());
-        let mut request_timestamp_ns = None;
+        let request_timestamp_ns = writes.iter().find_map(|(_, write)| match write.outcome {
+            Outcome::Reply { timestamp_ns, .. } => Some(timestamp_ns),
+            Outcome::Error { .. } => None,
+        });
         let mut item_index = 0;
         for (position, write) in writes {
             if position.item_index != item_index || write.session != writes[0].1.session {
@@ -153,16 +164,20 @@ impl Replay {
             }
             self.check_write_order(write, report);
             let transfers = write.batch.list_transfers(self.account_count);
-            let expected = self.ledger.execute_call(*position, &transfers);
+            let expected =
+                self.ledger.execute_call(*position, request_timestamp_ns.unwrap_or(0), &transfers);
             for (transfer, &result) in transfers.iter().zip(&expected) {
                 subscription_digest.add_submitted(transfer.id, transfer.amount);
                 if is_decision(result) {
-                    export_digest.add_exported(transfer, item_index, result);
+                    export_digest.add_exported(transfer, item_index, Some(result));
                 }
                 item_index += 1;
             }
             if let Outcome::Reply { timestamp_ns, results, .. } = &write.outcome {
-                request_timestamp_ns = Some(*timestamp_ns);
+                if request_timestamp_ns != Some(*timestamp_ns) {
+                    let evidence = format_args!("its op has {request_timestamp_ns:?}: {write:?}");
+                    report.add_violation(Check::Timestamps, evidence);
+                }
                 self.check_timestamp(*timestamp_ns, write, report);
                 if let Some(index) = find_difference(results, &expected) {
                     let expected = expected.get(index);
@@ -172,9 +187,6 @@ impl Replay {
                     report.add_violation(Check::WriteResults, evidence);
                 }
             }
-        }
-        if self.requests.len() == MAX_RETAINED_REQUEST_COUNT {
-            self.requests.pop_front();
         }
         let (timestamp_ns, summary) = (request_timestamp_ns, self.ledger.get_summary());
         self.requests.push_back(Request {
@@ -273,7 +285,14 @@ impl Replay {
                 check_states(states, &expected, read, report);
             }
             Answer::Transfers { ids, states } => {
-                let expected: Vec<_> = ids.iter().map(|id| self.ledger.get_transfer(*id)).collect();
+                let mut expected: Vec<_> =
+                    ids.iter().map(|id| self.ledger.find_decision(*id)).collect();
+                for pair in expected.iter_mut().zip(states) {
+                    if let (Some(expected @ Decision { timestamp_ns: 0, .. }), Some(actual)) = pair
+                    {
+                        expected.timestamp_ns = actual.timestamp_ns;
+                    }
+                }
                 check_states(states, &expected, read, report);
             }
         }

@@ -22,6 +22,7 @@ pub(crate) enum Check {
     Conservation,
     Timestamps,
     Export,
+    History,
     Subscription,
     Agreement,
     Recovery,

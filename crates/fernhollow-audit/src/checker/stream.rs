@@ -6,21 +6,27 @@ use std::collections::VecDeque;
 
 use super::replay::Replay;
 use super::report::{Check, Report};
+use crate::digest::Digest;
 use crate::history::{Consumer, StreamItem};
 
 pub(super) struct Stream {
     consumer: Consumer,
     pending_items: VecDeque<StreamItem>,
     /// The consumer has received, or was told to skip, everything up to this op.
-    last_op: u64,
+    pub(super) last_op: u64,
+    /// Of every request that the consumer has returned.
+    pub(super) digest: Digest,
 }
 
 impl Stream {
     pub(super) fn new(consumer: Consumer) -> Self {
-        Self { consumer, pending_items: VecDeque::new(), last_op: 0 }
+        Self { consumer, pending_items: VecDeque::new(), last_op: 0, digest: Digest::default() }
     }
 
     pub(super) fn add_item(&mut self, item: StreamItem) {
+        if let StreamItem::Request { op, timestamp_ns, digest } = item {
+            self.digest.add_request(op, timestamp_ns, digest);
+        }
         self.pending_items.push_back(item);
     }
 
@@ -37,7 +43,8 @@ impl Stream {
                 StreamItem::Trimmed { first_op } => {
                     report.add_count(&format!("{consumer:?} errors `Trimmed`"), 1);
                     self.last_op = first_op.saturating_sub(1);
-                    if self.last_op <= previous_op {
+                    // Only the log is trimmed. An export reads the history.
+                    if self.last_op <= previous_op || consumer != Consumer::Subscription {
                         let evidence =
                             format_args!("{consumer:?} returned {item:?} after op {previous_op}");
                         report.add_violation(self.get_check(), evidence);
@@ -53,12 +60,7 @@ impl Stream {
                         };
                         (request.op, request.timestamp_ns.unwrap_or(timestamp_ns), digest)
                     });
-                    let is_correct =
-                        expected.is_some_and(|(expected_op, expected_ns, expected)| {
-                            (op, timestamp_ns) == (expected_op, expected_ns)
-                                && digest.matches_replay(expected)
-                        });
-                    if !is_correct {
+                    if expected != Some((op, timestamp_ns, digest)) {
                         let evidence =
                             format_args!("{consumer:?} returned {item:?}, not {expected:?}");
                         report.add_violation(self.get_check(), evidence);

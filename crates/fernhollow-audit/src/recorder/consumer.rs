@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
-use fernhollow::{ExportedTransfer, LedgerError};
+use fernhollow::{ExportedTransfer, LedgerClient, LedgerError};
 use tokio::time::timeout;
-use vsrlog::{CallError, ClientError, OpNumber, Record};
+use vsrlog::{CallError, ClientError, OpNumber, Record, ReplicaId};
 
 use super::{Recorder, sleep_ms};
 use crate::digest::Digest;
@@ -50,7 +50,7 @@ pub(super) async fn run_consumer(
                 .map_err(LedgerError::Client)
         } else {
             let Ok(result) = timeout(delay, export.next_batch()).await else { continue };
-            result.map(|batch| batch.chunk_by(|a, b| a.op == b.op).map(digest_export).collect())
+            result.map(|batch| batch.chunk_by(is_same_request).map(create_item).collect())
         };
         let items: Vec<_> = match result {
             Ok(items) => items,
@@ -72,18 +72,58 @@ pub(super) async fn run_consumer(
             recorder.run.send_event(Event::Stream { consumer, item }).await;
         }
     }
+    if consumer == Consumer::Export {
+        recorder.exported_op.store(next_op.0 - 1, Ordering::SeqCst);
+    }
     Ok(())
 }
 
-fn digest_export(transfers: &[ExportedTransfer]) -> StreamItem {
-    let mut digest = Digest::default();
-    for item in transfers {
-        match item.result {
-            Some(result) => digest.add_exported(&item.transfer, item.item_index, result),
-            None => digest.add_expired(item.transfer.id, crate::get_unix_time().as_millis() as u64),
+/// Exports the whole history from `member`, after [`Consumer::Export`] has ended.
+pub(super) async fn record_final_export(
+    recorder: Arc<Recorder>,
+    client: LedgerClient,
+    member: ReplicaId,
+) -> Result<()> {
+    let last_op = OpNumber(recorder.exported_op.load(Ordering::SeqCst));
+    let mut export = client.with_read_replica(Some(member)).export_transfers(OpNumber(1));
+    let (mut digest, mut progress_time) = (Digest::default(), Instant::now());
+    loop {
+        match export.next_batch_until(last_op).await {
+            Ok(None) => break,
+            Ok(Some(batch)) => {
+                for rows in batch.chunk_by(is_same_request) {
+                    digest.add_request(rows[0].op.0, rows[0].timestamp_ns, digest_rows(rows));
+                }
+                progress_time = Instant::now();
+            }
+            Err(error) if progress_time.elapsed() > recorder.run.get_recovery_timeout() => {
+                let condition = format!("replica {member} continues its export: {error}");
+                return Err(recorder.run.report_timeout(&condition).await);
+            }
+            Err(error) => {
+                recorder.check_for_deletion(&error).await;
+                sleep_ms(10).await;
+            }
         }
     }
-    StreamItem::Request { op: transfers[0].op.0, timestamp_ns: transfers[0].timestamp_ns, digest }
+    recorder.run.send_event(Event::FinalExport { replica: member.0, digest }).await;
+    Ok(())
+}
+
+/// Rows of one op with different timestamps become two requests, which no replay has.
+fn is_same_request(first: &ExportedTransfer, second: &ExportedTransfer) -> bool {
+    (first.op, first.timestamp_ns) == (second.op, second.timestamp_ns)
+}
+
+fn digest_rows(rows: &[ExportedTransfer]) -> Digest {
+    let mut digest = Digest::default();
+    rows.iter().for_each(|row| digest.add_exported(&row.transfer, row.item_index, row.result));
+    digest
+}
+
+fn create_item(rows: &[ExportedTransfer]) -> StreamItem {
+    let (op, timestamp_ns) = (rows[0].op.0, rows[0].timestamp_ns);
+    StreamItem::Request { op, timestamp_ns, digest: digest_rows(rows) }
 }
 
 /// Returns `None` for a request without transfers. A malformed one gets an empty digest.

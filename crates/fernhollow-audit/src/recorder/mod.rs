@@ -1,7 +1,7 @@
 //! Drives a cluster through its public clients, and reports every call to the checker.
 //!
 //! Writers, readers, consumers and a status monitor run concurrently until the load ends. The
-//! recorder then waits for every member to recover, and reads the whole ledger from each.
+//! recorder then waits for every member to recover, and reads the whole ledger and its history from each.
 
 mod barrier;
 mod consumer;
@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use fernhollow::{AccountResult, LedgerClient};
+use fernhollow::{AccountResult, LedgerClient, LedgerError};
 use tokio::task::JoinSet;
-use vsrlog::{ClientOptions, Config, Connector, ReplicaId};
+use vsrlog::{CallError, ClientError, ClientOptions, Config, Connector, ReplicaId};
 
 use crate::history::{Consumer, Event};
 use crate::run::Run;
@@ -56,6 +56,10 @@ struct Recorder {
     is_load_stopped: AtomicBool,
     /// The highest op of any reply to a write or a barrier.
     highest_op: AtomicU64,
+    /// The last op that [`Consumer::Export`] has returned, once it has ended.
+    exported_op: AtomicU64,
+    /// A sample of the answered reads of accounts, of all ages.
+    past_reads: Mutex<reader::PastReads>,
     calls: Mutex<IncompleteCalls>,
     writes: writer::WriteState,
 }
@@ -107,6 +111,13 @@ impl Recorder {
     fn create_client(&self) -> Result<LedgerClient> {
         let timeout = Duration::from_secs(self.options.read_timeout_s);
         Ok(LedgerClient::new(self.connector.connect_in_background()?.with_timeout(timeout)))
+    }
+
+    /// Reports `error` if it says that the history is deleted.
+    async fn check_for_deletion(&self, error: &LedgerError) {
+        if let LedgerError::Client(ClientError::Call(CallError::Trimmed { .. })) = error {
+            self.run.send_event(Event::Deletion { call: error.to_string() }).await;
+        }
     }
 
     /// Repeats `attempt` until it has a result, and fails the run after the recovery timeout.
@@ -170,6 +181,8 @@ pub(crate) async fn record_history(
         origin: Instant::now(),
         is_load_stopped: AtomicBool::new(false),
         highest_op: AtomicU64::new(0),
+        exported_op: AtomicU64::new(0),
+        past_reads: Mutex::default(),
         calls: Mutex::default(),
         writes: writer::WriteState::new(options),
     });
@@ -217,6 +230,8 @@ pub(crate) async fn record_history(
         Ok(result) => result?,
         Err(_) => return Err(run.report_timeout("the consumers reach the last op").await),
     }
+    let export = |&member| consumer::record_final_export(recorder.clone(), client.clone(), member);
+    join_tasks(members.iter().map(export).collect()).await?;
     let members = members.iter().map(|member| member.0).collect();
     run.send_event(Event::End { members, last_write_op }).await;
     Ok(duration)

@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use fastrand::Rng;
-use fernhollow::{LedgerClient, Summary};
+use fernhollow::{AccountState, LedgerClient, Summary, TransferState};
 use vsrlog::{OpNumber, ReplicaId};
 
 use super::{Recorder, sleep_ms};
-use crate::history::{Answer, Consistency, Event, Read};
+use crate::digest::hash_transfer;
+use crate::history::{Answer, Consistency, Decision, Event, Read};
 use crate::workload::{MAX_BATCH_SIZE, create_account, draw_account_id};
 
 const MAX_READ_INTERVAL_MS: u64 = 40;
@@ -20,6 +21,37 @@ const IDS_PER_READ: usize = 8;
 /// The request `get_summary` of `docs/ledger.md`, for the calls that `LedgerClient` lacks.
 const SUMMARY_REQUEST: &[u8] = &[1, 5, 0, 0, 0, 0, 0, 0];
 const REPLY_HEADER_SIZE: usize = 40;
+const MAX_PAST_READ_COUNT: usize = 256;
+/// One read in this many repeats a past one.
+const REPEATED_READ_INTERVAL: u8 = 50;
+const FINAL_REPEATED_READ_COUNT: usize = 4;
+
+#[derive(Clone)]
+struct PastRead {
+    op: u64,
+    ids: Vec<u128>,
+    states: Vec<Option<AccountState>>,
+}
+
+/// A uniform sample of the reads so far.
+#[derive(Default)]
+pub(super) struct PastReads {
+    reads: Vec<PastRead>,
+    added_count: usize,
+}
+
+impl PastReads {
+    fn add_read(&mut self, read: PastRead) {
+        self.added_count += 1;
+        if self.reads.len() < MAX_PAST_READ_COUNT {
+            self.reads.push(read);
+        } else if let Some(slot) =
+            self.reads.get_mut(Rng::with_seed(read.op).usize(..self.added_count))
+        {
+            *slot = read;
+        }
+    }
+}
 
 pub(super) enum Query {
     Summary,
@@ -43,6 +75,11 @@ pub(super) async fn run_reader(
         let highest_op = recorder.highest_op.load(Ordering::SeqCst);
         if highest_op == 0 {
             continue;
+        }
+        if rng.u8(..REPEATED_READ_INTERVAL) == 0 {
+            let read = rng.choice(&recorder.past_reads.lock().unwrap().reads).cloned();
+            let (recorder, client) = (recorder.clone(), client.clone());
+            tokio::spawn(async move { repeat_read(&recorder, &client, replica, &read?).await });
         }
         let (consistency, query) = draw_query(&recorder, highest_op, &mut rng);
         let (recorder, client) = (recorder.clone(), client.clone());
@@ -72,7 +109,7 @@ fn draw_query(recorder: &Recorder, highest_op: u64, rng: &mut Rng) -> (Consisten
     }
 }
 
-/// Reads the summary and every account from `member`.
+/// Reads the summary, every account and some past balances from `member`.
 pub(super) async fn read_final_state(
     recorder: &Arc<Recorder>,
     client: &LedgerClient,
@@ -87,7 +124,35 @@ pub(super) async fn read_final_state(
         let ids: Vec<_> = indexes.map(|index| create_account(index).id).collect();
         recorder.retry_until(&condition, || read(Query::Accounts(ids.clone()))).await?;
     }
+    let mut past_reads = recorder.past_reads.lock().unwrap().reads.clone();
+    past_reads.sort_by_key(|read| read.op);
+    for read in past_reads.iter().step_by(past_reads.len() / FINAL_REPEATED_READ_COUNT + 1) {
+        recorder
+            .retry_until(&condition, || repeat_read(recorder, client, Some(member), read))
+            .await?;
+    }
     Ok(())
+}
+
+/// Asks for the accounts of `read` at its op again, and reports both answers.
+async fn repeat_read(
+    recorder: &Recorder,
+    client: &LedgerClient,
+    replica: Option<ReplicaId>,
+    PastRead { op, ids, states: expected }: &PastRead,
+) -> Option<()> {
+    match client.with_read_replica(replica).lookup_accounts_at(OpNumber(*op), ids).await {
+        Ok(reply) => {
+            let (replica, expected) = (replica.map(|replica| replica.0), expected.clone());
+            let event = Event::RepeatedRead { replica, op: *op, expected, states: reply.results };
+            recorder.run.send_event(event).await;
+            Some(())
+        }
+        Err(error) => {
+            recorder.check_for_deletion(&error).await;
+            None
+        }
+    }
 }
 
 /// Reports one read if it is answered, and then returns its op.
@@ -116,25 +181,27 @@ pub(super) async fn record_read(
         }
         (Query::Accounts(ids), _) => {
             let reply = client.lookup_accounts(&ids).await.ok()?;
+            if ids.len() <= IDS_PER_READ {
+                let read =
+                    PastRead { op: reply.op.0, ids: ids.clone(), states: reply.results.clone() };
+                recorder.past_reads.lock().unwrap().add_read(read);
+            }
             (reply.op, Answer::Accounts { ids, states: reply.results })
         }
         (Query::Transfers(ids), _) => {
             let reply = client.lookup_transfers(&ids).await.ok()?;
-            let states = ids.iter().zip(reply.results).map(|(&id, state)| match state {
-                fernhollow::TransferState::Found { op, item_index, result, transfer, .. }
-                    if transfer.id == id =>
-                {
-                    crate::history::create_found_state(op, item_index, result)
-                }
-                state => state,
-            });
-            (reply.op, Answer::Transfers { states: states.collect(), ids })
+            if reply.results.contains(&TransferState::Deleted) {
+                let call = format!("a lookup of {ids:?} returned {:?}", reply.results);
+                recorder.run.send_event(Event::Deletion { call }).await;
+            }
+            let states = reply.results.into_iter().map(convert_state).collect();
+            (reply.op, Answer::Transfers { ids, states })
         }
         (Query::PastAccounts { ids, delay_ms }, _) => {
             // The op is chosen under the guard, so that no barrier lets the replay pass it.
             let op = OpNumber(recorder.highest_op.load(Ordering::SeqCst));
             sleep_ms(delay_ms).await;
-            // The call reads the log up to its end in many steps, each with a timeout of its own.
+            // The call takes many steps, each with a timeout of its own.
             let timeout = std::time::Duration::from_secs(recorder.options.read_timeout_s);
             let reply = tokio::time::timeout(timeout, client.lookup_accounts_at(op, &ids)).await;
             let states = reply.ok()?.ok()?.results;
@@ -147,6 +214,14 @@ pub(super) async fn record_read(
         .send_event(Event::Read(Read { replica, consistency, start, end, op, answer }))
         .await;
     Some(op)
+}
+
+fn convert_state(state: TransferState) -> Option<Decision> {
+    let TransferState::Found { op, item_index, result, timestamp_ns, transfer, .. } = state else {
+        return None;
+    };
+    let transfer_hash = hash_transfer(&transfer);
+    Some(Decision { op: op.0, item_index, result, timestamp_ns, transfer_hash })
 }
 
 /// Missing bytes count as zeros, so a short reply differs from the replay.

@@ -30,7 +30,7 @@ const SHORT_TIMEOUTS_MS: [u64; 4] = [3, 20, 100, 1_000];
 /// How many seconds of load may be unanswered. Writers then wait, and make up for it later.
 const MAX_BACKLOG_S: u64 = 5;
 const RECENT_SEED_COUNT: usize = 64;
-/// One seed in `RECENT_SEED_COUNT` is kept for this many more, which reaches beyond the id window.
+/// This many long-lived seeds are kept, which reaches beyond the id window.
 const OLD_SEED_COUNT: usize = 8_192;
 
 pub(super) struct WriteState {
@@ -73,7 +73,7 @@ impl WriteState {
         seeds.next_number += 1;
         seeds.recent.push_front(seed);
         seeds.recent.truncate(RECENT_SEED_COUNT);
-        if seed.number % RECENT_SEED_COUNT as u64 == 1 {
+        if seed.is_long_lived() {
             seeds.old.push_front(seed);
             seeds.old.truncate(OLD_SEED_COUNT);
         }

@@ -62,7 +62,7 @@ impl History {
             let accounts = Answer::Accounts { ids, states };
             let ids =
                 vec![create_seed(op).get_transfer_id(0), create_seed(op + 1).get_transfer_id(0)];
-            let states = ids.iter().map(|id| ledger.get_transfer(*id)).collect();
+            let states = ids.iter().map(|id| ledger.find_decision(*id)).collect();
             let summary = Answer::Summary(ledger.get_summary());
             let consistency =
                 if op == LAST_OP { Consistency::Final } else { Consistency::Linearizable };
@@ -77,6 +77,8 @@ impl History {
                 history.events.push(Event::Barrier { op });
             }
         }
+        let digest = history.digest_export(|_| true);
+        history.events.push(Event::FinalExport { replica: 0, digest });
         history.events.push(Event::End { members: vec![0], last_write_op: LAST_OP });
         history
     }
@@ -88,15 +90,15 @@ impl History {
         let transfers = batch.list_transfers(ACCOUNT_COUNT);
         let position = Position { op, item_index: 0 };
         ledger.start_request(transfers.len() as u64);
-        let results = ledger.execute_call(position, &transfers);
         let timestamp_ns = batch.seed.time_ms * 1_000_000;
+        let results = ledger.execute_call(position, timestamp_ns, &transfers);
         for consumer in Consumer::ALL {
             let mut digest = Digest::default();
             for ((transfer, &result), index) in transfers.iter().zip(&results).zip(0..) {
                 if consumer == Consumer::Subscription {
                     digest.add_submitted(transfer.id, transfer.amount);
                 } else if is_decision(result) {
-                    digest.add_exported(transfer, index, result);
+                    digest.add_exported(transfer, index, Some(result));
                 }
             }
             let item = StreamItem::Request { op, timestamp_ns, digest };
@@ -110,6 +112,20 @@ impl History {
         };
         let (start, end) = (get_time(op, 0), get_time(op, 100));
         self.events.push(Event::Write(Write { session: op % 2, batch, start, end, outcome }));
+    }
+
+    /// Returns the digest of an export of the ops for which `is_included` holds.
+    pub(super) fn digest_export(&self, is_included: impl Fn(u64) -> bool) -> Digest {
+        let mut export = Digest::default();
+        for event in &self.events {
+            if let Event::Stream { consumer: Consumer::Export, item } = event
+                && let StreamItem::Request { op, timestamp_ns, digest } = *item
+                && is_included(op)
+            {
+                export.add_request(op, timestamp_ns, digest);
+            }
+        }
+        export
     }
 
     fn add_read(&mut self, op: u64, consistency: Consistency, answer: Answer) {

@@ -1,11 +1,11 @@
 //! The reference ledger against examples of `docs/ledger.md`, since the fixture is derived from it.
 
+use fernhollow::Transfer;
 use fernhollow::TransferResult::{self, *};
-use fernhollow::{Transfer, TransferState};
 
 use crate::checker::ledger::ReferenceLedger;
 use crate::history::Position;
-use crate::workload::create_account;
+use crate::workload::{LONG_LIVED_ID_BIT, create_account};
 
 /// The index of an account that may overdraw. The lower ones may not.
 const BANK: u32 = 7;
@@ -24,7 +24,7 @@ fn create_transfer(id: u128, payer: u32, payee: u32, amount: u64, is_linked: boo
 
 fn execute_request(ledger: &mut ReferenceLedger, transfers: &[Transfer]) -> Vec<TransferResult> {
     ledger.start_request(transfers.len() as u64);
-    ledger.execute_call(Position { op: 1, item_index: 0 }, transfers)
+    ledger.execute_call(Position { op: 1, item_index: 0 }, 1, transfers)
 }
 
 #[test]
@@ -55,14 +55,20 @@ fn chain_is_atomic_and_ids_are_decided_once() {
 }
 
 #[test]
-fn id_budget_forgets_the_lowest_period() {
+fn id_below_the_window_gets_its_first_answer_unless_it_is_new() {
     let mut ledger = ReferenceLedger::new(8, 2);
-    let transfers =
-        [1, 2, 3].map(|period| create_transfer((period * 4_096) << 80, BANK, 0, 1, false));
+    let transfers = [1, 2, 3].map(|period| {
+        create_transfer((period * 4_096) << 80 | LONG_LIVED_ID_BIT, BANK, 0, 1, false)
+    });
     for transfer in transfers {
         assert_eq!(execute_request(&mut ledger, &[transfer]), [Ok]);
     }
-    assert_eq!(ledger.get_transfer(transfers[0].id), TransferState::Deleted);
+    assert_eq!(ledger.find_decision(transfers[0].id).map(|it| it.result), Some(Ok));
     assert_eq!(ledger.get_summary().remembered_id_count, 2);
-    assert_eq!(execute_request(&mut ledger, &transfers[..1]), [IdOutOfWindow]);
+    let old = transfers[0];
+    let retries = [old, Transfer { code: 1, ..old }, Transfer { id: old.id + 1, ..old }];
+    assert_eq!(
+        execute_request(&mut ledger, &retries),
+        [Exists, ExistsWithDifferentFields, IdOutOfWindow]
+    );
 }

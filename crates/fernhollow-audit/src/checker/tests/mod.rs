@@ -12,8 +12,10 @@ use vsrlog::{Execution, Standing};
 
 use super::ledger::compute_initial_summary;
 use super::{Check, Checker};
+use crate::digest::Digest;
 use crate::history::{
-    Answer, Consistency, Consumer, Event, Outcome, Position, Read, ReplicaReport, StreamItem,
+    Answer, Consistency, Consumer, Decision, Event, Outcome, Position, Read, ReplicaReport,
+    StreamItem,
 };
 
 /// The indexes for `History::get_read`.
@@ -223,11 +225,18 @@ fn wrong_read_value_is_rejected() {
             history.get_read(3, index).answer = history.get_read(2, index).answer.clone();
         });
     }
-    assert_rejected(Check::ReadValues, |history| {
-        if let Answer::Transfers { states, .. } = &mut history.get_read(2, TRANSFERS).answer {
-            states[0] = TransferState::NotFound;
-        }
-    });
+    let changes: [fn(&mut Option<Decision>); 3] = [
+        |state| *state = None,
+        |state| state.as_mut().unwrap().timestamp_ns += 1,
+        |state| state.as_mut().unwrap().transfer_hash ^= 1,
+    ];
+    for change in changes {
+        assert_rejected(Check::ReadValues, |history| {
+            if let Answer::Transfers { states, .. } = &mut history.get_read(2, TRANSFERS).answer {
+                change(&mut states[0]);
+            }
+        });
+    }
 }
 
 #[test]
@@ -268,20 +277,69 @@ fn wrong_stream_is_rejected() {
         });
         let create_trimmed =
             |first_op| Event::Stream { consumer, item: StreamItem::Trimmed { first_op } };
-        assert_accepted(|history| history.events[index] = create_trimmed(3));
+        let skip_op = |history: &mut History| history.events[index] = create_trimmed(3);
+        match consumer {
+            Consumer::Subscription => assert_accepted(skip_op),
+            Consumer::Export | Consumer::ResumedExport => assert_rejected(check, skip_op),
+        }
         assert_rejected(check, |history| history.events.insert(index, create_trimmed(2)));
     }
 }
 
 #[test]
-fn export_may_lack_the_result_of_an_old_id_only() {
-    let seed = create_seed(5);
-    let add_expired = |history: &mut History, age_ms| {
-        let digest = history.get_stream_item(Consumer::Export, 6).1;
-        digest.add_expired(seed.get_transfer_id(1), seed.time_ms + age_ms);
+fn final_export_that_is_absent_or_lacks_an_op_is_rejected() {
+    let index = History::new().events.len() - 2;
+    assert_eq!(
+        list_violated_checks(|history| drop(history.events.remove(index))),
+        [Check::History]
+    );
+    for missing_op in 1..=LAST_OP {
+        let violated_checks = list_violated_checks(|history| {
+            let digest = history.digest_export(|op| op != missing_op);
+            history.events[index] = Event::FinalExport { replica: 0, digest };
+        });
+        assert_eq!(violated_checks, [Check::History]);
+    }
+}
+
+#[test]
+fn export_digest_depends_on_every_field_and_on_a_missing_result() {
+    let compute_digest = |transfer, item_index, result| {
+        let mut digest = Digest::default();
+        digest.add_exported(&transfer, item_index, result);
+        digest
     };
-    assert_accepted(|history| add_expired(history, 100_000));
-    assert_rejected(Check::Export, |history| add_expired(history, 1_000));
+    let (transfer, ok) = (Transfer::default(), Some(TransferResult::Ok));
+    for digest in [
+        compute_digest(Transfer { id: 1 << 127, ..transfer }, 0, ok),
+        compute_digest(Transfer { debit_account_id: 1, ..transfer }, 0, ok),
+        compute_digest(Transfer { credit_account_id: 1, ..transfer }, 0, ok),
+        compute_digest(Transfer { amount: 1, ..transfer }, 0, ok),
+        compute_digest(Transfer { ledger: 1, ..transfer }, 0, ok),
+        compute_digest(Transfer { code: 1, ..transfer }, 0, ok),
+        compute_digest(Transfer { flags: 1, ..transfer }, 0, ok),
+        compute_digest(transfer, 1, ok),
+        compute_digest(transfer, 0, None),
+    ] {
+        assert_ne!(digest, compute_digest(transfer, 0, ok));
+    }
+}
+
+#[test]
+fn changed_past_balance_or_deleted_history_is_rejected() {
+    let repeat_read = |history: &mut History, answered_op| {
+        let [expected, states] =
+            [2, answered_op].map(|op| match &history.get_read(op, ACCOUNTS).answer {
+                Answer::Accounts { states, .. } => states.clone(),
+                answer => panic!("expected accounts, not {answer:?}"),
+            });
+        history.insert_event(Event::RepeatedRead { replica: None, op: 2, expected, states });
+    };
+    assert_accepted(|history| repeat_read(history, 2));
+    assert_rejected(Check::History, |history| repeat_read(history, 3));
+    assert_rejected(Check::History, |history| {
+        history.insert_event(Event::Deletion { call: String::new() })
+    });
 }
 
 #[test]
