@@ -45,7 +45,7 @@ latency. The audit's times out, closes sessions and cancels on purpose. The comp
 and also has a closed loop. One sender would be those three behind switches. The audit also keeps its own transfers and
 its reference ledger, since a mistake that both checkers shared would be invisible.
 
-The consolidation removed 776 lines and added 567, of which 60 are new tests and docs. Before it, the shared tools gained
+The consolidation removed 776 lines and added 567, of which about 50 are new tests and docs. Before it, the shared tools gained
 egress limits, an MTU per link and movable replicas, which the new scenarios need too. The Rust lines of the harness, the
 audit, the comparison and the relay went from 17,896 to 18,212 with both steps, so the gain is that a fix is made once,
 and not size.

@@ -3,7 +3,7 @@
 mod fixture;
 mod ledger;
 
-use fernhollow::{Summary, TransferResult, TransferState};
+use fernhollow::{Summary, Transfer, TransferResult};
 use fixture::{
     BARRIER_OP, BATCH_SIZE, History, LAST_OP, LIMITS, UNKNOWN_OP, create_reports, create_seed,
     get_time,
