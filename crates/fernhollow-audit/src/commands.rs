@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
 use vsrlog::testing::find_free_address;
-use vsrlog::{Config, Epoch, Membership, ReplicaId, ReplicaLocation};
+use vsrlog::{ArchiveConfig, Config, Epoch, Membership, ReplicaId, ReplicaLocation};
 
 use crate::faults::{CLIENTS, FaultOptions, Scheduler, Scope, start_emulator};
 use crate::recorder::{LoadOptions, create_accounts, record_history};
@@ -17,6 +17,8 @@ use crate::{VOTER_COUNT, get_unix_time, print_event};
 const ZONE_COUNT: usize = 3;
 /// The id budget must hold this much of the load.
 const MIN_ID_WINDOW_S: u64 = 100;
+/// What an id of the window takes of a local disk budget, by `docs/ledger.md`.
+const BUDGET_BYTES_PER_ID: u64 = 40;
 
 #[derive(clap::Args)]
 pub(crate) struct ClusterOptions {
@@ -55,6 +57,9 @@ pub(crate) struct LocalArguments {
     /// Where the cluster's temporary directory is created. A failed run leaves it there
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
+    /// Move the history below the id window to an archive at this URL or absolute path
+    #[arg(long)]
+    archive: Option<String>,
     #[command(flatten)]
     load: LoadOptions,
     #[command(flatten)]
@@ -138,6 +143,11 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
     let run = Run::start_checker(&arguments.run, load.accounts, id_budget);
     let mut config = create_local_cluster(directory)?;
     cluster.apply_settings(&mut config);
+    // This budget holds every id of the window, so the id budget alone decides what is in it.
+    let local_budget_mib = (id_budget * BUDGET_BYTES_PER_ID).div_ceil(1 << 20);
+    config.archive =
+        arguments.archive.as_ref().map(|url| ArchiveConfig::new(url, local_budget_mib));
+    config.validate()?;
     config.save(directory.join(vsrlog::CONFIG_FILE_NAME))?;
     let (emulator, rules) = start_emulator(&config, run.get_seed())?;
     let client_config = emulator.route_config(&config, CLIENTS);

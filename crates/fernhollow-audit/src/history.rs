@@ -174,13 +174,3 @@ pub(crate) enum Event {
         last_write_op: u64,
     },
 }
-
-/// Returns the state of a decided transfer without its timestamp and fields, which the exports check.
-pub(crate) fn create_found_state(
-    op: vsrlog::OpNumber,
-    item_index: u32,
-    result: TransferResult,
-) -> TransferState {
-    let (transfer, lost_fields) = (Transfer::default(), Default::default());
-    TransferState::Found { op, item_index, result, timestamp_ns: 0, transfer, lost_fields }
-}

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use vsrlog_harness::scenario::Scenario;
 
 const SMALL_LOAD: &str = "[load]\naccounts = 1000\ntransfers_per_s = 3000\nclients = 6\n";
 
@@ -126,7 +127,7 @@ fn run_with_arguments(
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     let mut command = fixture.create_bench_command(&path);
     command.args(["--answers-only", "--max-accounts=5000", "--max-transfers-per-s=4000"]);
-    command.args(["--max-clients=12", "--complete-faults"]).args(arguments);
+    command.args(["--max-clients=12", "--complete-faults", "--verify-history"]).args(arguments);
     let text = fixture.run_to_exit(command.arg(format!("--max-duration-s={duration_s}")), 0);
     assert!(text.trim_end().ends_with("scaled down; answers only"), "{text}");
 
@@ -139,10 +140,16 @@ fn run_with_arguments(
         assert!(plot.contains(&format!("\n{}", fault["kind"].as_str().unwrap())), "{fault}");
     }
     assert!(get_count(&report, "/processors/core_count") > 0);
-    let replica_count = report["scaled"]["max_replicas"].as_u64().unwrap_or(6) as usize;
+    let replica_count = Scenario::load(&path).unwrap().replicas;
+    let replica_count =
+        report["scaled"]["max_replicas"].as_u64().map_or(replica_count, |it| it as usize);
     let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
     assert!(replica_cores.len() >= replica_count && replica_cores.iter().any(|cores| cores != 0.0));
     assert!(get_count(&report, "/coverage/accepted_transfers") > 0);
+    assert!(
+        get_count(&report, "/exported_transfers")
+            >= get_count(&report, "/coverage/accepted_transfers")
+    );
     assert!(
         get_count(&report, "/coverage/accepted_transfers")
             < get_count(&report, "/coverage/transfers")
@@ -267,6 +274,18 @@ fn three_replicas_survive_the_loss_of_a_zone() {
     let report = run_with_arguments("zone_loss", 4, 1, &["--max-replicas=3"]);
     assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 1);
     assert_eq!(report["final_voters"], 3);
+}
+
+#[test]
+fn export_equals_the_acknowledgements_after_kills_a_restore_and_an_erased_disk() {
+    let report = run_with_checkpoints("book_of_record", 15, 7);
+    assert!(report["restore_s"].is_f64() && report["local_history_ratio"].is_f64());
+}
+
+#[test]
+fn export_equals_the_acknowledgements_with_an_archive() {
+    let report = run_with_checkpoints("book_of_record_archive", 30, 7);
+    assert!(report["restore_s"].is_f64() && report["local_history_ratio"].is_f64());
 }
 
 #[test]

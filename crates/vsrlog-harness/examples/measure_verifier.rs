@@ -95,6 +95,7 @@ fn main() -> Result<()> {
         op_count,
         log,
         &[replica],
+        None,
     )?;
     println!("verified in {:.1?}: {:?}", start.elapsed(), report.summary);
     let status = std::fs::read_to_string("/proc/self/status")?;

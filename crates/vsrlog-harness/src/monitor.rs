@@ -170,7 +170,7 @@ impl Monitor {
             .join("\n")
     }
 
-    fn list_positions(&self) -> Vec<(u64, u64, Option<u64>)> {
+    fn list_positions(&self) -> Vec<(u64, u64, [Option<u64>; 2])> {
         let state = self.lock_state();
         state
             .latest
@@ -179,7 +179,8 @@ impl Monitor {
             .map(|status| {
                 let remaining_bytes =
                     status.transfer.as_ref().map(|transfer| transfer.remaining_bytes);
-                (status.synced_op.0, status.applied_op.0, remaining_bytes)
+                let missing_bytes = status.history.as_ref().map(|history| history.missing_bytes);
+                (status.synced_op.0, status.applied_op.0, [remaining_bytes, missing_bytes])
             })
             .collect()
     }

@@ -168,19 +168,12 @@ pub struct Decision {
 /// The answer to one item of a `lookup_transfers` request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferState {
-    /// The id is not remembered, and is not below the id window.
+    /// No transfer with the id has been decided.
     NotFound,
-    /// The id is remembered.
-    Found {
-        /// The op in which the id was first decided.
-        op: u64,
-        /// The transfer's index in that request.
-        item_index: u32,
-        /// The first result.
-        result_code: u8,
-    },
-    /// The id is below the id window.
-    BelowWindow,
+    /// The id has been decided.
+    Found(Decision),
+    /// An operator has deleted the history that could have the id.
+    Deleted,
 }
 
 /// The answer to `get_summary`.

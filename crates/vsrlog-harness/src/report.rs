@@ -53,6 +53,12 @@ pub struct Figures {
     pub exported_transfers: Option<u64>,
     /// The rows that the `exporters` received per second of the measured time.
     pub export_transfers_per_s: Option<f64>,
+    /// The size of the history at the end.
+    pub history_gib: Option<f64>,
+    /// The peak size of the history's files on any replica.
+    pub local_history_gib: Option<f64>,
+    /// The same, divided by `history_gib`.
+    pub local_history_ratio: Option<f64>,
     /// The peak resident memory of any replica.
     pub rss_gib: Option<f64>,
     /// The peak size of any data directory.

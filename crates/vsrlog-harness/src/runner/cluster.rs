@@ -13,9 +13,11 @@ use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
 use vsrlog::backup::{Repository, restore_backup};
 use vsrlog::{
-    Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig, create_cluster,
+    ArchiveConfig, Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig,
+    create_cluster,
 };
 
+use super::estimate::estimate_resources;
 use super::restoration::Restoration;
 use crate::emulator::{Emulator, EmulatorConfig, Node};
 use crate::faults::build_initial_rules;
@@ -24,7 +26,7 @@ use crate::launcher::{
     ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
     is_in_memory,
 };
-use crate::scenario::{DiskChange, FaultKind, Phase, Scenario, ZONE_COUNT};
+use crate::scenario::{Archive, FaultKind, Phase, Scenario, ZONE_COUNT};
 
 const CLUSTER_DIRECTORY_NAME: &str = "cluster";
 
@@ -51,6 +53,7 @@ pub(super) struct Cluster {
     /// Present if the phase takes a backup.
     restoration: Mutex<Option<Restoration>>,
     peak_disk_bytes: AtomicU64,
+    peak_history_bytes: AtomicU64,
     _emulator_group: ProcessGroup,
     directory: Arc<TemporaryDirectory>,
 }
@@ -77,6 +80,7 @@ impl Cluster {
         scenario: &Scenario,
         commands: &dyn Commands,
         parent_directory: &Path,
+        archive_url: Option<String>,
     ) -> anyhow::Result<Self> {
         let (protocol, storage) = parse_tuning(&scenario.cluster)?;
         let root = TemporaryDirectory::create(parent_directory).with_context(|| {
@@ -98,6 +102,12 @@ impl Cluster {
         }
         (config.protocol, config.storage) = (protocol, storage);
         config.validate().context("`cluster` has an invalid value")?;
+        let archive_url =
+            archive_url.unwrap_or(root.get_path().join("archive").display().to_string());
+        let create_archive =
+            |archive: &Archive| ArchiveConfig::new(archive_url, archive.local_budget_mib);
+        config.archive = scenario.archive.as_ref().map(create_archive);
+        config.validate().context("--archive is invalid")?;
         let directories = Directories { root: Arc::new(root), config };
         Self::start_processes(scenario, scenario.list_phases()[0], commands, directories)
     }
@@ -164,6 +174,7 @@ impl Cluster {
             direct_config: config,
             client_configs,
             peak_disk_bytes: AtomicU64::new(0),
+            peak_history_bytes: AtomicU64::new(0),
             _emulator_group: emulator_group,
             directory: root,
         })
@@ -177,11 +188,19 @@ impl Cluster {
         self.direct_config.replicas.iter().map(|replica| replica.data_directory.clone()).collect()
     }
 
-    /// Returns the largest size of a data directory that any call has seen.
-    pub(super) fn update_peak_disk_bytes(&self) -> u64 {
+    /// Returns the largest size of a data directory, and of the history in one, that any call has seen.
+    pub(super) fn update_peak_sizes(&self) -> (u64, u64) {
         let directories = self.list_data_directories();
-        let bytes = directories.iter().map(|path| get_disk_usage_bytes(path)).max().unwrap_or(0);
-        self.peak_disk_bytes.fetch_max(bytes, Ordering::Relaxed).max(bytes)
+        let update_peak = |peak: &AtomicU64, get_size: fn(&Path) -> u64| {
+            let bytes = directories.iter().map(|path| get_size(path)).max().unwrap_or(0);
+            peak.fetch_max(bytes, Ordering::Relaxed).max(bytes)
+        };
+        (
+            update_peak(&self.peak_disk_bytes, get_disk_usage_bytes),
+            update_peak(&self.peak_history_bytes, |path| {
+                get_disk_usage_bytes(&path.join("history"))
+            }),
+        )
     }
 }
 
@@ -211,51 +230,6 @@ fn parse_tuning(overrides: &toml::Table) -> anyhow::Result<(ProtocolConfig, Stor
         }
     }
     Ok((protocol.try_into()?, storage.try_into()?))
-}
-
-/// Returns the approximate bytes of memory and of disk space that all processes of a run need.
-fn estimate_resources(
-    scenario: &Scenario,
-    protocol: &ProtocolConfig,
-    storage: &StorageConfig,
-) -> (u64, u64) {
-    const MIB: f64 = (1 << 20) as f64;
-    const MAX_RESIDENT_ID_COUNT: f64 = 14e6;
-    const MAX_WRITES_PER_S: f64 = 4000.0;
-    let accounts = scenario.load.accounts as f64;
-    let transfers = scenario.estimate_transfer_count();
-    let requests =
-        (transfers - scenario.load.id_history as f64) / scenario.load.get_mean_batch_size();
-    let writes = requests.min(MAX_WRITES_PER_S * scenario.get_load_duration().as_secs_f64());
-
-    let replica_memory = 100e6 + 80.0 * accounts + 66.0 * transfers.min(MAX_RESIDENT_ID_COUNT);
-    // The reference ledger is built after the replicas have stopped.
-    let reference_memory = 85.0 * accounts + 45.0 * transfers + 8.0 * requests;
-    let history_memory = transfers + 130.0 * requests;
-    let memory = history_memory + reference_memory.max(scenario.replicas as f64 * replica_memory);
-
-    // Each write is padded to a block. The log is longest just before a checkpoint is saved.
-    let whole_log_size = 32.0 * accounts + 64.0 * transfers + 96.0 * requests + 3000.0 * writes;
-    let interval_size = (storage.checkpoint_interval_mib)
-        .map_or(protocol.checkpoint_interval_bytes as f64, |mib| mib as f64 * MIB);
-    let retained_log_size = storage.log_retention_mib as f64 * MIB + 2.0 * interval_size;
-    let spare_size =
-        (storage.spare_segment_count as f64 + 1.0) * storage.segment_size_mib as f64 * MIB;
-    let get_directory_size = |transfers: f64| {
-        let chunk_size = 27.0 * accounts + 28.0 * transfers;
-        whole_log_size.min(retained_log_size) + spare_size + chunk_size
-    };
-    // A directory that a fault replaces is kept, with the size that it had then.
-    let replacements = (scenario.faults.iter())
-        .filter(|fault| matches!(fault.disk, Some(DiskChange::Erase | DiskChange::OldCopy)))
-        .flat_map(|fault| fault.get_start_times_s())
-        .map(|at_s| (scenario.duration_s - at_s) * scenario.load.transfers_per_s)
-        .map(|later_transfers| get_directory_size(transfers - later_transfers));
-    // A backup needs a repository and a restored directory.
-    let directory_count =
-        scenario.replicas + 2 * usize::from(scenario.has_fault(FaultKind::Backup));
-    let disk = directory_count as f64 * get_directory_size(transfers) + replacements.sum::<f64>();
-    (memory as u64, disk as u64)
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ pub(super) fn load_config(path: &Path, scenario: &Scenario) -> anyhow::Result<Co
         scenario.cluster.is_empty(),
         "`cluster` cannot change the settings of the cluster of --config"
     );
+    ensure!(scenario.archive.is_none(), "`archive` cannot change the cluster of --config");
     Ok(Config::load(path)?)
 }
 

@@ -141,7 +141,7 @@ impl<D: Driver> Run<D> {
         let mut previous = (Instant::now(), recorder.get_progress().acknowledged_transfers);
         loop {
             sleep(STATUS_INTERVAL).await;
-            self.local.as_ref().map(Cluster::update_peak_disk_bytes);
+            self.local.as_ref().map(Cluster::update_peak_sizes);
             let counts = recorder.get_progress();
             let rate = (counts.acknowledged_transfers - previous.1) as f64
                 / previous.0.elapsed().as_secs_f64();

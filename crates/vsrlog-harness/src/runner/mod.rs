@@ -7,6 +7,7 @@
 
 mod clients;
 mod cluster;
+mod estimate;
 mod existing;
 mod extension;
 mod figures;
@@ -66,6 +67,9 @@ pub struct RunOptions {
     /// end with trimmed logs; implies --complete-faults
     #[arg(long)]
     pub wait_for_trimming: bool,
+    /// Keep the archive of a scenario with `[archive]` at this URL [default: in the temporary directory]
+    #[arg(long, value_name = "URL", conflicts_with = "config")]
+    pub archive: Option<String>,
     /// Set the scenario's `verify_history`
     #[arg(long)]
     pub verify_history: bool,
@@ -94,6 +98,10 @@ pub fn run_scenario<D: Driver>(
     create_driver: fn(Client) -> D,
 ) -> anyhow::Result<Report> {
     let mut scaled = options.scale.apply_to(scenario)?;
+    anyhow::ensure!(
+        options.archive.is_none() || scaled.archive.is_some(),
+        "--archive needs a scenario with `[archive]`"
+    );
     let mut report = Report {
         scenario: name.to_owned(),
         scaled: (scaled != *scenario).then(|| options.scale.clone()),
@@ -124,7 +132,7 @@ pub fn run_scenario<D: Driver>(
             let path = directory.display();
             let count = scaled.replicas;
             progress.print_line(&format!("starting {count} replicas in 3 zones under {path}"));
-            let cluster = Cluster::start(&scaled, commands, &directory)?;
+            let cluster = Cluster::start(&scaled, commands, &directory, options.archive.clone())?;
             (cluster.direct_config.clone(), Some(cluster))
         }
     };

@@ -183,7 +183,9 @@ impl<D: Driver> Run<D> {
             &mut report.figures.rss_gib,
             cluster.processes.get_peak_rss_bytes() as f64 / GIB,
         );
-        raise_figure(&mut report.figures.disk_gib, cluster.update_peak_disk_bytes() as f64 / GIB);
+        let (disk_bytes, history_bytes) = cluster.update_peak_sizes();
+        raise_figure(&mut report.figures.disk_gib, disk_bytes as f64 / GIB);
+        raise_figure(&mut report.figures.local_history_gib, history_bytes as f64 / GIB);
         cluster.processes.shut_down();
         Ok(cluster.processes.check_for_exit()?)
     }
@@ -226,9 +228,23 @@ impl<D: Driver> Run<D> {
             histories.push(self.repeat_writes(driver, &histories).await?);
             let row_count = self.verify_history(&self.config, &members, &mut histories).await?;
             report.figures.exported_transfers = Some(row_count);
+            let lacks_history = |status: &ReplicaStatus| {
+                status.history.as_ref().is_some_and(|it| it.missing_bytes > 0)
+            };
+            let find_complete =
+                || monitor.get_all_latest().filter(|all| !all.iter().any(lacks_history));
+            monitor.wait_until("all replicas to copy the history", find_complete).await?;
         }
         let states = read_final_states(monitor, driver, &self.workload, &histories).await?;
+        let histories_by_replica =
+            monitor.get_all_latest().into_iter().flatten().filter_map(|it| it.history);
+        let history_gib =
+            histories_by_replica.map(|it| it.total_bytes as f64 / GIB).reduce(f64::max);
         self.stop_replicas(report)?;
+        let figures = &mut report.figures;
+        figures.history_gib = history_gib.filter(|&size| size > 0.0);
+        figures.local_history_ratio =
+            figures.local_history_gib.zip(figures.history_gib).map(|(local, total)| local / total);
 
         if let Some(restoration) = self.local.as_ref().and_then(Cluster::take_restoration) {
             let count = self.verify_backup(restoration, &histories).await;
@@ -244,6 +260,7 @@ impl<D: Driver> Run<D> {
             states,
             faults,
             data_directories: cluster.flat_map(Cluster::list_data_directories).collect(),
+            local_budget_mib: self.config.archive.as_ref().map(|archive| archive.local_budget_mib),
             progress: Arc::clone(&self.progress),
         };
         let task = tokio::task::spawn_blocking(|| verification.verify_answers());

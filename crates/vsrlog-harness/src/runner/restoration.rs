@@ -130,6 +130,7 @@ impl<D: Driver> Run<D> {
             states,
             faults: Vec::new(),
             data_directories: Vec::new(),
+            local_budget_mib: config.archive.map(|archive| archive.local_budget_mib),
             progress: Arc::clone(&self.progress),
         };
         spawn_blocking(|| verification.verify_answers()).await??;

@@ -26,7 +26,8 @@ const SAMPLED_ACCOUNT_COUNT: u64 = 4000;
 const SAMPLED_WRITE_COUNT: usize = 1000;
 const PROGRESS_STEP_COUNT: usize = 2000;
 
-/// Returns transfer ids from writes that are spread evenly over the clients' histories.
+/// Returns transfer ids from writes that are spread evenly over the clients' histories, and beside
+/// some of them an id that nobody has sent.
 fn sample_transfer_ids(
     workload: &Workload,
     histories: &[ClientHistory<BatchDescription>],
@@ -37,7 +38,9 @@ fn sample_transfer_ids(
         let batch = workload.generate_batch(&write.description);
         Some(batch.get_transfers().get(index % batch.count_items())?.id)
     };
-    writes.step_by(step).enumerate().filter_map(sample_id).collect()
+    let mut ids: Vec<_> = writes.step_by(step).enumerate().filter_map(sample_id).collect();
+    ids.extend(ids.iter().step_by(10).map(|id| id ^ 1).collect::<Vec<_>>());
+    ids
 }
 
 /// Returns the seeds of the batches that were submitted more than once.
@@ -104,6 +107,7 @@ pub(super) struct Verification {
     pub(super) faults: Vec<FaultRecord>,
     /// Empty if the logs are on other machines. The acknowledgements then stand for all ops.
     pub(super) data_directories: Vec<PathBuf>,
+    pub(super) local_budget_mib: Option<u64>,
     pub(super) progress: Arc<Progress>,
 }
 
@@ -171,9 +175,16 @@ impl Verification {
         let may_repeat = |batch: &BatchDescription| {
             batch.get_seed().is_some_and(|seed| repeated_seeds.contains(&seed))
         };
-        let verified =
-            verify_run(&self.histories, generate_batch, may_repeat, trimmed_op, log, &self.states)
-                .context("verification failed")?;
+        let verified = verify_run(
+            &self.histories,
+            generate_batch,
+            may_repeat,
+            trimmed_op,
+            log,
+            &self.states,
+            self.local_budget_mib,
+        )
+        .context("verification failed")?;
         let coverage = Coverage {
             head_op: verified.head_op,
             trimmed_op,

@@ -77,6 +77,8 @@ pub struct Scenario {
     pub network: Network,
     /// Overrides of the replicas' default configuration.
     pub cluster: toml::Table,
+    /// Gives the cluster an archive.
+    pub archive: Option<Archive>,
     /// The offered load.
     pub load: Load,
     /// The fault schedule.
@@ -95,6 +97,7 @@ impl Default for Scenario {
             verify_history: false,
             network: Network::default(),
             cluster: toml::Table::new(),
+            archive: None,
             load: Load::default(),
             faults: Vec::new(),
             expect: BTreeMap::new(),
@@ -129,6 +132,14 @@ impl Default for Network {
             replica_egress_mbit_s: None,
         }
     }
+}
+
+/// The `[archive]` table.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Archive {
+    /// The size of the history that each replica keeps on its disk.
+    pub local_budget_mib: u64,
 }
 
 /// The `[load]` table.
@@ -275,6 +286,8 @@ impl Scenario {
         self.validate_replica_count()?;
         self.network.validate()?;
         self.load.validate()?;
+        let budget_mib = self.archive.as_ref().map(|archive| archive.local_budget_mib);
+        check_optional_range("archive.local_budget_mib", budget_mib, 1..=1 << 40)?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults[{index}]"), self.duration_s)?;
             // The targets of other faults are resolved among the first replicas.

@@ -69,6 +69,11 @@ impl Scale {
                 *ops = (*ops).min(self.max_backlog_ops.unwrap_or(u64::MAX));
             }
         }
+        let transfer_factor = scaled.estimate_transfer_count() / scenario.estimate_transfer_count();
+        if let Some(archive) = &mut scaled.archive {
+            archive.local_budget_mib =
+                (archive.local_budget_mib as f64 * transfer_factor).ceil() as u64;
+        }
         Ok(scaled)
     }
 }

@@ -72,6 +72,7 @@ fn errors_name_the_key() {
         ("[network]\nmtu = 500", "`network.mtu` is 500"),
         ("network.replica_egress_mbit_s = 0", "`network.replica_egress_mbit_s` is 0"),
         ("load.exporters = 1", "`load.exporters` needs an `id_history`"),
+        ("archive.local_budget_mib = 0", "`archive.local_budget_mib` is 0"),
         ("replicas = 4", "`replicas` is 4"),
         ("load.id_delay_ms = [5, 4]", "`load.id_delay_ms[1]` is 4"),
         ("load.id_delay_ms = [1, 2, 3]", "id_delay_ms"),

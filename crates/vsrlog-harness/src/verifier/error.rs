@@ -129,7 +129,12 @@ pub enum VerificationError {
         actual_transfers: u64,
     },
     #[error("replica {replica} has transfer {id} as {actual:?}, expected {expected:?}")]
-    TransferMismatch { replica: usize, id: u128, expected: TransferState, actual: TransferState },
+    TransferMismatch {
+        replica: usize,
+        id: u128,
+        expected: Box<TransferState>,
+        actual: Box<TransferState>,
+    },
     #[error("row {row_index} of the export is {actual:?}, but the clients were told {expected:?}")]
     ExportMismatch {
         row_index: u64,

@@ -74,6 +74,7 @@ pub struct VerificationReport {
 ///   take no memory. If one is repeated after all, its correct result is reported as a violation.
 /// - `log` is the log of any one replica after `trimmed_op`. It is read once, on the calling thread.
 /// - `replicas` holds the state of each replica after the last write and read.
+/// - `local_budget_mib` is that of the cluster's archive, which shortens the id window.
 pub fn verify_run<D: Sync, E: Display>(
     clients: &[ClientHistory<D>],
     generate_batch: impl Fn(&D) -> Batch + Sync,
@@ -81,12 +82,13 @@ pub fn verify_run<D: Sync, E: Display>(
     trimmed_op: u64,
     log: impl IntoIterator<Item = Result<Entry, E>>,
     replicas: &[ReplicaState],
+    local_budget_mib: Option<u64>,
 ) -> Result<VerificationReport, VerificationError> {
     let head = log::check_heads(replicas)?;
     let trimmed_op = trimmed_op.min(head.head_op);
     let history = &History { clients, generator: &generate_batch, may_repeat: &may_repeat };
     let mut matcher = Matcher::new(history, head.head_op)?;
-    let mut ids = ReferenceLedger::default().ids;
+    let mut ids = IdWindow::create_for_client(local_budget_mib);
     let balances = Balances::with_capacity(head.summary.account_count as usize);
     let mut replay = Replay::new(clients, replicas, balances);
     let content_thread_count =

@@ -9,8 +9,8 @@ use super::order::OrderChecker;
 use super::reference::{Balances, IdClass, IdWindow, PREFETCH_ITEM_COUNT};
 use super::{VerificationError, VerificationReport};
 use crate::records::{
-    AccountLookup, AccountResult, Batch, ClientHistory, Read, ReplicaState, Summary, Transfer,
-    TransferResult, TransferState,
+    AccountLookup, AccountResult, Batch, ClientHistory, Decision, Read, ReplicaState, Summary,
+    Transfer, TransferResult, TransferState,
 };
 
 /// Returns the first transfer of each of `writes`. They are prefetched together, because the
@@ -87,7 +87,14 @@ impl<'a> Replay<'a> {
                 && matches!(class, IdClass::New { .. })
             {
                 let (item_index, result_code) = (index as u32, self.expected_codes[index]);
-                *state = TransferState::Found { op: write.op, item_index, result_code };
+                let (op, timestamp_ns, transfer) = (write.op, write.timestamp_ns, *transfer);
+                *state = TransferState::Found(Decision {
+                    op,
+                    item_index,
+                    timestamp_ns,
+                    transfer,
+                    result_code,
+                });
             }
         }
         let Some((acknowledgement, actual_codes)) = write.reply else {
@@ -169,11 +176,9 @@ impl<'a> Replay<'a> {
                 return Err(VerificationError::SummaryMismatch { op, replica, expected, actual });
             }
             for &(id, actual) in &state.transfer_lookups {
-                let expected = match ids.is_below_start(id) {
-                    true => TransferState::BelowWindow,
-                    false => self.looked_up_transfers[&id],
-                };
+                let expected = self.looked_up_transfers[&id];
                 if actual != expected {
+                    let (expected, actual) = (Box::new(expected), Box::new(actual));
                     return Err(VerificationError::TransferMismatch {
                         replica,
                         id,

@@ -1,7 +1,7 @@
 //! Converts between the ledger's records and the harness's own copies of them. *Import* is from the
 //! harness, and *export* is to it. The state machine's tests include this file too.
 
-use fernhollow::{Account, AccountState, Summary, Transfer, TransferState};
+use fernhollow::{Account, AccountState, ExportedTransfer, Summary, Transfer, TransferState};
 use vsrlog_harness::records;
 
 pub(crate) fn import_account(account: &records::Account) -> Account {
@@ -20,13 +20,35 @@ pub(crate) fn export_account_state(state: AccountState) -> records::AccountState
     records::AccountState { account: records::Account { id, ledger, code, flags }, debits, credits }
 }
 
+/// A row without a result gets a code that no reply has.
+pub(crate) fn export_decision(row: &ExportedTransfer) -> records::Decision {
+    let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
+        row.transfer;
+    records::Decision {
+        op: row.op.0,
+        item_index: row.item_index,
+        timestamp_ns: row.timestamp_ns,
+        transfer: records::Transfer {
+            id,
+            debit_account_id,
+            credit_account_id,
+            amount,
+            ledger,
+            code,
+            flags,
+        },
+        result_code: row.result.map_or(u8::MAX, |result| result as u8),
+    }
+}
+
 pub(crate) fn export_transfer_state(state: TransferState) -> records::TransferState {
     match state {
         TransferState::NotFound => records::TransferState::NotFound,
-        TransferState::Found { op, item_index, result, .. } => {
-            records::TransferState::Found { op: op.0, item_index, result_code: result as u8 }
+        TransferState::Found { op, item_index, result, timestamp_ns, transfer, .. } => {
+            let row = ExportedTransfer::new(op, item_index, timestamp_ns, transfer, Some(result));
+            records::TransferState::Found(export_decision(&row))
         }
-        TransferState::Deleted => records::TransferState::BelowWindow,
+        TransferState::Deleted => records::TransferState::Deleted,
     }
 }
 

@@ -3,8 +3,7 @@
 use std::ops::RangeInclusive;
 
 use fernhollow::{
-    AccountResult, AccountState, BatchReply, ExportedTransfer, LedgerClient, LedgerError, Transfer,
-    TransferResult, WriteBatch,
+    AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, TransferResult, WriteBatch,
 };
 use tokio::sync::mpsc;
 use vsrlog::{Execution, OpNumber, ReplicaId};
@@ -12,7 +11,8 @@ use vsrlog_harness::driver::{Driver, DriverError, LookupReply, WriteReply};
 use vsrlog_harness::records;
 
 use super::conversion::{
-    export_account_state, export_summary, export_transfer_state, import_account, import_transfer,
+    export_account_state, export_decision, export_summary, export_transfer_state, import_account,
+    import_transfer,
 };
 
 pub(super) struct LedgerDriver(LedgerClient);
@@ -127,27 +127,6 @@ fn convert_lookup(
     let BatchReply { op, results, .. } = reply.map_err(convert_error)?;
     let states = results.into_iter().map(|state| state.map(export_account_state)).collect();
     Ok(LookupReply { op: op.0, states })
-}
-
-/// A row without a result gets a code that no reply has.
-fn export_decision(row: &ExportedTransfer) -> records::Decision {
-    let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        row.transfer;
-    records::Decision {
-        op: row.op.0,
-        item_index: row.item_index,
-        timestamp_ns: row.timestamp_ns,
-        transfer: records::Transfer {
-            id,
-            debit_account_id,
-            credit_account_id,
-            amount,
-            ledger,
-            code,
-            flags,
-        },
-        result_code: row.result.map_or(u8::MAX, |result| result as u8),
-    }
 }
 
 fn convert_error(error: LedgerError) -> DriverError {

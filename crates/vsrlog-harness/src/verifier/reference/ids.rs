@@ -1,16 +1,21 @@
 //! The id window: which transfer ids are outside it, new, or repeated.
+//!
+//! The state machine refuses every id outside the window. The client then gives a repeated one its first
+//! answer, so the ids below the window are kept too.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-use super::PREFETCH_ITEM_COUNT;
+use super::{ID_BUDGET, PREFETCH_ITEM_COUNT};
 use crate::records::Transfer;
 use crate::verifier::table::{IdTable, Row};
 
 pub(super) const PERIOD_MS: u64 = 4096;
 const WINDOW_PAST_MS: u64 = 86_400_000;
+const MIN_WINDOW_PAST_MS: u64 = 10_000;
+const BUDGET_BYTES_PER_ID: u64 = 40;
 const WINDOW_FUTURE_MS: u64 = 60_000;
 
 /// What the window knows about one transfer. Periods are numbered from 0 in the order of their
@@ -51,26 +56,42 @@ struct Period {
 }
 
 impl Period {
+    fn find_repetition(&self, transfer: &Transfer) -> Option<IdClass> {
+        let index = self.ids.find_index(transfer.id)?;
+        let has_equal_fields = self.ids.get_rows()[index].fingerprint == hash_fields(transfer);
+        Some(IdClass::Repeated {
+            period_number: self.number,
+            id_number: index as u32,
+            has_equal_fields,
+        })
+    }
+
     fn classify_id(&mut self, transfer: &Transfer) -> IdClass {
-        let (period_number, fingerprint) = (self.number, FixedState::default().hash_one(transfer));
-        let Some(index) = self.ids.find_index(transfer.id) else {
+        self.find_repetition(transfer).unwrap_or_else(|| {
             self.id_count += 1;
-            self.ids.insert_row(RememberedId { id: transfer.id, fingerprint });
-            return IdClass::New { period_number: Some(period_number) };
-        };
-        let has_equal_fields = self.ids.get_rows()[index].fingerprint == fingerprint;
-        IdClass::Repeated { period_number, id_number: index as u32, has_equal_fields }
+            self.ids
+                .insert_row(RememberedId { id: transfer.id, fingerprint: hash_fields(transfer) });
+            IdClass::New { period_number: Some(self.number) }
+        })
     }
 }
 
 #[derive(Default)]
 pub(in crate::verifier) struct IdWindow {
     periods: BTreeMap<u64, Period>,
+    /// The periods below the window, if the results are those of the client.
+    old_periods: Option<BTreeMap<u64, Period>>,
+    /// The number of ids that the local disk budget of an archive holds.
+    resident_id_budget: Option<usize>,
     next_period_number: u32,
     id_budget: usize,
     remembered_count: usize,
     start_ms: u64,
     end_ms: u64,
+}
+
+fn hash_fields(transfer: &Transfer) -> u64 {
+    FixedState::default().hash_one(transfer)
 }
 
 fn get_id_time_ms(id: u128) -> u64 {
@@ -82,12 +103,15 @@ impl IdWindow {
         Self { id_budget, ..Self::default() }
     }
 
-    pub(in crate::verifier) fn count_remembered(&self) -> u64 {
-        self.remembered_count as u64
+    /// Returns the window as a client sees it, of a cluster with this `local_budget_mib` or without an archive.
+    pub(in crate::verifier) fn create_for_client(local_budget_mib: Option<u64>) -> Self {
+        let resident_id_budget =
+            local_budget_mib.map(|mib| ((mib << 20) / BUDGET_BYTES_PER_ID) as usize);
+        Self { old_periods: Some(BTreeMap::new()), resident_id_budget, ..Self::new(ID_BUDGET) }
     }
 
-    pub(in crate::verifier) fn is_below_start(&self, id: u128) -> bool {
-        get_id_time_ms(id) < self.start_ms
+    pub(in crate::verifier) fn count_remembered(&self) -> u64 {
+        self.remembered_count as u64
     }
 
     /// Moves the window, remembers the new ids of one batch, and appends one class per transfer.
@@ -110,7 +134,10 @@ impl IdWindow {
         };
         for run in transfers.chunk_by(|a, b| find_period(a) == find_period(b)) {
             let Some(key) = find_period(&run[0]) else {
-                classes.extend(run.iter().map(|_| IdClass::OutOfWindow));
+                classes
+                    .extend(run.iter().map(|transfer| {
+                        self.find_old_id(transfer).unwrap_or(IdClass::OutOfWindow)
+                    }));
                 continue;
             };
             let period = match self.periods.get_mut(&key) {
@@ -129,6 +156,11 @@ impl IdWindow {
             }
             self.remembered_count += period.id_count - previous_count;
         }
+    }
+
+    fn find_old_id(&self, transfer: &Transfer) -> Option<IdClass> {
+        let key = get_id_time_ms(transfer.id) / PERIOD_MS;
+        self.old_periods.as_ref()?.get(&key).or(self.periods.get(&key))?.find_repetition(transfer)
     }
 
     /// Loads what `transfer` will access into the cache. It has no other effect.
@@ -154,15 +186,26 @@ impl IdWindow {
     fn move_window(&mut self, now_ms: u64, item_count: usize) {
         self.end_ms = now_ms + WINDOW_FUTURE_MS;
         self.start_ms = self.start_ms.max(now_ms.saturating_sub(WINDOW_PAST_MS));
-        while let Some(lowest) = self.periods.first_entry() {
-            let period = *lowest.key();
-            if period >= self.start_ms / PERIOD_MS {
-                if self.remembered_count + item_count <= self.id_budget {
-                    break;
+        loop {
+            while let Some(lowest) = self.periods.first_entry()
+                && *lowest.key() < self.start_ms / PERIOD_MS
+            {
+                let (key, period) = lowest.remove_entry();
+                self.remembered_count -= period.id_count;
+                if let Some(old_periods) = &mut self.old_periods {
+                    old_periods.insert(key, period);
                 }
-                self.start_ms = (period + 1) * PERIOD_MS;
             }
-            self.remembered_count -= lowest.remove().id_count;
+            let next_start_ms = (self.start_ms / PERIOD_MS + 1) * PERIOD_MS;
+            let exceeds_disk_budget =
+                self.resident_id_budget.is_some_and(|budget| self.remembered_count > budget);
+            if self.remembered_count + item_count <= self.id_budget
+                && !(exceeds_disk_budget && next_start_ms + MIN_WINDOW_PAST_MS <= now_ms)
+                || self.periods.is_empty()
+            {
+                return;
+            }
+            self.start_ms = next_start_ms;
         }
     }
 }

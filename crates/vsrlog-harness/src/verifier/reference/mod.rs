@@ -19,7 +19,7 @@ pub(super) const PREFETCH_ITEM_COUNT: usize = 64;
 
 /// A single-threaded, in-memory ledger.
 pub struct ReferenceLedger {
-    pub(super) ids: IdWindow,
+    ids: IdWindow,
     balances: Balances,
 }
 
@@ -171,6 +171,31 @@ mod tests {
             id_times_ms.map(|ms| apply_transfer(&mut ledger, NOW_MS, create_transfer(ms, 1)));
         assert_eq!(results, [Ok, Ok, Ok, IdOutOfWindow, Ok]);
         assert_eq!(ledger.compute_summary().remembered_id_count, 2);
+    }
+
+    #[test]
+    fn client_gets_the_first_answer_below_a_window_that_a_disk_budget_shortens_to_10_s() {
+        use TransferResult::*;
+        let mut ledger =
+            ReferenceLedger { ids: IdWindow::create_for_client(Some(1)), ..create_ledger(0) };
+        let [old, recent] = [20_000, 10_000].map(|age_ms| create_transfer(NOW_MS - age_ms, 0));
+        let declined = Transfer { amount: 0, id: old.id + 1, ..old };
+        let filler = (1..30_000).map(|number| create_transfer(NOW_MS - 10_000, number));
+        let batch = Batch::Transfers([old, declined].into_iter().chain(filler).collect());
+        ledger.apply_batch(&batch, NOW_MS * 1_000_000, &mut Vec::new());
+        let items = [
+            old,
+            Transfer { code: 1, ..old },
+            declined,
+            Transfer { id: old.id + 2, ..old },
+            recent,
+        ];
+        let results = items.map(|item| apply_transfer(&mut ledger, NOW_MS, item));
+        assert_eq!(
+            results,
+            [Exists, ExistsWithDifferentFields, IdAlreadyFailed, IdOutOfWindow, Ok]
+        );
+        assert_eq!(ledger.compute_summary().remembered_id_count, 30_000);
     }
 
     #[test]

@@ -8,7 +8,8 @@ use vsrlog_core::types::{Checksum, Epoch, SessionId, Timestamp, View};
 use super::VerificationError::*;
 use super::*;
 use crate::records::{
-    Account, AccountLookup, AccountState, Acknowledgement, Read, RequestId, Transfer, TransferState,
+    Account, AccountLookup, AccountState, Acknowledgement, Decision, Read, RequestId, Transfer,
+    TransferState,
 };
 
 const NOW_MS: u64 = 1_800_000_000_000;
@@ -150,7 +151,7 @@ impl Run {
         let mut ledger = ReferenceLedger::default();
         let ids = [1, 3, 99].map(|number| create_transfer(number, BANK, BOB, 1).id);
         let mut transfer_lookups: Vec<_> = ids.map(|id| (id, TransferState::NotFound)).into();
-        transfer_lookups.push((1, TransferState::BelowWindow));
+        transfer_lookups.push((1, TransferState::NotFound));
         for (op, request) in (1..).zip(&self.log) {
             let (Some((_, batch)), mut codes) = (request, Vec::new()) else { continue };
             ledger.apply_batch(batch, NOW_NS, &mut codes);
@@ -160,7 +161,14 @@ impl Run {
                 let undecided = (item.id, TransferState::NotFound);
                 if let Some(lookup) = transfer_lookups.iter_mut().find(|other| **other == undecided)
                 {
-                    lookup.1 = TransferState::Found { op, item_index, result_code };
+                    let (timestamp_ns, transfer) = (NOW_NS, *item);
+                    lookup.1 = TransferState::Found(Decision {
+                        op,
+                        item_index,
+                        timestamp_ns,
+                        transfer,
+                        result_code,
+                    });
                 }
             }
         }
@@ -194,7 +202,7 @@ impl Run {
         let log = log.into_iter().skip(self.trimmed_op as usize);
         let generate_batch = |&index: &usize| self.writes[index].batch.clone();
         let may_repeat = |index: &usize| !self.unique_writes.contains(index);
-        verify_run(&clients, generate_batch, may_repeat, self.trimmed_op, log, replicas)
+        verify_run(&clients, generate_batch, may_repeat, self.trimmed_op, log, replicas, None)
     }
 
     fn verify_edited(

@@ -76,18 +76,37 @@ fn rejects_lost_accounts() {
 
 #[test]
 fn rejects_a_request_that_executed_at_another_op_or_with_another_id() {
-    let result = verify_trimmed(|run| run.log.swap(2, 3));
-    assert_rejected!(result, TransferMismatch { actual: TransferState::Found { op: 4, .. }, .. });
-    let result = verify_trimmed(|run| run.get_logged_transfers(3)[0].id += 50);
-    assert_rejected!(result, TransferMismatch { actual: TransferState::NotFound, .. });
+    let find_lookup = |result| match result {
+        Err(TransferMismatch { actual, .. }) => Some(*actual),
+        _ => None,
+    };
+    let lookup = find_lookup(verify_trimmed(|run| run.log.swap(2, 3)));
+    assert!(matches!(lookup, Some(TransferState::Found(Decision { op: 4, .. }))), "{lookup:?}");
+    let lookup = find_lookup(verify_trimmed(|run| run.get_logged_transfers(3)[0].id += 50));
+    assert_eq!(lookup, Some(TransferState::NotFound));
 }
 
 #[test]
 fn rejects_one_replica_with_a_wrong_id_history() {
-    let result = create_trimmed_run().verify_edited(|_, replicas| {
-        replicas[2].transfer_lookups[1].1 = TransferState::BelowWindow;
-    });
-    assert_rejected!(result, TransferMismatch { replica: 2, .. });
+    let changes: [fn(Decision) -> TransferState; 4] = [
+        |_| TransferState::Deleted,
+        |found| TransferState::Found(Decision { timestamp_ns: 0, ..found }),
+        |found| TransferState::Found(Decision { result_code: 0, ..found }),
+        |found| {
+            TransferState::Found(Decision {
+                transfer: Transfer { code: 0, ..found.transfer },
+                ..found
+            })
+        },
+    ];
+    for change in changes {
+        let result = create_trimmed_run().verify_edited(|_, replicas| {
+            let state = &mut replicas[2].transfer_lookups[1].1;
+            let TransferState::Found(found) = *state else { panic!("the id has {state:?}") };
+            *state = change(found);
+        });
+        assert_rejected!(result, TransferMismatch { replica: 2, .. });
+    }
 }
 
 #[test]
