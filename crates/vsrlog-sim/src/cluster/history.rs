@@ -258,6 +258,24 @@ impl Cluster {
         }
     }
 
+    /// Like [`Cluster::select_stored_segments`], without the released segments that the running `replica`
+    /// has read back from the archive. It may be about to free those, even if they were damaged there since.
+    pub(crate) fn select_retained_segments(
+        &self,
+        replica: ReplicaId,
+        segments: &[SegmentId],
+    ) -> Vec<SegmentId> {
+        let archive = &self.hosts[replica.to_index()].get_process().tiers.archive;
+        let verified_numbers = archive.verified_numbers.lock().expect("no holder panics");
+        let list =
+            self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
+        let mut stored = self.select_stored_segments(replica, segments);
+        stored.retain(|id| {
+            id.number >= list.first_resident_number || !verified_numbers.contains(&id.number)
+        });
+        stored
+    }
+
     /// Returns whether each segment of `checkpoint` is intact in `stored`, or in the archive.
     pub(crate) fn has_all_segments(
         &self,

@@ -62,7 +62,7 @@ impl Driver {
             replica,
             damaged_ops: self.cluster.list_damaged_ops(replica),
             damaged_chunks: self.cluster.list_damaged_chunks(replica),
-            segments: self.cluster.select_stored_segments(replica, &segments),
+            segments: self.cluster.select_retained_segments(replica, &segments),
             standing: self.cluster.get_status(replica).standing,
             trimmed_op: self.cluster.get_status(replica).trimmed_op,
             reset_op: self.cluster.get_protocol_checker().get_reset_op(replica),
