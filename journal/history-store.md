@@ -68,6 +68,9 @@ surviving blocks instead could overwrite another replica's good upload.
 Only the primary uploads; six replicas that check and then put would race. Every replica reads an object before it frees its copy,
 so safety does not rest on the primary's report.
 
+A few seeds left deleted objects behind: a lagging replica had uploaded a segment after the others deleted it,
+and was then removed. The primary's scrubber now repeats the deletion.
+
 ## Planted bugs
 
 Of 13, two survived 3,000 seeds. A segment whose name was not synced was repaired from peers, so nothing noticed; a check at each

@@ -15,6 +15,9 @@ use super::segment_table::SegmentEntry;
 use super::store::SharedState;
 use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
 
+/// The scrubber repeats the last deletion after so many objects, and after each pass.
+const DELETION_REPEAT_COUNT: u64 = 256;
+
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
     let lineage_hash = u64::from_le_bytes(std::array::from_fn(|index| id.hash[8 + index]));
     state.holdings.archive.fingerprint ^ lineage_hash
@@ -136,7 +139,14 @@ impl HistoryWorker {
             (archive.next_scrubbed_number.max(holdings.start.number), archive.archived_end.number)
         };
         let next_number = if number < end { number + 1 } else { 0 };
-        self.update_state(step, |state| state.holdings.archive.next_scrubbed_number = next_number)?;
+        self.update_state(step, |state| {
+            let archive = &mut state.holdings.archive;
+            archive.next_scrubbed_number = next_number;
+            // A lagging replica may have uploaded a deleted segment, and never delete it itself.
+            if next_number.is_multiple_of(DELETION_REPEAT_COUNT) {
+                archive.deleted_end = 0;
+            }
+        })?;
         let entry = if number < end { step.history.find_segment(number)? } else { None };
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
         let block_count = Piece::cover_segment(id).blocks.end;

@@ -29,6 +29,7 @@ pub(crate) struct SegmentList {
 pub(crate) struct FileActivity {
     unwritten_blocks: BTreeMap<u64, BTreeSet<usize>>,
     owned_numbers: BTreeSet<u64>,
+    once_owned_numbers: BTreeSet<u64>,
     /// Those that the disk owned when it was erased.
     erased_numbers: BTreeSet<u64>,
     /// Those that were deleted since the last check.
@@ -42,6 +43,12 @@ impl FileActivity {
         self.erased_numbers.append(&mut self.owned_numbers);
         self.unwritten_blocks.clear();
         self.allocated_numbers.clear();
+    }
+
+    /// An old copy of the disk, which has the files `numbers`, can bring back what was erased.
+    pub(crate) fn record_rollback(&mut self, numbers: &[u64]) {
+        self.allocated_numbers.clear();
+        self.owned_numbers.extend(numbers.iter().filter(|it| self.once_owned_numbers.contains(it)));
     }
 
     pub(crate) fn record_installation(&mut self, list: &SegmentList) {
@@ -115,6 +122,7 @@ impl SegmentFiles for ObservedFiles {
             unwritten.retain(|index| !blocks.contains(index));
             if unwritten.is_empty() {
                 activity.owned_numbers.insert(number);
+                activity.once_owned_numbers.insert(number);
             }
         });
         self.files.write_blocks(number, first_block, bytes)

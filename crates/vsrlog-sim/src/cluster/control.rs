@@ -300,7 +300,7 @@ impl Cluster {
         self.crash_replica(replica);
         self.trace(Node::from(replica), format_args!("gets an old copy of its disk"));
         self.get_disk(replica).restore_image(image);
-        self.lock_file_activity(replica).allocated_numbers.clear();
+        self.record_restored_disk(replica);
     }
 
     /// Inverts a bit in the last byte of the entry at `op` on the disk of `replica`. That damages

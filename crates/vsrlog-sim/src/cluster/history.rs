@@ -105,6 +105,10 @@ impl Cluster {
         self.history_state.archive.lock_state().has_had_damage
     }
 
+    pub(crate) fn has_archive_had_late_upload(&self) -> bool {
+        self.history_state.archive.lock_state().has_had_late_upload
+    }
+
     /// Reads every record of the saved checkpoint of `replica` as the jobs of reads would, and checks it.
     /// Returns false if a piece is missing, which the replica then fetches.
     pub fn read_whole_history(&mut self, replica: ReplicaId) -> bool {
@@ -208,6 +212,12 @@ impl Cluster {
         );
     }
 
+    /// Records that the disk of `replica` has been replaced with an old copy.
+    pub(super) fn record_restored_disk(&self, replica: ReplicaId) {
+        let numbers = self.list_segment_files(replica);
+        self.lock_file_activity(replica).record_rollback(&numbers);
+    }
+
     /// Checks that no crash has removed the file of a segment.
     pub(super) fn check_segment_files(&self, replica: ReplicaId) {
         let expected = self.lock_file_activity(replica).allocated_numbers.clone();
@@ -284,12 +294,14 @@ impl Cluster {
     ) -> bool {
         let archive = self.history_state.archive.lock_state();
         let list = self.protocol.checkpoints.get_segments(checkpoint);
-        // During an outage, only the segments that a request does not need may be in the archive.
+        // An outage does not matter for evicted segments. It does for those that a request or a transfer
+        // needs, which only damage to the disks can leave in the archive alone.
+        let has_damage = self.iter_replicas().any(|id| self.get_disk(id).may_have_lost_chunks());
         let is_down = archive.faults.error_probability > 0.0;
         list.segments.iter().all(|&id| {
             stored.contains(&id)
                 || archive.contains_segment(id)
-                    && !(is_down && id.number >= list.first_resident_number)
+                    && !(is_down && (has_damage || id.number >= list.first_resident_number))
         })
     }
 }

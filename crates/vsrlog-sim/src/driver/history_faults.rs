@@ -128,6 +128,9 @@ impl Driver {
         let first_kept_number = evicted.first().map_or(list.deleted_end, |id| id.number + 1);
         let may_hide_damage = cluster.get_disk(replica).may_have_lost_chunks()
             && options.protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS;
+        // Only the scrubber finds what a lagging replica has uploaded before it was removed or erased.
+        let may_keep_objects = options.protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS
+            && cluster.has_archive_had_late_upload();
         let objects = cluster.list_objects();
         let is_archived = |&id: &_| objects.contains(&(id, true));
         let is_deleted_by_all = |number| {
@@ -146,7 +149,10 @@ impl Driver {
                     || cluster.has_archive_had_damage()
                     || list.segments.iter().all(is_archived),
             ),
-            ("deleted objects", !objects.iter().any(|(id, _)| is_deleted_by_all(id.number))),
+            (
+                "deleted objects",
+                may_keep_objects || !objects.iter().any(|(id, _)| is_deleted_by_all(id.number)),
+            ),
             (
                 "intact segments",
                 may_hide_damage || cluster.select_stored_segments(replica, &kept) == kept,
