@@ -26,6 +26,10 @@ Moving all blocks in the first checkpoint takes an hour for 100 GB at the idle r
 blocks while new ones go straight to the history mixes their stamps, and space is freed only as a prefix, so a trim of the old records would free
 nothing. New blocks therefore queue behind the old ones as ordinary chunks, and are written twice until the queue is empty.
 
+The chunk file never shrank, so the migration would have doubled the space of a log and filled a disk that was half full. Punching a hole for
+every freed chunk would make each of the ledger's checkpoints allocate its blocks again. Holes are now punched only when the chunks that remain
+after a checkpoint are 1 GiB below their peak.
+
 ## What failed
 
 A fetch from the history returned up to 2 MiB of blocks, to hide the archive's latency. The conformance check refused that: the answer

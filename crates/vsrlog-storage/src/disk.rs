@@ -3,6 +3,7 @@
 //! Everything above this trait is deterministic, so the server and the simulator run the same code.
 
 use std::io;
+use std::ops::Range;
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
@@ -65,6 +66,13 @@ pub trait Disk: Send + Sync {
     /// when they are durable. After an error or a power loss, any subset of their sectors may have
     /// been written.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()>;
+
+    /// Returns the space of `blocks` of the file `name` to the file system, if that is possible. Their
+    /// content becomes undefined, and a write to them may find the disk full.
+    fn discard_blocks(&self, name: &str, blocks: Range<u64>) -> io::Result<()> {
+        let _ = (name, blocks);
+        Ok(())
+    }
 
     /// Gives the file `name` the name `new_name`, replacing any file of that name. After a power
     /// loss before [`Disk::sync_directory`], it has either name.

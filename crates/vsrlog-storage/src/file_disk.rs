@@ -247,6 +247,17 @@ impl Disk for FileDisk {
         if is_nested(name) { Ok(()) } else { file.identity.check_path(&file.path) }
     }
 
+    fn discard_blocks(&self, name: &str, blocks: std::ops::Range<u64>) -> io::Result<()> {
+        let file = self.open_file(name, OFlags::empty())?;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let (offset, size) =
+            (to_byte_count(blocks.start), to_byte_count(blocks.end - blocks.start));
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&file.file, flags, offset, size)) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         let mut known_files = self.lock_known_files();
         rustix::fs::renameat(&self.directory, name, &self.directory, new_name)?;

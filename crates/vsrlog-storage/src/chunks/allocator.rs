@@ -43,6 +43,10 @@ impl BlockAllocator {
         self.lengths.insert((blocks.end - blocks.start, blocks.start));
     }
 
+    pub(super) fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.ends.iter().map(|(&start, &end)| start..end)
+    }
+
     fn remove_range(&mut self, blocks: Range<u64>) {
         self.ends.remove(&blocks.start);
         self.lengths.remove(&(blocks.end - blocks.start, blocks.start));

@@ -38,6 +38,10 @@ const MAX_WRITE_BLOCK_COUNT: usize = 64;
 /// The index files double in size, by at most this many pages at a time.
 const MAX_ADDED_PAGE_COUNT: usize = 64;
 
+/// Free blocks return to the file system once the chunks are this many growth steps below their peak. A
+/// state of steady size never pays for that, however much of it each checkpoint replaces.
+const DISCARD_STEP_COUNT: u64 = 16;
+
 /// The chunks that `retain_chunks` examines per acquisition of the lock, which reads also need.
 const RETAIN_BATCH_SIZE: usize = 1024;
 
@@ -59,6 +63,10 @@ impl SharedTable {
     fn lock_exclusive(&self) -> RwLockWriteGuard<'_, ChunkTable> {
         self.0.write().expect(POISON_MESSAGE)
     }
+
+    fn count_free_blocks(&self) -> u64 {
+        self.lock_shared().allocator.iter_ranges().map(|blocks| blocks.end - blocks.start).sum()
+    }
 }
 
 enum BlockError {
@@ -70,6 +78,8 @@ struct Files {
     index: IndexFiles,
     /// The size of the chunk file.
     block_count: u64,
+    /// The most blocks that `retain_chunks` has left in use since the last discard.
+    peak_used_count: u64,
 }
 
 /// The [`ChunkStore`] of a data directory. It creates its files when the first chunk is written.
@@ -101,7 +111,8 @@ impl DiskChunkStore {
         let block_count = count_blocks(&*disk, CHUNK_FILE_NAME)?;
         let table = SharedTable(ChunkTable::from_slots(slots, &sequences, block_count).into());
         let has_all_copies = index.has_all_copies();
-        let files = Files { index, block_count }.into();
+        let peak_used_count = block_count - table.count_free_blocks();
+        let files = Files { index, block_count, peak_used_count }.into();
         Ok((Self { disk, growth_block_count: 0, files, table }, has_all_copies))
     }
 
@@ -157,6 +168,24 @@ impl DiskChunkStore {
         create_file(&*self.disk, CHUNK_FILE_NAME, added_blocks.end)?;
         files.block_count = added_blocks.end;
         self.table.lock_exclusive().allocator.free_blocks(added_blocks);
+        Ok(())
+    }
+
+    /// Otherwise a state that has shrunk, or has moved to the history, would keep its space for ever.
+    fn discard_surplus(&self) -> Result<(), StorageError> {
+        let mut files = self.lock_files();
+        let used_count = files.block_count - self.table.count_free_blocks();
+        files.peak_used_count = files.peak_used_count.max(used_count);
+        if files.peak_used_count - used_count <= DISCARD_STEP_COUNT * self.growth_block_count {
+            return Ok(());
+        }
+        // Meanwhile a write finds no free blocks, and waits for `files`.
+        let free = std::mem::take(&mut self.table.lock_exclusive().allocator);
+        let result =
+            free.iter_ranges().try_for_each(|it| self.disk.discard_blocks(CHUNK_FILE_NAME, it));
+        free.iter_ranges().for_each(|it| self.table.lock_exclusive().allocator.free_blocks(it));
+        result.map_err(StorageError::from_io("discard blocks of", CHUNK_FILE_NAME))?;
+        files.peak_used_count = used_count;
         Ok(())
     }
 
@@ -280,12 +309,14 @@ impl ChunkStore for DiskChunkStore {
         loop {
             let batch: Vec<ChunkId> =
                 self.table.lock_shared().iter_chunks(previous).take(RETAIN_BATCH_SIZE).collect();
-            let Some(&last) = batch.last() else { return self.sync_chunks() };
+            let Some(&last) = batch.last() else { break };
             for id in batch.into_iter().filter(|id| !retained.contains(id)) {
                 self.table.lock_exclusive().remove_chunk(id);
             }
             previous = last;
         }
+        self.sync_chunks()?;
+        Ok(ignore_full_disk(self.discard_surplus())?)
     }
 }
 

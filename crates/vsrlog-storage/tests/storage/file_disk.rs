@@ -1,7 +1,7 @@
 //! Storage on a real file system.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -142,4 +142,37 @@ fn check_and_write_fail_for_a_file_that_something_else_has_removed_or_replaced()
         assert!(disk.check_files().is_err());
         assert_eq!(disk.write_blocks("renamed", 0, &blocks).is_err(), is_write_affected);
     }
+}
+
+#[test]
+fn chunks_that_shrink_return_their_space_and_those_that_are_replaced_do_not() {
+    let directory = create_directory();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    format_directory(&disk, &create_identity(), DurableState::default()).unwrap();
+    drop(disk);
+    let store = open_storage(directory.path()).chunks;
+    let write_chunks = |seeds: std::ops::Range<u64>| -> Vec<ChunkId> {
+        let write_chunk = |seed| {
+            let bytes = create_bytes(seed, 1 << 20);
+            store.write_chunk(ChunkId::compute(&bytes), &bytes).unwrap();
+            ChunkId::compute(&bytes)
+        };
+        seeds.map(write_chunk).collect()
+    };
+    let path = directory.path().join(vsrlog_storage::CHUNK_FILE_NAME);
+    let measure_used_mib = || (fs::metadata(&path).unwrap().blocks() * 512) >> 20;
+    let mut ids = Vec::new();
+    for round in 0..3 {
+        ids = write_chunks(round * 20..round * 20 + 20);
+        store.retain_chunks(&ids.iter().copied().collect()).unwrap();
+    }
+    assert!(measure_used_mib() >= 40);
+    ids = ids.into_iter().step_by(7).collect();
+    store.retain_chunks(&ids.iter().copied().collect()).unwrap();
+    assert_eq!(measure_used_mib(), 3);
+    ids.extend(write_chunks(60..70));
+    store.sync_chunks().unwrap();
+    drop(store);
+    let store = open_storage(directory.path()).chunks;
+    assert_eq!(crate::chunks::list_unavailable(&store, &ids), []);
 }

@@ -74,6 +74,10 @@ impl Disk for PacedDisk {
         self.inner.write_blocks(name, first_block, blocks)
     }
 
+    fn discard_blocks(&self, name: &str, blocks: std::ops::Range<u64>) -> io::Result<()> {
+        self.inner.discard_blocks(name, blocks)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.inner.rename_file(name, new_name)
     }
