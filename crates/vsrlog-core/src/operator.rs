@@ -31,6 +31,8 @@ pub enum OperatorCommand {
         /// The number of disks that may be silently rolled back at the same time.
         tolerance: u8,
     },
+    /// Asks the primary to append a checkpoint entry before one is due.
+    TakeCheckpoint,
 }
 
 /// The members of the next epoch.
@@ -98,6 +100,8 @@ pub enum OperatorReply {
         /// The primary's view. If it ends first, the command has to be repeated.
         view: View,
     },
+    /// The primary appends the entry once its previous checkpoint is finished, unless its view ends first.
+    TakeCheckpoint,
 }
 
 /// Why a replica refuses an [`OperatorCommand`].

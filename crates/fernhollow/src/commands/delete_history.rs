@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use anyhow::Context;
 use fernhollow::LedgerClient;
 use vsrlog::OpNumber;
 use vsrlog_cli::ClientArguments;
@@ -29,15 +30,19 @@ struct Position {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let first_op = arguments.client.run_with_operator(async |client| {
-        let client = LedgerClient::new(client.clone());
-        Ok(match arguments.position {
+        let ledger = LedgerClient::new(client.clone());
+        let first_op = match arguments.position {
             Position { before_op: Some(op), .. } => {
-                client.delete_history(OpNumber(op)).await.map(|()| OpNumber(op))?
+                ledger.delete_history(OpNumber(op)).await.map(|()| OpNumber(op))?
             }
             Position { before_time, .. } => {
-                client.delete_history_before_time(before_time.expect("one is required")).await?
+                ledger.delete_history_before_time(before_time.expect("one is required")).await?
             }
-        })
+        };
+        let message =
+            "the transfers are deleted, but only a later checkpoint will free their space";
+        client.request_checkpoint().await.context(message)?;
+        Ok(first_op)
     })?;
     Ok(writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?)
 }

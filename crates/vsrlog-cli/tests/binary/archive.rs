@@ -123,7 +123,7 @@ fn damage_to_the_only_copy_is_reported_and_never_read() {
 }
 
 #[test]
-fn trim_frees_the_archive_and_the_disks() {
+fn trim_frees_the_archive_and_the_disks_of_an_idle_cluster() {
     run_on_each_store(|store| {
         let cluster = TestCluster::create_with_archive(3, &store.url);
         let _processes = cluster.start_replicas();
@@ -131,14 +131,15 @@ fn trim_frees_the_archive_and_the_disks() {
         cluster.wait_until_archived();
         let foreign_name = format!("{}/000000/000/notes", cluster.config.cluster_id);
         store.write_object(&foreign_name, b"");
-        let expected = cluster.trim_history();
+        let op = cluster.append_record("kept");
+        cluster.run_client(&format!("trim --before-op {op}"));
         wait_until("the space is freed", || {
             let archived_bytes = cluster.list_archived_objects(store).values().sum();
             let mut sizes =
                 (0..3).map(|it| cluster.measure_local_history(it)).chain([archived_bytes]);
-            sizes.all(|size| size < 4 << 20).then_some(())
+            sizes.all(|size| size < 2 << 20).then_some(())
         });
-        cluster.check_records(&expected);
+        cluster.check_records("kept\n");
         assert!(store.read_object(&foreign_name).is_some());
     });
 }

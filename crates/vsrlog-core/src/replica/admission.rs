@@ -62,7 +62,7 @@ pub(super) struct Admission {
     queue: FairQueue<(ClientAddress, Submission)>,
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
-    checkpoint_schedule: CheckpointSchedule,
+    pub(super) checkpoint_schedule: CheckpointSchedule,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
     /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it

@@ -11,9 +11,10 @@
 
 use std::time::Duration;
 
-use super::Replica;
 use super::action::TraceEvent;
+use super::{Phase, Replica};
 use crate::config::ProtocolConfig;
+use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::types::{Instant, OpNumber};
 
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
@@ -26,6 +27,8 @@ pub(super) struct CheckpointSchedule {
     /// The size of the entries after the last `Checkpoint` entry of the log.
     uncaptured_bytes: usize,
     overdue_since: Option<Instant>,
+    /// Whether an operator has asked for the entry.
+    is_requested: bool,
 }
 
 impl CheckpointSchedule {
@@ -55,6 +58,14 @@ impl CheckpointSchedule {
 }
 
 impl Replica {
+    pub(super) fn request_checkpoint(&mut self) -> OperatorResult {
+        let Phase::Primary(primary) = &mut self.phase else {
+            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        };
+        primary.admission.checkpoint_schedule.is_requested = true;
+        Ok(OperatorReply::TakeCheckpoint)
+    }
+
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log needs one early.
     pub(super) fn poll_checkpoint_due(&mut self, schedule: &mut CheckpointSchedule) -> bool {
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
@@ -64,7 +75,7 @@ impl Replica {
                 schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
         }
         let interval_bytes = self.config.checkpoint_interval_bytes;
-        let due_bytes = if self.has_space { interval_bytes } else { 1 };
+        let due_bytes = if self.has_space && !schedule.is_requested { interval_bytes } else { 1 };
         if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
             return true;
         }

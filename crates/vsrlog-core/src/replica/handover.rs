@@ -156,6 +156,7 @@ impl Replica {
             Ok(OperatorCommand::ResetTime { operator_time }) => {
                 self.request_time_reset(operator_time)
             }
+            Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

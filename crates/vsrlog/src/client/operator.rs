@@ -82,6 +82,20 @@ impl Client {
         }
     }
 
+    /// Asks for a checkpoint now, and does not wait for it. Only a checkpoint frees the space of deleted
+    /// history, and otherwise one is taken only after `protocol.checkpoint_interval_bytes` of requests.
+    pub async fn request_checkpoint(&self) -> Result<(), ClientError> {
+        let deadline = Instant::now() + VIEW_TIMEOUT;
+        loop {
+            let primary = self.find_current_status().await?.primary;
+            match self.send_operator_command(primary, &OperatorCommand::TakeCheckpoint).await {
+                Err(ClientError::Operator(OperatorError::NotPrimary { .. }))
+                    if Instant::now() < deadline => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
     pub(super) async fn send_operator_command(
         &self,
         replica: ReplicaId,

@@ -107,7 +107,8 @@ impl LogClient {
         }
     }
 
-    /// Permanently removes the records before `first_op`. The next checkpoint frees their space.
+    /// Permanently removes the records before `first_op`. The next checkpoint frees their space; see
+    /// [`Client::request_checkpoint`].
     ///
     /// It needs an operator's certificate: connect with [`Config::to_operator_config`].
     ///

@@ -3,9 +3,11 @@
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use vsrlog::{LogBounds, LogClient, OpNumber, Retention};
 use vsrlog_cli::ClientArguments;
+
+const NOT_FREED: &str = "the change has taken effect, but only a later checkpoint will free space";
 
 #[derive(clap::Args)]
 pub(crate) struct TrimArguments {
@@ -41,6 +43,7 @@ pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
             "--before-op {first_op} is after the log, expected at most {end_op}"
         );
         log.trim(first_op).await?;
+        client.request_checkpoint().await.context(NOT_FREED)?;
         Ok(log.get_bounds().await?)
     })?)
 }
@@ -61,6 +64,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let max_bytes = max_mib.map(|mib| mib << 20).or(current.max_bytes);
             log.set_retention(Retention { max_bytes, max_age: max_age.or(current.max_age) })
                 .await?;
+            client.request_checkpoint().await.context(NOT_FREED)?;
         }
         Ok(log.get_bounds().await?)
     })?)
