@@ -71,6 +71,23 @@ so safety does not rest on the primary's report.
 A few seeds left deleted objects behind: a lagging replica had uploaded a segment after the others deleted it,
 and was then removed. The primary's scrubber now repeats the deletion.
 
+## Measurements
+
+`examples/history_scaling.rs`, development profile, three replicas in one process on one ext4 disk, beside builds and simulations.
+Three rounds in turn; a chunk has 8 bytes and a segment 1,000 chunks, so 30 days are 16,000 files instead of 560,000.
+
+| | 28,000 to 35,000 chunks | 16 million chunks |
+|---|---|---|
+| Checkpoint, median of 63 | 6.2, 5.0, 6.2 ms | 5.7, 5.2, 5.5 ms |
+| Restart of all, until a read | 163, 140, 134 ms | 176, 158, 165 ms |
+| Replacement, until ready | 105, 98, 94 ms | 208, 121, 109 ms |
+| Peak memory of the process | 126, 153, 156 MiB | 166, 152, 162 MiB |
+| Random read, at the client | 0.5, 0.7, 1 ms | 1, 1, 1 ms |
+| Background copy | 0.3, 0.3, 0.4 s | 232, 72, 103 s |
+
+The 208 ms fell into the run of a simulation on six threads; I did not isolate its cause. With full segments the background copy ran at
+42 MB/s, a third of `transfer_rate_mib_s`, because it read each new empty file, fetched it, and read it back, each paced. It no longer reads the empty file.
+
 ## Planted bugs
 
 Of 13, two survived 3,000 seeds. A segment whose name was not synced was repaired from peers, so nothing noticed; a check at each

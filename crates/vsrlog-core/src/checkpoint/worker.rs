@@ -47,7 +47,13 @@ pub enum ChunkEvent {
     Reread { id: ChunkId, is_intact: bool },
     /// The chunks to fetch next, or `None` if the command must be repeated. `total_bytes` is the size of the
     /// checkpoint, which is known once the whole manifest is here.
-    Listed { manifest: ChunkId, missing: Option<Vec<ChunkId>>, total_bytes: Option<u64> },
+    /// Segments of `later_bytes` may have to follow the missing pieces.
+    Listed {
+        manifest: ChunkId,
+        missing: Option<Vec<ChunkId>>,
+        total_bytes: Option<u64>,
+        later_bytes: u64,
+    },
     /// The collection ended. It was skipped if it found a `damaged` chunk.
     Collected { damaged: Option<ChunkId> },
     /// The chunk of `manifest` that was read, unless the pass has ended, and one that is `damaged`.
@@ -106,12 +112,14 @@ impl ChunkWorker {
             ChunkCommand::ListMissing { manifest, first_segment } => {
                 match separate_fatal(self.list_missing(manifest, first_segment))? {
                     Ok((missing, total_bytes)) => {
-                        ChunkEvent::Listed { manifest, missing, total_bytes }
+                        let later_bytes = std::mem::take(&mut self.segments.later_bytes);
+                        ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes }
                     }
                     Err(damaged) => ChunkEvent::Listed {
                         manifest,
                         missing: damaged.map(|id| vec![id]),
                         total_bytes: None,
+                        later_bytes: 0,
                     },
                 }
             }

@@ -166,8 +166,7 @@ impl HistoryWorker {
     fn complete_segment(&mut self, step: &mut Step<'_>, number: Option<u64>) -> TaskResult {
         let Some(number) = number else { return Ok(StepOutcome::Idle) };
         let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };
-        self.store.allocate_segment(entry.id)?;
-        let mut missing = self.store.list_missing_pieces(entry.id, step.pace)?;
+        let mut missing = self.store.prepare_copy(entry.id, step.pace)?;
         if self.prefers_archive && !missing.is_empty() {
             self.download_segment(step, entry.id)?;
             missing = self.store.list_missing_pieces(entry.id, step.pace)?;

@@ -164,7 +164,21 @@ impl TieredStore {
         Ok(())
     }
 
-    pub(super) fn allocate_segment(&self, id: SegmentId) -> Result<(), CheckpointError> {
+    /// Creates the file of segment `id` if necessary, and returns the pieces that it lacks.
+    pub(super) fn prepare_copy(
+        &self,
+        id: SegmentId,
+        pace: PaceFn<'_>,
+    ) -> Result<Vec<ChunkId>, CheckpointError> {
+        let is_new = self.files.get_size(id.number)? == 0;
+        self.allocate_segment(id)?;
+        match is_new {
+            true => Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect()),
+            false => self.list_missing_pieces(id, pace),
+        }
+    }
+
+    fn allocate_segment(&self, id: SegmentId) -> Result<(), CheckpointError> {
         {
             let holdings = &mut self.lock_state().holdings;
             holdings.unlinked_end = holdings.unlinked_end.min(id.number);

@@ -16,6 +16,8 @@ pub(crate) struct SegmentTransfer {
     store: Arc<TieredStore>,
     /// The segments of `history` that were found complete.
     complete: Range<u64>,
+    /// The size of the segments after the one whose pieces were last returned.
+    pub(crate) later_bytes: u64,
 }
 
 impl SegmentTransfer {
@@ -27,7 +29,7 @@ impl SegmentTransfer {
             lowest_stamp: 0,
             uses_archive: false,
         };
-        Self { history, store, complete: 0..0 }
+        Self { history, store, complete: 0..0, later_bytes: 0 }
     }
 
     /// Returns the missing pieces of the first incomplete segment of `root` from `first_number` on, or
@@ -50,9 +52,10 @@ impl SegmentTransfer {
                 return Ok(None);
             }
             let id = id?;
-            self.store.allocate_segment(id)?;
-            let missing = self.store.list_missing_pieces(id, &mut drop)?;
+            let missing = self.store.prepare_copy(id, &mut drop)?;
             if !missing.is_empty() {
+                let entry = self.history.find_segment(id.number)?;
+                self.later_bytes = entry.map_or(0, |it| root.end_offset - it.range.end.offset);
                 return Ok(Some(missing));
             }
             self.complete.end = id.number + 1;

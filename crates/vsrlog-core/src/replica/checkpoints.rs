@@ -118,8 +118,8 @@ impl Replica {
             ChunkEvent::Served { replica, id, body } => self.send_chunk(replica, id, body),
             ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
             ChunkEvent::Reread { id, is_intact } => self.handle_chunk_reread(id, is_intact),
-            ChunkEvent::Listed { manifest, missing, total_bytes } => {
-                self.handle_missing_listed(manifest, missing, total_bytes)
+            ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes } => {
+                self.handle_missing_listed(manifest, missing, total_bytes, later_bytes)
             }
             ChunkEvent::Collected { damaged } => {
                 self.checkpoints.is_collecting = false;

@@ -7,7 +7,7 @@
 //!
 //! Such a log lacks a committed prefix. It is a valid vote, because a vote only has to show every
 //! entry that the replica acknowledged. It is no copy, so the replica acknowledges nothing until the
-//! checkpoint is saved.
+//! checkpoint is saved. That includes the segments of its history that `history_upkeep` requires.
 //!
 //! If a chunk of the pinned checkpoint is damaged everywhere, the old log may be the only way to
 //! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
@@ -37,7 +37,8 @@ pub(super) const SILENCE_TIMEOUTS: u32 = 128;
 pub struct TransferProgress {
     /// The op of the checkpoint that is being fetched.
     pub op: OpNumber,
-    /// The size of the checkpoint, or zero until its manifest has arrived.
+    /// The size of the checkpoint, or of the history that must be fetched with it if that is larger. It is
+    /// zero until the manifest has arrived.
     pub total_bytes: u64,
     /// The size of the chunks that are still missing.
     pub remaining_bytes: u64,
@@ -52,6 +53,8 @@ struct Transfer {
     is_listing: bool,
     list_timer: ResendTimer,
     total_bytes: u64,
+    /// The size of the required segments that the fetcher has not been given yet.
+    later_bytes: u64,
     /// When the fetcher was last filled, and with how many bytes.
     listed: (Instant, u64),
     has_collected: bool,
@@ -87,12 +90,11 @@ impl StateTransfer {
     }
 
     pub(super) fn find_progress(&self, now: Instant) -> Option<TransferProgress> {
-        let Transfer {
-            checkpoint, fetcher, total_bytes, listed: (listed_at, listed_bytes), ..
-        } = self.transfer.as_ref()?;
-        let remaining_bytes = fetcher.get_missing_bytes();
-        let remaining_ms = ((now - *listed_at).as_millis() * u128::from(remaining_bytes))
-            .checked_div(u128::from(listed_bytes - remaining_bytes))
+        let Transfer { checkpoint, fetcher, total_bytes, later_bytes, listed, .. } =
+            self.transfer.as_ref()?;
+        let remaining_bytes = fetcher.get_missing_bytes() + later_bytes;
+        let remaining_ms = ((now - listed.0).as_millis() * u128::from(remaining_bytes))
+            .checked_div(u128::from(listed.1 - fetcher.get_missing_bytes()))
             .map(|time| time as u64);
         Some(TransferProgress {
             op: checkpoint.head.op,
@@ -257,6 +259,7 @@ impl Replica {
             is_listing: false,
             list_timer,
             total_bytes: 0,
+            later_bytes: 0,
             listed,
             has_collected: false,
             initial_commit: self.known_commit,
@@ -269,6 +272,7 @@ impl Replica {
         manifest: ChunkId,
         missing: Option<Vec<ChunkId>>,
         total_bytes: Option<u64>,
+        later_bytes: u64,
     ) {
         let now = self.get_now();
         let Some(transfer) = self
@@ -296,7 +300,10 @@ impl Replica {
         }
         missing.into_iter().for_each(|id| _ = transfer.fetcher.add_chunk(id, now));
         transfer.list_timer = ResendTimer::default();
-        transfer.total_bytes = total_bytes.unwrap_or(0);
+        let required_bytes = transfer.fetcher.get_missing_bytes() + later_bytes;
+        transfer.total_bytes =
+            total_bytes.map_or(0, |bytes| bytes.max(required_bytes).max(transfer.total_bytes));
+        transfer.later_bytes = later_bytes;
         transfer.listed = (now, transfer.fetcher.get_missing_bytes());
     }
 }

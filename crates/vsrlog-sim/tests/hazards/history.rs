@@ -97,6 +97,23 @@ fn erasing_every_disk_without_waiting_for_the_copy_leaves_a_quorum_of_copies() {
 }
 
 #[test]
+fn transfer_reports_the_segments_that_it_must_fetch() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::History));
+    [D, B, C].into_iter().for_each(|replica| replace_replica(&mut cluster, replica));
+    let history_bytes: u64 = cluster.list_segments(A).iter().map(|id| id.get_object_size()).sum();
+
+    cluster.erase_disk(F);
+    cluster.restart_replica(F);
+    cluster.wait_until(|cluster| {
+        let progress = cluster.get_status(F).transfer;
+        progress.is_some_and(|it| {
+            (it.remaining_bytes, it.total_bytes) == (history_bytes, history_bytes)
+        })
+    });
+}
+
+#[test]
 fn lagging_replica_keeps_the_quorum_of_a_segment_whose_entries_it_discards() {
     let (mut cluster, client) =
         start_with_history(ClusterOptions { zones: vec![0, 1, 2], ..create_options(false) });
