@@ -57,7 +57,7 @@ pub(crate) struct LocalArguments {
     /// Where the cluster's temporary directory is created. A failed run leaves it there
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
-    /// Move the history below the id window to an archive at this URL or absolute path
+    /// Move the history below the id window to an archive at this URL or in this existing directory
     #[arg(long)]
     archive: Option<String>,
     #[command(flatten)]

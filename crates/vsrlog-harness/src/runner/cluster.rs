@@ -102,8 +102,10 @@ impl Cluster {
         }
         (config.protocol, config.storage) = (protocol, storage);
         config.validate().context("`cluster` has an invalid value")?;
-        let archive_url =
-            archive_url.unwrap_or(root.get_path().join("archive").display().to_string());
+        // A replica takes an absent directory for an archive that is not mounted.
+        let archive_directory = root.get_path().join("archive");
+        std::fs::create_dir(&archive_directory)?;
+        let archive_url = archive_url.unwrap_or(archive_directory.display().to_string());
         let create_archive =
             |archive: &Archive| ArchiveConfig::new(archive_url, archive.local_budget_mib);
         config.archive = scenario.archive.as_ref().map(create_archive);

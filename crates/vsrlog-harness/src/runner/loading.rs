@@ -108,7 +108,16 @@ impl<D: Driver> Run<D> {
             return Some("the end of the faults");
         }
         let replicas = self.local.as_ref()?.processes.list_running_replicas();
-        (wait_for_trimming && !monitor.have_trimmed_after(&replicas, 0)).then_some("trimmed logs")
+        if wait_for_trimming && !monitor.have_trimmed_after(&replicas, 0) {
+            return Some("trimmed logs");
+        }
+        let has_freed_history = |&replica: &usize| {
+            let history = monitor.get_latest(replica).and_then(|status| status.history);
+            history.is_some_and(|it| it.local_bytes + it.missing_bytes < it.total_bytes)
+        };
+        let needs_archive = wait_for_trimming && self.scenario.archive.is_some();
+        (needs_archive && !replicas.iter().all(has_freed_history))
+            .then_some("history that only the archive has")
     }
 
     /// Reports the emulator's counters and the use of processors during the measured time.

@@ -64,7 +64,7 @@ pub struct RunOptions {
     #[arg(long)]
     pub complete_faults: bool,
     /// Run one `kill` at a time on trimmed logs, until the killed replicas need a checkpoint, and
-    /// end with trimmed logs; implies --complete-faults
+    /// end with trimmed logs and with history left to any archive; implies --complete-faults
     #[arg(long)]
     pub wait_for_trimming: bool,
     /// Keep the archive of a scenario with `[archive]` at this URL [default: in the temporary directory]
