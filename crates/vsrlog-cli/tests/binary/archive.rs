@@ -1,5 +1,7 @@
 //! A history that moves to an archive, also one that is down, hung or damaged.
 
+use serde_json::Value;
+
 use crate::archive_fixture::BUDGET_MIB;
 use crate::fixture::{TestCluster, create_command, expect_error, expect_success, wait_until};
 use crate::store_fixture::{Availability, run_on_each_store};
@@ -141,6 +143,33 @@ fn trim_frees_the_archive_and_the_disks_of_an_idle_cluster() {
         });
         cluster.check_records("kept\n");
         assert!(store.read_object(&foreign_name).is_some());
+    });
+}
+
+#[test]
+fn archive_can_be_moved_and_an_empty_one_is_not_taken_as_complete() {
+    run_on_each_store(|store| {
+        let mut cluster = TestCluster::create_with_archive(2, &store.url);
+        let processes = cluster.start_replicas();
+        let mut expected = cluster.append_history("a", 2 * BUDGET_MIB as usize);
+        cluster.wait_until_archived();
+        drop(processes);
+        store.write_object("moved/notes", b"");
+        cluster.edit_config(|it| it.archive.as_mut().unwrap().url = store.join_url("moved"));
+        let _processes = cluster.start_replicas();
+        wait_until("the status reports the missing history", || {
+            let is_reported =
+                |it: &Value| it["missing_bytes"].as_u64() > Some(0) && it["copy_count"] == 0;
+            cluster.list_history_statuses().iter().all(is_reported).then_some(())
+        });
+        for name in cluster.list_archived_objects(store).into_keys() {
+            store.write_object(&format!("moved/{name}"), &store.read_object(&name).unwrap());
+            store.delete_object(&name);
+        }
+        expected += &cluster.append_history("b", 1);
+        cluster.wait_until_archived();
+        cluster.check_records(&expected);
+        assert!(cluster.list_archived_objects(store).is_empty());
     });
 }
 
