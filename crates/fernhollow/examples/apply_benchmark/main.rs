@@ -5,6 +5,7 @@
 #[path = "../../src/allocator.rs"]
 mod allocator;
 mod driver;
+mod history;
 mod store;
 
 use std::path::PathBuf;
@@ -295,6 +296,13 @@ impl Benchmark {
             chunks().map(|id| id.size as f64 / MIB).sum::<f64>(),
             chunks().count(),
             format_peak_memory(),
+        );
+        // The last group of accounts has the latest copy of its totals.
+        println!(
+            "history of {:.0} MiB; export of {:.0} transfers/s on one thread; first balance in {:.2} s",
+            self.driver.checkpoint.get_history().find_size_bytes()? as f64 / MIB,
+            self.driver.measure_export()?,
+            self.driver.measure_past_balance(get_account_id(account_count - 1))?,
         );
         Ok(())
     }

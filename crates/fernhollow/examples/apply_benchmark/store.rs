@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use vsrlog::{Bytes, CheckpointError, ChunkId, ChunkStore, ClusterId, ReplicaId};
+use vsrlog_core::history_store::TieredStore;
 use vsrlog_core::quorum::Membership;
-use vsrlog_storage::{DiskChunkStore, FileDisk, ReplicaIdentity, Storage, StorageOptions};
+use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageOptions};
 
 /// As many as a replica uses by default.
 const READ_THREAD_COUNT: usize = 17;
@@ -16,7 +17,7 @@ const READ_THREAD_COUNT: usize = 17;
 const MIN_RANGES_PER_THREAD: usize = 4;
 
 pub(crate) struct BenchmarkStore {
-    chunks: Arc<DiskChunkStore>,
+    chunks: TieredStore,
     written_bytes: AtomicU64,
 }
 
@@ -26,7 +27,8 @@ impl BenchmarkStore {
         let identity =
             ReplicaIdentity { cluster: ClusterId::default(), replica: ReplicaId(0), membership };
         let disk = Arc::new(FileDisk::open(directory)?);
-        let chunks = Storage::open(disk, &identity, &StorageOptions::default())?.chunks;
+        let storage = Storage::open(disk, &identity, &StorageOptions::default())?;
+        let chunks = TieredStore::open(storage.chunks, storage.segments, None)?;
         Ok(Self { chunks, written_bytes: AtomicU64::new(0) })
     }
 

@@ -3,6 +3,7 @@
 //! A full chunk has the same packed bytes in memory as in a checkpoint. A clone of the table is a
 //! snapshot, so deferred reads take no lock that `apply` could wait for.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
@@ -38,6 +39,7 @@ impl FieldChunk {
         });
         let mut bytes = Vec::new();
         let layout = FieldLayout::pack_rows(rows, &mut bytes);
+        bytes.shrink_to_fit();
         Self { layout, bytes: bytes.into() }
     }
 
@@ -95,12 +97,11 @@ impl FieldTable {
         self.full_chunks.len() * CHUNK_ACCOUNTS + self.last_fields.len()
     }
 
-    pub(super) fn append_fields(&mut self, fields: AccountFields) {
-        let last_fields = Arc::make_mut(&mut self.last_fields);
-        last_fields.push(fields);
-        if last_fields.len() == CHUNK_ACCOUNTS {
-            Arc::make_mut(&mut self.full_chunks).push(FieldChunk::pack_fields(last_fields));
-            last_fields.clear();
+    /// Copies the last fields if a clone shares them.
+    pub(super) fn begin_appends(&mut self) -> FieldAppender<'_> {
+        FieldAppender {
+            full_chunks: &mut self.full_chunks,
+            last_fields: Arc::make_mut(&mut self.last_fields),
         }
     }
 
@@ -109,8 +110,9 @@ impl FieldTable {
     pub(super) fn prefetch_fields(&self, row: AccountRow) {
         if let Some(chunk) = self.full_chunks.get(row as usize / CHUNK_ACCOUNTS) {
             let index = row as usize % CHUNK_ACCOUNTS;
-            let offset = chunk.layout.locate_rows(index..index).start;
-            prefetch(chunk.get_rows().as_ptr().wrapping_add(offset));
+            let Range { start, end } = chunk.layout.locate_rows(index..index + 1);
+            prefetch(chunk.get_rows().as_ptr().wrapping_add(start));
+            prefetch(chunk.get_rows().as_ptr().wrapping_add(end));
         }
     }
 
@@ -139,5 +141,25 @@ impl FieldTable {
         (chunks.skip(stored_count / CHUNK_ACCOUNTS)).try_for_each(|(index, chunk)| {
             writer.write_chunk(compose_chunk_key(index), &chunk.bytes)
         })
+    }
+}
+
+pub(super) struct FieldAppender<'a> {
+    full_chunks: &'a mut Arc<Vec<FieldChunk>>,
+    last_fields: &'a mut Vec<AccountFields>,
+}
+
+impl FieldAppender<'_> {
+    pub(super) fn count_accounts(&self) -> usize {
+        self.full_chunks.len() * CHUNK_ACCOUNTS + self.last_fields.len()
+    }
+
+    #[inline]
+    pub(super) fn append_fields(&mut self, fields: AccountFields) {
+        self.last_fields.push(fields);
+        if self.last_fields.len() == CHUNK_ACCOUNTS {
+            Arc::make_mut(self.full_chunks).push(FieldChunk::pack_fields(self.last_fields));
+            self.last_fields.clear();
+        }
     }
 }

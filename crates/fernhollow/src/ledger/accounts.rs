@@ -8,7 +8,7 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use zerocopy::FromZeros;
 
-use super::account_fields::FieldTable;
+use super::account_fields::{FieldAppender, FieldTable};
 use crate::records::Account;
 use crate::table::{KeyedRow, RowLoader, RowMap};
 
@@ -97,13 +97,16 @@ impl AccountTable {
 
     /// Waits for the lookups that other threads have begun, and blocks further ones.
     pub(super) fn begin_insertions(&mut self) -> AccountInserter<'_> {
-        AccountInserter { rows: self.directory.lock_for_insertion(), fields: &mut self.fields }
+        AccountInserter {
+            rows: self.directory.lock_for_insertion(),
+            fields: self.fields.begin_appends(),
+        }
     }
 }
 
 pub(super) struct AccountInserter<'a> {
     rows: RwLockWriteGuard<'a, RowMap<StoredAccount>>,
-    fields: &'a mut FieldTable,
+    fields: FieldAppender<'a>,
 }
 
 impl AccountInserter<'_> {

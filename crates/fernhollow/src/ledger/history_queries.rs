@@ -105,7 +105,7 @@ impl Ledger {
     }
 
     pub(super) fn defer_lookup(
-        &self,
+        &mut self,
         ids: &[Unalign<u128>],
         checkpoint: &Checkpoint,
     ) -> Option<ReadJob> {
@@ -117,11 +117,8 @@ impl Ledger {
             return None;
         }
         let recent = self.history.get_records();
-        let unsaved = recent.share_records(if has_unindexed_ids {
-            recent.get_unsaved_numbers()
-        } else {
-            0..0
-        });
+        let numbers = if has_unindexed_ids { recent.get_unsaved_numbers() } else { 0..0 };
+        let unsaved = self.history.share_records(numbers);
         let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
         Some(create_job(self.create_view(checkpoint), move |view| {
             missing_ids.sort_unstable();
@@ -132,7 +129,7 @@ impl Ledger {
     }
 
     pub(super) fn defer_history_query(
-        &self,
+        &mut self,
         query: HistoryQuery<'_>,
         checkpoint: &Checkpoint,
     ) -> ReadJob {
@@ -166,15 +163,16 @@ impl Ledger {
     }
 
     /// Shares the unsaved records of `ops`, after shortening those to about `record_count` records.
-    fn share_unsaved(&self, ops: &mut ExportRange, record_count: u64) -> Vec<RecordRange> {
+    fn share_unsaved(&mut self, ops: &mut ExportRange, record_count: u64) -> Vec<RecordRange> {
         ops.last_op =
             ops.last_op.min(self.find_later_op(ops.first_op, record_count).unwrap_or(u64::MAX));
         let recent = self.history.get_records();
         let start = recent.find_unsaved_record(|record| record.op >= ops.first_op);
-        recent.share_records(start..recent.find_unsaved_record(|record| record.op > ops.last_op))
+        let end = recent.find_unsaved_record(|record| record.op > ops.last_op);
+        self.history.share_records(start..end)
     }
 
-    fn defer_export(&self, view: JournalView, mut ops: ExportRange) -> ReadJob {
+    fn defer_export(&mut self, view: JournalView, mut ops: ExportRange) -> ReadJob {
         ops.first_op = ops.first_op.max(1);
         if ops.first_op < self.edits.first_retained_op || ops.first_op > ops.last_op {
             let page =
@@ -237,7 +235,7 @@ impl Ledger {
     }
 
     fn defer_sums(
-        &self,
+        &mut self,
         view: JournalView,
         first_op: u64,
         accounts: &[Unalign<SummedAccount>],

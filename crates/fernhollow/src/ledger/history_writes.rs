@@ -7,19 +7,16 @@ use vsrlog::ApplyContext;
 use super::journal::{FormatSwitch, TimeReset};
 use super::{FIRST_FORMAT, Ledger};
 use crate::results::Refusal;
+use crate::wire::begin_reply;
 use crate::wire::history::{HistoryWrite, Import};
-use crate::wire::{Write, begin_reply};
 
 impl Ledger {
-    /// Decodes `request`, or returns why it is refused.
-    #[inline]
-    pub(super) fn check_write<'a>(
+    /// Returns why `edit` is refused.
+    pub(super) fn check_edit(
         &self,
         context: &ApplyContext,
-        request: &'a [u8],
-    ) -> Result<Write<'a>, Refusal> {
-        let write = Write::decode_supported(request, context.format != FIRST_FORMAT)?;
-        let Write::History(edit) = &write else { return Ok(write) };
+        edit: &HistoryWrite,
+    ) -> Result<(), Refusal> {
         let is_in_range = match edit {
             HistoryWrite::Delete(cut) => cut.op <= context.op.0,
             HistoryWrite::Import(Import { ops, .. }) => {
@@ -33,7 +30,7 @@ impl Ledger {
         } else if !is_in_range {
             Err(Refusal::OpOutOfRange)
         } else {
-            Ok(write)
+            Ok(())
         }
     }
 
@@ -61,11 +58,13 @@ impl Ledger {
         }
     }
 
-    pub(super) fn edit_history(&mut self, write: HistoryWrite) -> Vec<u8> {
+    pub(super) fn edit_history(&mut self, write: &HistoryWrite) -> Vec<u8> {
         let edits = Arc::make_mut(&mut self.edits);
         match write {
-            HistoryWrite::Delete(cut) => edits.delete_history(cut, self.counters.timestamp_ns),
-            HistoryWrite::Import(import) => edits.import_transfers(self.counters.write_op, import),
+            HistoryWrite::Delete(cut) => edits.delete_history(*cut, self.counters.timestamp_ns),
+            HistoryWrite::Import(import) => {
+                edits.import_transfers(self.counters.write_op, import.clone())
+            }
         }
         begin_reply::<u8>(self.get_time(), 0)
     }

@@ -224,16 +224,20 @@ impl StateMachine for Ledger {
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
-        let write = match self.check_write(context, request) {
+        let decoded = Write::decode_supported(request, context.format != FIRST_FORMAT);
+        let write = match &decoded {
             Ok(write) => write,
-            Err(refusal) => return encode_refusal(self.get_time(), refusal),
+            Err(refusal) => return encode_refusal(self.get_time(), *refusal),
         };
+        if let Write::History(edit) = write
+            && let Err(refusal) = self.check_edit(context, edit)
+        {
+            return encode_refusal(self.get_time(), refusal);
+        }
         self.begin_write(context);
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
-            Write::CreateTransfers(transfers) => {
-                self.create_transfers(context, request, &transfers)
-            }
+            Write::CreateTransfers(transfers) => self.create_transfers(context, request, transfers),
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
             Write::History(write) => self.edit_history(write),
         }

@@ -5,7 +5,7 @@
 //! hashing (Litwin, 1980). A full bucket overflows into the next bucket of its page. Pages are split in
 //! order, at most one per insertion, so no insertion rehashes more than one page.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::io;
 
 use foldhash::SharedSeed;
@@ -34,6 +34,14 @@ pub(crate) struct IdHash(u32);
 #[derive(Clone)]
 pub(crate) struct IdHasher(SeedableRandomState);
 
+/// Does what `hash_one` does, which the compiler does not reliably inline into a loop.
+#[inline(always)]
+pub(crate) fn compute_id_hash(state: &impl BuildHasher, id: u128) -> u64 {
+    let mut hasher = state.build_hasher();
+    hasher.write_u128(id);
+    hasher.finish()
+}
+
 impl IdHasher {
     pub(crate) fn new() -> Self {
         Self(SeedableRandomState::with_seed(rand::random(), SharedSeed::global_random()))
@@ -44,9 +52,9 @@ impl IdHasher {
         IdHash((self.compute_wide_hash(id) as u32).max(1))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn compute_wide_hash(&self, id: u128) -> u64 {
-        self.0.hash_one(id)
+        compute_id_hash(&self.0, id)
     }
 }
 

@@ -18,6 +18,7 @@ fn count_significant_bytes(value: u64) -> usize {
 }
 
 /// Reads at most 8 `bytes` as a little-endian integer.
+#[inline]
 fn read_integer(bytes: &[u8]) -> u64 {
     bytes.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte))
 }

@@ -146,12 +146,12 @@ pub enum Write<'a> {
 
 impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
+    #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
         Self::decode_supported(body, true)
     }
 
     /// Release 0.1.0 had no [`Write::History`], so its entries are decoded without `supports_history`.
-    #[inline]
     pub(crate) fn decode_supported(
         body: &'a [u8],
         supports_history: bool,

@@ -4,7 +4,6 @@
 //! the transfers have in common. A busy account is listed once, which also saves the replicas its
 //! lookups. `journal/batch-encoding.md` compares the alternatives.
 
-use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
@@ -15,6 +14,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::MAX_BATCH_SIZE;
 use super::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
 use crate::records::Transfer;
+use crate::table::compute_id_hash;
 
 /// A transfer has a debit side and a credit side, each of which names an account.
 const SIDES_PER_TRANSFER: usize = 2;
@@ -49,7 +49,7 @@ fn encode_sides(transfers: &[Transfer], body: &mut Vec<u8>) -> Vec<u128> {
     for (index, transfer) in transfers.iter().enumerate() {
         let ids = [transfer.debit_account_id, transfer.credit_account_id];
         for (side, id) in (SIDES_PER_TRANSFER * index..).zip(ids) {
-            let slot = &mut slots[FixedState::default().hash_one(id) as usize & slot_mask];
+            let slot = &mut slots[compute_id_hash(&FixedState::default(), id) as usize & slot_mask];
             let is_repeat = (account_ids[usize::from(*slot)] == id) & (side > 0);
             references[side - account_count] = U16::new(*slot);
             account_ids[account_count] = id;
@@ -113,6 +113,7 @@ impl TransferItem {
 
 impl<'a> PackedTransfers<'a> {
     /// Returns `None` unless `items` is exactly `transfer_count` transfers.
+    #[inline]
     pub(super) fn decode(mut items: &'a [u8], transfer_count: usize) -> Option<Self> {
         let body = &mut items;
         let side_count = SIDES_PER_TRANSFER * transfer_count;

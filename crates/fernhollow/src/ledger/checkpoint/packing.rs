@@ -32,7 +32,7 @@ impl<const N: usize> ColumnRanges<N> {
 
     #[inline(always)]
     fn add_row(&mut self, row: [u64; N]) {
-        for (column, value) in row.into_iter().enumerate() {
+        for (column, &value) in row.iter().enumerate() {
             self.minimums[column] = self.minimums[column].min(value);
             self.maximums[column] = self.maximums[column].max(value);
         }
@@ -41,9 +41,11 @@ impl<const N: usize> ColumnRanges<N> {
     #[inline(always)]
     fn to_layout(self, row_count: usize) -> Layout<N> {
         let Self { minimums, maximums } = self;
-        let widths = std::array::from_fn(|column| {
-            (u64::BITS - (maximums[column] - minimums[column]).leading_zeros()) as u8
-        });
+        let mut widths = [0; N];
+        for column in 0..N {
+            widths[column] =
+                (u64::BITS - (maximums[column] - minimums[column]).leading_zeros()) as u8;
+        }
         Layout { minimums, widths, row_count: row_count as u32 }
     }
 }
@@ -152,6 +154,7 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Returns the bytes that hold `rows`. A row whose index is a multiple of 8 begins a byte.
+    #[inline]
     pub(in crate::ledger) fn locate_rows(&self, rows: Range<usize>) -> Range<usize> {
         rows.start * self.get_row_width() / 8..(rows.end * self.get_row_width()).div_ceil(8)
     }
@@ -171,7 +174,8 @@ impl<const N: usize> Layout<N> {
         let mut append_bits = |bits: u64, width: u32| {
             pending_bits |= bits << pending_width;
             pending_width += width;
-            output[offset..offset + 8].copy_from_slice(&u64::to_le_bytes(pending_bits));
+            *output[offset..].first_chunk_mut().expect("8 bytes are spare") =
+                u64::to_le_bytes(pending_bits);
             offset += pending_width as usize / 8;
             pending_bits >>= pending_width & !7;
             pending_width %= 8;
@@ -198,7 +202,7 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Decodes the row at `index` of `rows`.
-    #[inline]
+    #[inline(always)]
     pub(in crate::ledger) fn decode_row(&self, rows: &[u8], index: usize) -> [u64; N] {
         self.decode_first_columns(rows, index)
     }
@@ -211,7 +215,7 @@ impl<const N: usize> Layout<N> {
         index: usize,
     ) -> [u64; M] {
         let (mut bit_offset, minimums) = (index * self.get_row_width(), self.minimums);
-        let mut row: [u64; M] = std::array::from_fn(|column| minimums[column]);
+        let mut row: [u64; M] = *minimums.first_chunk().expect("M is at most N");
         for (value, width) in row.iter_mut().zip(self.widths) {
             if width > 0 {
                 let bits = (read_word(&rows[bit_offset / 8..]) >> (bit_offset % 8)) as u64;

@@ -200,6 +200,11 @@ impl IdHistory {
         &self.records
     }
 
+    /// Shares the records with `numbers`, which are in memory, with another thread.
+    pub(super) fn share_records(&mut self, numbers: Range<u64>) -> Vec<RecordRange> {
+        self.records.share_records(numbers)
+    }
+
     /// The segments must follow the same time first.
     pub(super) fn move_window(&mut self, window_move: &WindowMove) {
         self.window.move_to(window_move);

@@ -18,7 +18,7 @@ pub(in crate::ledger) struct RecentRecords {
     /// The first one holds the record with `first_number`, unless the open page does.
     full_pages: VecDeque<Arc<RecordPage>>,
     open_page: RecordPage,
-    /// Evicted pages. Those that a read still shares are reused later.
+    /// Evicted pages, and copies of the open one. Those that a read still shares are reused later.
     spare_pages: VecDeque<Arc<RecordPage>>,
     pool: RowPool<[PackedRecord; PAGE_RECORDS]>,
     /// Earlier records are evicted.
@@ -74,12 +74,17 @@ impl RecentRecords {
         self.end_number += 1;
     }
 
-    #[inline(never)]
-    fn open_next_page(&mut self) {
+    /// The pool's memory is committed in advance, while the heap's first touch can take milliseconds.
+    fn allocate_page(&mut self) -> RecordPage {
         let spare_page = self.spare_pages.pop_front().and_then(|page| {
             Arc::try_unwrap(page).map_err(|shared| self.spare_pages.push_back(shared)).ok()
         });
-        let mut page = spare_page.unwrap_or_else(|| RecordPage::new(self.pool.allocate_row()));
+        spare_page.unwrap_or_else(|| RecordPage::new(self.pool.allocate_row()))
+    }
+
+    #[inline(never)]
+    fn open_next_page(&mut self) {
+        let mut page = self.allocate_page();
         page.clear_records();
         self.full_pages.push_back(Arc::new(std::mem::replace(&mut self.open_page, page)));
     }
@@ -123,19 +128,20 @@ impl RecentRecords {
     }
 
     /// Shares the records with `numbers`. Copies at most one page.
-    pub(in crate::ledger) fn share_records(&self, numbers: Range<u64>) -> Vec<RecordRange> {
+    pub(super) fn share_records(&mut self, numbers: Range<u64>) -> Vec<RecordRange> {
         let (mut ranges, mut number) = (Vec::new(), numbers.start);
         while number < numbers.end {
             let start = number as usize % PAGE_RECORDS;
             let indexes = start..PAGE_RECORDS.min(start + (numbers.end - number) as usize);
             number += indexes.len() as u64;
-            ranges.push(match self.find_full_page(number - 1) {
-                Some(page) => RecordRange { page: Arc::clone(page), indexes },
-                None => RecordRange {
-                    page: Arc::new(self.open_page.copy_records(indexes.clone())),
-                    indexes: 0..indexes.len(),
-                },
+            let page = self.find_full_page(number - 1).cloned().unwrap_or_else(|| {
+                let mut copy = self.allocate_page();
+                copy.copy_from(&self.open_page, indexes.clone());
+                let copy = Arc::new(copy);
+                self.spare_pages.push_back(Arc::clone(&copy));
+                copy
             });
+            ranges.push(RecordRange { page, indexes });
         }
         ranges
     }

@@ -72,15 +72,9 @@ pub(super) struct PackedRecord {
 
 pub(super) type PageMemory = OwnedRow<[PackedRecord; PAGE_RECORDS]>;
 
-enum PageRecords {
-    Pooled(PageMemory),
-    /// Those of a page that is still being filled, for another thread.
-    Copied(Vec<PackedRecord>),
-}
-
 /// Consecutive records in the order of their ops.
 pub(in crate::ledger) struct RecordPage {
-    records: PageRecords,
+    records: PageMemory,
     record_count: usize,
     /// Each op that has a record, and its timestamp.
     ops: Vec<[u64; 2]>,
@@ -93,7 +87,7 @@ pub(in crate::ledger) struct RecordPage {
 impl RecordPage {
     pub(super) fn new(memory: PageMemory) -> Self {
         Self {
-            records: PageRecords::Pooled(memory),
+            records: memory,
             record_count: 0,
             ops: Vec::new(),
             raw_fields: Vec::new(),
@@ -111,14 +105,6 @@ impl RecordPage {
         self.record_count
     }
 
-    #[inline(always)]
-    fn get_records(&self) -> &[PackedRecord] {
-        match &self.records {
-            PageRecords::Pooled(memory) => &memory[..],
-            PageRecords::Copied(records) => records,
-        }
-    }
-
     /// Appends a record to a page that is not full.
     #[inline(always)]
     pub(super) fn append_record(
@@ -126,9 +112,6 @@ impl RecordPage {
         record: &TransferRecord,
         get_raw_fields: impl FnOnce() -> RawFields,
     ) {
-        let PageRecords::Pooled(memory) = &mut self.records else {
-            unreachable!("a copy of a page is immutable")
-        };
         if self.ops.last().is_none_or(|&[op, _]| op != record.op) {
             self.ops.push([record.op, record.timestamp_ns]);
         }
@@ -139,9 +122,9 @@ impl RecordPage {
             | u64::from(is_linked) << LINKED_SHIFT
             | (self.ops.len() as u64 - 1) << OP_INDEX_SHIFT;
         let index = self.record_count;
-        memory[index] = PackedRecord { id, amount, rows, details };
+        self.records[index] = PackedRecord { id, amount, rows, details };
         // Stores that miss the cache would fill the store buffer.
-        prefetch(memory.as_ptr().wrapping_add(index + 16));
+        prefetch(self.records.as_ptr().wrapping_add(index + 16));
         if record.is_invalid() {
             self.raw_fields.push((index as u16, get_raw_fields()));
         }
@@ -150,28 +133,30 @@ impl RecordPage {
         self.record_count += 1;
     }
 
-    /// Copies the records at `indexes`.
-    pub(super) fn copy_records(&self, indexes: Range<usize>) -> Self {
-        let raw_fields = (self.raw_fields.iter())
-            .filter(|(index, _)| indexes.contains(&usize::from(*index)))
-            .map(|&(index, fields)| (index - indexes.start as u16, fields));
-        Self {
-            raw_fields: raw_fields.collect(),
-            record_count: indexes.len(),
-            records: PageRecords::Copied(self.get_records()[indexes].to_vec()),
-            ops: self.ops.clone(),
-            id_times_ms: self.id_times_ms,
-        }
+    /// Makes the records at `indexes` equal to those of `other`, and all others unspecified.
+    pub(super) fn copy_from(&mut self, other: &Self, indexes: Range<usize>) {
+        self.records[indexes.clone()].copy_from_slice(&other.records[indexes]);
+        self.ops.clone_from(&other.ops);
+        self.raw_fields.clone_from(&other.raw_fields);
+        (self.record_count, self.id_times_ms) = (other.record_count, other.id_times_ms);
     }
 
     #[inline(always)]
     pub(in crate::ledger) fn get_id(&self, index: usize) -> u128 {
-        self.get_records()[index].id
+        self.records[index].id
     }
 
     #[inline(always)]
     pub(in crate::ledger) fn get_record(&self, index: usize) -> TransferRecord {
-        self.unpack_record(&self.get_records()[index])
+        self.unpack_record(&self.records[index])
+    }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn iter_records(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = TransferRecord> {
+        self.records[indexes].iter().map(|record| self.unpack_record(record))
     }
 
     #[inline(always)]
@@ -201,7 +186,7 @@ impl RecordPage {
     }
 
     #[inline(never)]
-    fn get_raw_fields(&self, index: usize) -> RawFields {
+    pub(in crate::ledger) fn get_raw_fields(&self, index: usize) -> RawFields {
         let position = self.raw_fields.partition_point(|(other, _)| usize::from(*other) < index);
         self.raw_fields[position].1
     }
@@ -217,8 +202,7 @@ pub(in crate::ledger) struct RecordRange {
 impl RecordRange {
     #[inline(always)]
     pub(in crate::ledger) fn iter_records(&self) -> impl Iterator<Item = TransferRecord> {
-        let records = &self.page.get_records()[self.indexes.clone()];
-        records.iter().map(|record| self.page.unpack_record(record))
+        self.page.iter_records(self.indexes.clone())
     }
 
     #[inline(always)]
@@ -249,7 +233,7 @@ pub(in crate::ledger) fn list_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
     for RecordRange { page, indexes } in ranges {
         let mut start = indexes.start as u16;
         let get_time_ms = |record: &PackedRecord| get_id_time_ms(record.id);
-        let records = &page.get_records()[indexes.clone()];
+        let records = &page.records[indexes.clone()];
         for records in records.chunk_by(|first, second| get_time_ms(first) == get_time_ms(second)) {
             let end = start + records.len() as u16;
             spans.push(Span {

@@ -108,7 +108,7 @@ pub(super) fn encode_chunk(mut entries: &[Entry], bytes: &mut Vec<u8>) {
         let layout = EntryLayout::fit_page(count, capacity, |index| (entries[index], 0));
         let page_entries = entries.split_off(..layout.count_rows()).expect("they were fitted");
         layout.encode_page_header(bytes);
-        layout.encode_rows(page_entries.iter().copied(), bytes);
+        layout.encode_rows((0..page_entries.len()).map(|index| page_entries[index]), bytes);
     }
     bytes.splice(..0, directory.as_bytes().iter().copied());
 }

@@ -90,8 +90,8 @@ impl<'a> IndexWriter<'a> {
         self.sort_keys.clear();
         for Span { page, indexes, offset, .. } in spans {
             let page_indexes = &self.page_indexes[*offset as usize..][..indexes.len()];
-            self.sort_keys.extend(indexes.clone().zip(page_indexes).map(|(index, &page_index)| {
-                let record = page.get_record(index.into());
+            let records = page.iter_records(indexes.start.into()..indexes.end.into());
+            self.sort_keys.extend(records.zip(page_indexes).map(|(record, &page_index)| {
                 u128::from(compute_hash(record.id)) << 72
                     | u128::from(record.op) << 8
                     | u128::from(page_index)

@@ -113,7 +113,7 @@ pub(super) fn write_records(
     let mut builder = ChunkBuilder::default();
     builder.written.page_indexes.reserve(ranges.iter().map(|range| range.indexes.len()).sum());
     for range in ranges {
-        for (record, raw_fields) in range.iter_full_records() {
+        for (index, record) in range.indexes.clone().zip(range.iter_records()) {
             if record.op != builder.last_op {
                 // The ids before and after a step of the clock are released at different times.
                 let step_ms = record.timestamp_ns.abs_diff(builder.last_timestamp_ns) / 1_000_000;
@@ -123,7 +123,9 @@ pub(super) fn write_records(
                 (builder.last_op, builder.last_timestamp_ns) = (record.op, record.timestamp_ns);
             }
             builder.rows.push(convert_to_row(&record));
-            builder.raw_fields.extend(raw_fields);
+            if record.is_invalid() {
+                builder.raw_fields.push(range.page.get_raw_fields(index));
+            }
         }
     }
     builder.write_chunk(writer)?;

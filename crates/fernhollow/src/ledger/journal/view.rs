@@ -14,8 +14,8 @@ use crate::results::TransferResult;
 use crate::wire::LedgerTime;
 use crate::wire::history::Progress;
 
-/// How many records ahead of their use the fields of accounts are prefetched.
-const PREFETCH_DISTANCE: usize = 16;
+/// The records whose accounts are prefetched together. Page walks overlap only in such a tight loop.
+const BURST_SIZE: usize = 64;
 
 /// The ledger at one op, apart from its totals and its unsaved records. It is cheap to create.
 pub(in crate::ledger) struct JournalView {
@@ -52,16 +52,14 @@ pub(in crate::ledger) fn resolve_records(
     journal: &JournalState,
 ) -> Vec<ExportedTransfer> {
     let first_format_last_op = journal.get_first_format_last_op();
-    let resolve_record = |(index, &(record, raw_fields)): (usize, &FullRecord)| {
-        if let Some((later, _)) = records.get(index + PREFETCH_DISTANCE) {
-            later.rows.into_iter().for_each(|row| fields.prefetch_fields(row));
-        }
+    let resolve_record = |&(record, raw_fields): &FullRecord| {
         let is_first_format = record.op <= first_format_last_op;
         let (id, amount, code) = (record.id, record.amount, record.code);
         let mut transfer =
             Transfer { id, amount, code, flags: record.is_linked.into(), ..Transfer::default() };
         if !record.is_invalid() {
-            let [debit, credit] = record.rows.map(|row| fields.get_fields(row));
+            let (debit, credit) =
+                (fields.get_fields(record.rows[0]), fields.get_fields(record.rows[1]));
             (transfer.debit_account_id, transfer.credit_account_id) = (debit.id, credit.id);
             transfer.ledger = debit.ledger;
         } else if let Some(raw_fields) = raw_fields {
@@ -80,5 +78,13 @@ pub(in crate::ledger) fn resolve_records(
             },
         }
     };
-    records.iter().enumerate().map(resolve_record).collect()
+    let mut transfers = Vec::with_capacity(records.len());
+    for records in records.chunks(BURST_SIZE) {
+        for (record, _) in records {
+            fields.prefetch_fields(record.rows[0]);
+            fields.prefetch_fields(record.rows[1]);
+        }
+        transfers.extend(records.iter().map(resolve_record));
+    }
+    transfers
 }
