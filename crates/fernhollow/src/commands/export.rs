@@ -1,6 +1,8 @@
 //! `fernhollow export`: the decided transfers and their results, as JSON Lines in log order.
 
-use std::io::Write;
+use std::io::{self, Write};
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
 
 use anyhow::anyhow;
 use fernhollow::{ExportedTransfer, LedgerError, LostFields};
@@ -9,8 +11,9 @@ use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 
 use super::{parse_time, run_with_ledger};
 
-/// Lines are written in pieces that stay in the processor's cache.
-const WRITE_TRANSFER_COUNT: usize = 256;
+/// The batches that are formatted at once, each on a thread, while an earlier one is written.
+const MAX_QUEUED_BATCH_COUNT: usize = 3;
+const TYPICAL_LINE_SIZE: usize = 320;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -38,6 +41,28 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let (sender, receiver) = mpsc::sync_channel::<JoinHandle<Vec<u8>>>(MAX_QUEUED_BATCH_COUNT);
+    let writer = thread::spawn(move || {
+        let mut batches = receiver.into_iter().map(|it| it.join().expect("formatting panicked"));
+        batches.try_for_each(|lines| io::stdout().write_all(&lines))
+    });
+    let result = fetch_transfers(arguments, move |transfers| {
+        let formatter = thread::spawn(move || {
+            let mut lines = Vec::with_capacity(transfers.len() * TYPICAL_LINE_SIZE);
+            transfers.iter().for_each(|transfer| append_line(&mut lines, transfer));
+            lines
+        });
+        sender.send(formatter).is_ok()
+    });
+    writer.join().expect("the writer panicked")?;
+    result
+}
+
+/// Passes each batch to `consume`, until that returns `false`.
+fn fetch_transfers(
+    arguments: Arguments,
+    consume: impl Fn(Vec<ExportedTransfer>) -> bool,
+) -> anyhow::Result<()> {
     let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client } =
         arguments;
     if follow {
@@ -54,7 +79,6 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if allow_incomplete {
             export = export.allow_incomplete();
         }
-        let (mut output, mut lines) = (std::io::stdout().lock(), Vec::new());
         loop {
             let transfers = match export.next_batch_until(last_op).await {
                 Ok(Some(transfers)) => transfers,
@@ -67,10 +91,8 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 }
                 Err(error) => return Err(error.into()),
             };
-            for transfers in transfers.chunks(WRITE_TRANSFER_COUNT) {
-                lines.clear();
-                transfers.iter().for_each(|transfer| append_line(&mut lines, transfer));
-                output.write_all(&lines)?;
+            if !consume(transfers) {
+                return Ok(());
             }
         }
     })
