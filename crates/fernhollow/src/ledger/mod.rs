@@ -43,7 +43,7 @@ use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
 pub(crate) const FIRST_FORMAT: u32 = 1;
-/// What one id of the window counts against the local disk budget. It typically takes 28 bytes, and
+/// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
 const RESIDENT_BYTES_PER_ID: u64 = 40;
 /// Covers the retries of 40 seconds at 150,000 transfers/s.
@@ -59,7 +59,7 @@ const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 pub struct LedgerLimits {
     /// The maximum number of accounts. An account takes about 80 bytes of memory.
     pub max_account_count: u32,
-    /// The number of transfer ids in the id window at which it shortens. Each takes about 28 bytes
+    /// The number of transfer ids in the id window at which it shortens. Each takes about 25 bytes
     /// of local disk space. The default covers a day at 150,000 transfers/s.
     pub id_budget: u64,
 }

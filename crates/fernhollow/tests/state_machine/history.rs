@@ -244,10 +244,13 @@ fn run_random_history(seed: u64, replica_seed: u64) -> Vec<ChunkId> {
 
 #[test]
 fn history_matches_the_replies_across_checkpoints_restores_deletions_and_steps_of_time() {
-    for seed in 0..60 {
-        println!("seed {seed}");
-        assert_eq!(run_random_history(seed, 2 * seed), run_random_history(seed, 2 * seed + 1));
-    }
+    let run_seeds = |first_seed| {
+        for seed in (first_seed..60).step_by(4) {
+            println!("seed {seed}");
+            assert_eq!(run_random_history(seed, 2 * seed), run_random_history(seed, 2 * seed + 1));
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|seed| drop(scope.spawn(move || run_seeds(seed)))));
 }
 
 /// Runs `day_count` days with four checkpoints of 10,000 transfers each.
@@ -430,11 +433,11 @@ fn ids_with_one_hash_are_all_found() {
         value ^ value >> 31
     };
     let build_colliding = |middle: u64| {
-        let low = mix_bits(START_MS << 16 | middle);
-        build_transfer(START_MS, u128::from(middle) << 64 | u128::from(low))
+        let low = mix_bits((START_MS + 1) << 16 | middle);
+        build_transfer(START_MS + 1, u128::from(middle) << 64 | u128::from(low))
     };
     let mut transfers: Vec<_> = (0..1 << 16).map(build_colliding).collect();
-    transfers.extend((0..1_000).map(|suffix| build_transfer(START_MS - 1, suffix)));
+    transfers.extend((0..1_000).map(|suffix| build_transfer(START_MS, suffix)));
     let mut ledger = TestLedger::new().with_id_cache_size(0);
     for expected in [TransferResult::Ok, Exists] {
         for batch in transfers.chunks(MAX_BATCH_SIZE) {
