@@ -117,7 +117,7 @@ impl TransferExport {
         let reply = match result {
             Err(ClientError::Call(CallError::Timeout { .. })) if is_prefetched => return Ok(()),
             Err(error @ ClientError::Call(CallError::Timeout { .. })) => {
-                return if self.is_log_before(min_op).await { Ok(()) } else { Err(error.into()) };
+                return if self.was_log_idle(min_op).await { Ok(()) } else { Err(error.into()) };
             }
             result => result?,
         };
@@ -143,11 +143,16 @@ impl TransferExport {
         Ok(())
     }
 
-    /// Returns whether a replica answers, and has not applied `op`: the log is idle, and not down.
-    async fn is_log_before(&mut self, op: OpNumber) -> bool {
+    /// Returns whether a read timed out because the log had not reached `op`, and not because it is down.
+    async fn was_log_idle(&mut self, op: OpNumber) -> bool {
         let query = encode_request::<u8>(Operation::GetSummary, &[]);
-        let reply = self.client.start_read(query, Some(OpNumber(0))).await;
-        reply.is_ok_and(|reply| reply.op < op)
+        let Ok(reply) = self.client.start_read(query, Some(OpNumber(0))).await else {
+            return false;
+        };
+        // The log may have reached `op` just after the timeout.
+        let was_idle = reply.op.min(self.applied_op) < op;
+        self.applied_op = self.applied_op.max(reply.op);
+        was_idle
     }
 }
 
