@@ -64,6 +64,11 @@ impl Context {
         self.random.draw_number().into()
     }
 
+    /// The id is below 2^63, so the host may use higher ones for messages of its own.
+    pub(super) fn draw_query_id(&self) -> u64 {
+        self.random.draw_number() as u64 >> 1
+    }
+
     pub(super) fn has_capacity(&self, size: usize) -> bool {
         let available_bytes = self.config.max_pending_bytes.saturating_sub(self.pending_bytes);
         self.pending_count == 0 || size.saturating_add(HEADER_SIZE) <= available_bytes

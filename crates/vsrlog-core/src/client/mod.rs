@@ -123,7 +123,7 @@ impl Client {
     /// session when it has a request to send.
     pub fn new(membership: Membership, config: ClientConfig, random: RandomSource) -> Self {
         let mut context = Context::new(membership, config, random);
-        // A random start keeps late answers to an earlier client from matching a read of this one.
+        // A random start keeps the id of another client's call from naming one of this client.
         let next_call_id = CallId(context.rng.u64(..1 << 62));
         Self {
             context,
@@ -318,20 +318,20 @@ impl Client {
                 self.requests.handle_reply_unavailable(context, &notice);
             }
             Payload::ReadReply(reply, body) => {
-                self.complete_query(CallId(reply.read_id), to_reply(reply.op, body));
+                self.complete_query(reply.read_id, to_reply(reply.op, body));
             }
             Payload::Entries(ReadReply { read_id, op }, entries) => {
-                self.complete_query(CallId(read_id), Ok(Reply { op, body: entries.encode() }));
+                self.complete_query(read_id, Ok(Reply { op, body: entries.encode() }));
             }
             Payload::LostHistory(LostHistory { read_id, op, restored_op, next_op }) => {
                 let error = CallError::LostHistory { op, restored_op, next_op };
-                self.complete_query(CallId(read_id), Err(error));
+                self.complete_query(read_id, Err(error));
             }
             Payload::LogTrimmed(LogTrimmed { read_id, first_op }) => {
-                self.complete_query(CallId(read_id), Err(CallError::Trimmed { first_op }));
+                self.complete_query(read_id, Err(CallError::Trimmed { first_op }));
             }
             Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
-                self.complete_query(CallId(query.query_id), to_reply(OpNumber(0), body));
+                self.complete_query(query.query_id, to_reply(OpNumber(0), body));
             }
             Payload::MembershipNotice(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
@@ -341,17 +341,17 @@ impl Client {
             }
             Payload::Rejection(rejection) => match rejection.reason {
                 RejectionReason::ReadTooLarge => {
-                    self.complete_query(CallId(rejection.id), Err(CallError::ReadTooLarge));
+                    self.complete_query(rejection.id, Err(CallError::ReadTooLarge));
                 }
                 RejectionReason::OpNotReached => {
                     let (execution, last_rejection) =
                         (Execution::NotExecuted, Some(rejection.reason));
                     let error = CallError::Timeout { execution, last_rejection };
-                    self.complete_query(CallId(rejection.id), Err(error));
+                    self.complete_query(rejection.id, Err(error));
                 }
                 RejectionReason::ReadUnavailable => {
                     for queue in &mut self.queries {
-                        queue.handle_unavailable(context, CallId(rejection.id), message.sender);
+                        queue.handle_unavailable(context, rejection.id, message.sender);
                     }
                 }
                 RejectionReason::NotPermitted => self.requests.refuse_waiting_calls(context),
@@ -445,8 +445,9 @@ impl Client {
         Ok(id)
     }
 
-    fn complete_query(&mut self, id: CallId, result: Result<Reply, CallError>) {
-        if let Some(queue) = self.queries.iter_mut().find(|queue| queue.is_in_flight(id)) {
+    fn complete_query(&mut self, query_id: u64, result: Result<Reply, CallError>) {
+        let mut queues = self.queries.iter_mut();
+        if let Some((id, queue)) = queues.find_map(|it| Some((it.find_call(query_id)?, it))) {
             queue.complete_call(&mut self.context, id, result);
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! A query changes nothing, so it may be repeated at any replica and forgotten at any time. Every
 //! attempt is sent after the call began, so the answer to any attempt is linearizable.
+//!
+//! An answer names only the query's id, which is drawn after the call began. With a counter, a client whose
+//! memory image runs a second time would reuse ids, and take the late answers of its first run.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,6 +27,8 @@ pub(super) enum QueryKind {
 
 #[derive(Clone, Debug)]
 struct Query {
+    /// The `read_id` or `query_id` of every attempt.
+    id: u64,
     kind: QueryKind,
     call: Call,
     /// The receiver of the last attempt, or `None` if no suitable replica was connected.
@@ -41,7 +46,7 @@ impl Query {
             ReadTarget::Primary => context.find_connected_replica(self.retry_count as usize),
         };
         self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
-        let id = self.call.id.0;
+        let id = self.id;
         let payload = match self.kind {
             QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
             QueryKind::Operator => {
@@ -67,6 +72,8 @@ pub(super) struct QueryQueue {
     target: ReadTarget,
     waiting: VecDeque<(QueryKind, Call)>,
     in_flight: BTreeMap<CallId, Query>,
+    /// The key in `in_flight` for each query id.
+    call_ids: BTreeMap<u64, CallId>,
     in_flight_bytes: usize,
     /// No query in flight has an earlier `retry_time`.
     earliest_retry_time: Option<Instant>,
@@ -79,6 +86,7 @@ impl QueryQueue {
             target,
             waiting: VecDeque::new(),
             in_flight: BTreeMap::new(),
+            call_ids: BTreeMap::new(),
             in_flight_bytes: 0,
             earliest_retry_time: None,
             last_rejection: None,
@@ -89,8 +97,8 @@ impl QueryQueue {
         self.earliest_retry_time
     }
 
-    pub(super) fn is_in_flight(&self, id: CallId) -> bool {
-        self.in_flight.contains_key(&id)
+    pub(super) fn find_call(&self, query_id: u64) -> Option<CallId> {
+        self.call_ids.get(&query_id).copied()
     }
 
     pub(super) fn push_call(&mut self, context: &mut Context, kind: QueryKind, call: Call) {
@@ -105,6 +113,7 @@ impl QueryQueue {
         result: Result<Reply, CallError>,
     ) {
         let Some(query) = self.in_flight.remove(&id) else { return };
+        self.call_ids.remove(&query.id);
         if result.is_ok() {
             self.last_rejection = None;
         }
@@ -163,10 +172,10 @@ impl QueryQueue {
     pub(super) fn handle_unavailable(
         &mut self,
         context: &mut Context,
-        id: CallId,
+        query_id: u64,
         sender: ReplicaId,
     ) {
-        if let Some(query) = self.in_flight.get_mut(&id)
+        if let Some(query) = self.find_call(query_id).and_then(|id| self.in_flight.get_mut(&id))
             && query.receiver == Some(sender)
             && !query.is_rejected
         {
@@ -192,6 +201,7 @@ impl QueryQueue {
     fn fail_calls(&mut self, context: &mut Context, latest_deadline: Instant, error: &CallError) {
         let is_failed = |_: &CallId, query: &mut Query| query.call.deadline <= latest_deadline;
         for (_, query) in self.in_flight.extract_if(.., is_failed) {
+            self.call_ids.remove(&query.id);
             self.in_flight_bytes -= query.call.get_message_size();
             context.finish_call(&query.call, Err(error.clone()));
         }
@@ -213,6 +223,7 @@ impl QueryQueue {
             self.in_flight_bytes += call.get_message_size();
             let retry_time = context.now;
             let mut query = Query {
+                id: context.draw_query_id(),
                 kind,
                 call,
                 receiver: None,
@@ -223,6 +234,7 @@ impl QueryQueue {
             query.send_attempt(context, self.target);
             self.earliest_retry_time =
                 self.earliest_retry_time.into_iter().chain([query.retry_time]).min();
+            self.call_ids.insert(query.id, query.call.id);
             self.in_flight.insert(query.call.id, query);
         }
         if self.in_flight.is_empty() {

@@ -8,8 +8,8 @@ use crate::types::Checksum;
 
 /// Yields numbers that no other client of the cluster ever gets.
 ///
-/// A client calls it for each session, at the time of the registration. A generator in the process would
-/// be copied by `fork` or with a memory image, and the copies would register the same session.
+/// A client calls it for each session and each query, at the time of first use. A generator in the process would
+/// be copied by `fork` or with a memory image, and the copies would register the same session and use the same read ids.
 #[derive(Clone)]
 pub struct RandomSource(Arc<dyn Fn() -> u128 + Send + Sync>);
 

@@ -471,14 +471,17 @@ fn overload_pauses_and_shrinks_the_window() {
 fn read_moves_between_replicas_unless_one_is_chosen() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     let id = fixture.start_read(ReadTarget::Primary);
+    let Some(&(_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.last() else {
+        panic!("no Read")
+    };
     let reason = RejectionReason::ReadUnavailable;
-    let rejection = Rejection { reason, session: SessionId(0), id: id.0 };
+    let rejection = Rejection { reason, session: SessionId(0), id: read_id };
     fixture.deliver_from(0, 1, Payload::Rejection(rejection));
     fixture.advance_to_deadline();
     fixture.advance_to_deadline();
     fixture.deliver_notice(2);
     assert_eq!(fixture.take_receivers(), [0, 1, 2, 1]);
-    let reply = message::ReadReply { read_id: id.0, op: OpNumber(5) };
+    let reply = message::ReadReply { read_id, op: OpNumber(5) };
     fixture.deliver_from(2, 2, Payload::ReadReply(reply, Body::new("value")));
     assert_eq!(fixture.results[&id], Ok(Reply { op: OpNumber(5), body: "value".into() }));
 

@@ -109,6 +109,29 @@ fn clone_is_not_told_that_its_request_executed_when_the_reply_is_dropped() {
 }
 
 #[test]
+fn second_run_of_a_memory_image_takes_no_answer_to_a_read_of_the_first() {
+    for is_reply_delayed in [true, false] {
+        let (mut cluster, image) = start_cluster();
+        let (client, writer) = (add_clone(&mut cluster, image), cluster.add_client());
+        let first_run_packets = if is_reply_delayed {
+            cluster.drop_packets(match_packets!(Payload::ReadReply(..)))
+        } else {
+            cluster.drop_packets(match_packets!(Payload::Read(..)))
+        };
+        cluster.start_read(client, A);
+        cluster.wait_until(|cluster| !cluster.get_matched_packets(first_run_packets).is_empty());
+        cluster.remove_rule(first_run_packets);
+        let written = cluster.commit_request(writer);
+
+        cluster.clone_client(image, client);
+        let call = cluster.start_read(client, A);
+        cluster.replay_packets(first_run_packets);
+
+        assert_eq!(cluster.wait_for_answer(call).state, written.state);
+    }
+}
+
+#[test]
 fn clones_register_different_sessions() {
     let mut cluster = Cluster::start(ClusterOptions::default());
     let original = cluster.add_client();
