@@ -106,7 +106,7 @@ pub struct Summary {
     pub batch_count: u64,
     /// Transfers in those batches, with any result.
     pub transfer_count: u64,
-    /// Transfers with the result [`TransferResult::Ok`].
+    /// Transfers with the result [`TransferResult::Ok`](crate::TransferResult::Ok).
     pub ok_transfer_count: u64,
     /// Transfer ids in the id window.
     pub remembered_id_count: u64,
