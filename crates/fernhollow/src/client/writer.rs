@@ -2,14 +2,18 @@
 //!
 //! Small batches of transfers are coalesced. A batch of scattered old ids is preceded by
 //! `prefetch_transfers` requests, one at a time, between which the replicas serve other clients. A
-//! thread waits for those, and later writes wait in its backlog.
+//! thread waits for those, and later writes wait in its backlog. The child of a `fork` has no such
+//! thread, so it neither locks the backlog nor waits for it.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use forkguard::Guard;
 use tokio::sync::oneshot;
 use vsrlog::{
     Call, CallError, Client, ClientError, CoalescedCall, Coalescer, Execution, OpNumber, Wait,
@@ -32,6 +36,7 @@ pub(super) struct Writer {
     max_coalesced_size: usize,
     /// It exists while its thread runs.
     backlog: Arc<Mutex<Option<Backlog>>>,
+    process: Guard,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +58,7 @@ struct WaitingWrite {
 pub(super) enum PendingWrite {
     Coalesced(CoalescedCall),
     Alone(Call),
-    Waiting(oneshot::Receiver<Call>),
+    Waiting(oneshot::Receiver<Call>, Guard),
     Failed(ClientError),
 }
 
@@ -73,6 +78,11 @@ fn encode_coalesced_transfers(_header: &[u8], records: &[u8]) -> Bytes {
     encode_transfers(&transfers.collect::<Vec<_>>()).into()
 }
 
+/// Fails in a child of `process`, where a write has the outcome `execution`.
+fn check_process(process: &Guard, execution: Execution) -> Result<(), ClientError> {
+    if process.clone().detected_fork() { Err(ClientError::Inherited { execution }) } else { Ok(()) }
+}
+
 impl Writer {
     pub(super) fn new(client: Client) -> Self {
         let max_batch_size = compute_max_batch_size(client.get_max_request_bytes());
@@ -80,6 +90,7 @@ impl Writer {
             coalescer: Coalescer::with_encoder(client, max_batch_size, encode_coalesced_transfers),
             max_coalesced_size: max_batch_size.min(MAX_COALESCED_BATCH_SIZE),
             backlog: Arc::default(),
+            process: Guard::default(),
         }
     }
 
@@ -109,7 +120,10 @@ impl Writer {
         }
         // An open chain would continue in the batch of the next caller.
         let is_open = transfers.last().is_some_and(|last| last.flags & Transfer::LINKED != 0);
-        if !is_open && transfers.len() <= self.max_coalesced_size && self.lock_backlog().is_none() {
+        if !is_open
+            && transfers.len() <= self.max_coalesced_size
+            && self.lock_backlog().is_ok_and(|backlog| backlog.is_none())
+        {
             let call = self.coalescer.submit(&[], transfers.len(), transfers.as_bytes());
             return (PendingWrite::Coalesced(call), SubmittedItems::Transfers(transfers.to_vec()));
         }
@@ -122,7 +136,10 @@ impl Writer {
         request: Bytes,
         prefetch_requests: Vec<Vec<u8>>,
     ) -> PendingWrite {
-        let mut backlog = self.lock_backlog();
+        let mut backlog = match self.lock_backlog() {
+            Ok(backlog) => backlog,
+            Err(error) => return PendingWrite::Failed(error),
+        };
         if backlog.is_none() {
             if prefetch_requests.is_empty() {
                 return PendingWrite::Alone(self.coalescer.submit_alone(request));
@@ -146,7 +163,7 @@ impl Writer {
             request,
             call_sender,
         });
-        PendingWrite::Waiting(call_receiver)
+        PendingWrite::Waiting(call_receiver, self.process.clone())
     }
 
     fn submit_backlog(&self) {
@@ -162,14 +179,15 @@ impl Writer {
 
     /// Removes the next write from the backlog, or else ends the backlog.
     fn take_write(&self) -> Option<WaitingWrite> {
-        let mut backlog = self.lock_backlog();
+        let mut backlog = self.lock_backlog().ok()?;
         backlog.take_if(|backlog| backlog.writes.is_empty());
         let Backlog { writes, size } = backlog.as_mut()?;
         writes.pop_front().inspect(|write| *size -= write.request.len())
     }
 
-    fn lock_backlog(&self) -> MutexGuard<'_, Option<Backlog>> {
-        self.backlog.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_backlog(&self) -> Result<MutexGuard<'_, Option<Backlog>>, ClientError> {
+        check_process(&self.process, Execution::NotExecuted)?;
+        Ok(self.backlog.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
@@ -187,9 +205,15 @@ impl PendingWrite {
                 });
             }
             Self::Alone(call) => call.await?,
-            Self::Waiting(call_receiver) => {
-                let closed = CallError::Closed { execution: Execution::Unknown };
-                call_receiver.await.or(Err(closed))?.await?
+            Self::Waiting(mut call_receiver, process) => {
+                let receive_call = poll_fn(|context| {
+                    check_process(&process, Execution::Unknown)?;
+                    let closed = CallError::Closed { execution: Execution::Unknown };
+                    Pin::new(&mut call_receiver)
+                        .poll(context)
+                        .map_err(|_| ClientError::from(closed))
+                });
+                receive_call.await?.await?
             }
             Self::Failed(error) => return Err(error),
         };
