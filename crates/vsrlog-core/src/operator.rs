@@ -79,8 +79,8 @@ pub enum ChangeRefusal {
     #[error("a reply would prove only {actual}, instead of {expected}")]
     LowerDurability { expected: Durability, actual: Durability },
     #[error(
-        "replica {replica} has the whole history, and only {copy_count} of the remaining voters do, \
-         instead of {required_count}: wait until they have copied it"
+        "replica {replica} has history that only {copy_count} of the remaining voters have, instead of \
+         {required_count}: wait until they have copied it"
     )]
     HistoryNotCopied { replica: ReplicaId, copy_count: usize, required_count: usize },
 }

@@ -207,29 +207,44 @@ impl Replica {
             || damaged_segment_count > 0
     }
 
-    /// Iterates over the linked replicas, this one included, that have a history and lack none of it.
-    fn iter_history_copies(&self) -> impl Iterator<Item = ReplicaId> {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history, it.history));
-        (peers.chain([(self.id, self.lacks_history(), self.history.summary)]))
-            .filter(|(_, lacks_history, summary)| !lacks_history && summary.complete_end > 0)
-            .map(|(replica, ..)| replica)
+    /// Iterates over the linked replicas, this one included, that hold a prefix of the history. Yields the
+    /// end of that prefix, and whether the replica lacks any segment.
+    fn iter_history_holders(&self) -> impl Iterator<Item = (ReplicaId, u64, bool)> {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.history, it.lacks_history));
+        (peers.chain([(self.id, self.history.summary, self.lacks_history())]))
+            .map(|(replica, summary, lacks_history)| (replica, summary.complete_end, lacks_history))
+            .filter(|&(_, complete_end, _)| complete_end > 0)
     }
 
-    /// Refuses to remove a copy of the history while too few of the `next` voters have one.
+    /// Refuses to remove a holder of the history while too few of the `next` voters hold as much.
+    ///
+    /// A replica that lacks one segment may have the last copies of all the others. No voter may be able
+    /// to get that segment, so it suffices that their prefixes are as long.
     pub(super) fn check_history_copies(&self, next: &Membership) -> Result<(), ChangeRefusal> {
-        let copy_count = next.count_voters(self.iter_history_copies());
         let required_count = next.get_replication_quorum();
-        match self.iter_history_copies().find(|&replica| !next.contains(replica)) {
-            Some(replica) if copy_count < required_count => {
-                Err(ChangeRefusal::HistoryNotCopied { replica, copy_count, required_count })
+        let removed = self.iter_history_holders().filter(|&(id, ..)| !next.contains(id));
+        for (replica, removed_end, is_incomplete) in removed {
+            let copies = self.iter_history_holders().filter(|&(_, complete_end, lacks_history)| {
+                !lacks_history || is_incomplete && complete_end >= removed_end
+            });
+            let copy_count = next.count_voters(copies.map(|(id, ..)| id));
+            if copy_count < required_count {
+                return Err(ChangeRefusal::HistoryNotCopied {
+                    replica,
+                    copy_count,
+                    required_count,
+                });
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     pub(super) fn get_history_status(&self) -> Option<HistoryStatus> {
         (self.history.root.count_segments() > 0).then(|| HistoryStatus {
-            copy_count: self.iter_history_copies().count(),
+            copy_count: self
+                .iter_history_holders()
+                .filter(|&(.., lacks_history)| !lacks_history)
+                .count(),
             archive_error: self.history.archive_error.clone(),
             ..self.history.status
         })

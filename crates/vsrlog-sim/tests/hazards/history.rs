@@ -218,6 +218,52 @@ fn last_copies_of_the_history_are_not_removed_from_the_membership() {
 }
 
 #[test]
+fn replica_with_one_damaged_segment_is_not_removed_before_the_others_are_copied() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    let (mut cluster, client) = start_with_history(options);
+    let segment_count = cluster.list_segments(A).len();
+    cluster.stall_stage(B, Stage::History);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_for_convergence();
+    cluster.commit_membership(&[B], &[A]);
+    cluster.wait_for_convergence();
+    assert!(cluster.corrupt_segment(A, 3));
+    assert!(!cluster.read_whole_history(A));
+    cluster.wait_until(|cluster| get_history(cluster, A).damaged_segment_count == 1);
+    cluster.run_for_timeouts(1);
+
+    let change = cluster.create_change(&[B], &[]);
+    cluster.request_membership_change(client, B, change);
+    cluster.run_for_timeouts(16);
+    assert!(cluster.get_membership().contains(A));
+
+    // No voter can copy segment 3, so the operator stops A once B has the others.
+    cluster.resume_stage(B, Stage::History);
+    let is_copied = |cluster: &Cluster| count_stored_segments(cluster, B) >= segment_count - 1;
+    assert!(cluster.run_until(Duration::from_secs(60), is_copied));
+    cluster.crash_replica(A);
+    cluster.run_for_timeouts(2);
+    cluster.commit_membership(&[B], &[]);
+}
+
+#[test]
+fn segment_that_is_damaged_everywhere_does_not_prevent_the_removal_of_a_member() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    let (mut cluster, _) = start_with_history(options);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    for replica in [A, B] {
+        cluster.get_disk(replica).remove_file(&vsrlog_storage::format_history_file_name(3));
+        assert!(!cluster.read_whole_history(replica));
+    }
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 0);
+
+    cluster.commit_membership(&[A], &[]);
+
+    assert!(!cluster.get_membership().contains(B));
+}
+
+#[test]
 fn segments_of_a_nondeterministic_replica_are_replaced_after_a_transfer() {
     let (mut cluster, client) = start_with_history(create_options(false));
     let others: Vec<_> = ALL.into_iter().filter(|&replica| replica != D).collect();
