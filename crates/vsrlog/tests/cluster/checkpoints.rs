@@ -64,6 +64,23 @@ impl BlobCluster {
         }
     }
 
+    /// Returns once every running replica has a checkpoint, the rest of the log, and at least one entry.
+    /// A replica that lagged may have fewer: a state transfer empties its log before the checkpoint is saved.
+    async fn finish_transfers(&mut self) {
+        loop {
+            let op = self.client.last_op;
+            let is_complete = |status: ReplicaStatus| {
+                status.synced_op >= op && status.trimmed_op <= status.checkpoint.head.op
+            };
+            wait_until("no state transfer is pending", || self.iter_statuses().all(is_complete))
+                .await;
+            if self.iter_statuses().all(|status| status.trimmed_op < op) {
+                return;
+            }
+            self.client.put_blobs([FILLER_KEY]).await;
+        }
+    }
+
     async fn assert_blobs(&self) {
         for (id, _) in self.cluster.iter_replicas() {
             self.client.assert_blobs(id).await;
@@ -104,6 +121,7 @@ async fn cluster_restarts_from_checkpoints_and_applies_only_the_log_after_them()
         let mut test = BlobCluster::start(replica_count).await;
         test.client.put_blobs(0..50).await;
         test.trim_logs().await;
+        test.finish_transfers().await;
         let trimmed_request_count = 50;
         test.cluster.stop_all_replicas().unwrap();
 
