@@ -48,7 +48,8 @@ pub(super) struct Poller {
     attempt_timeout: Duration,
     wait_start: Option<Instant>,
     suspicions: Vec<(ReplicaId, Instant)>,
-    /// Replicas trim separately. After one has, these have been asked, and have this lowest op.
+    /// Replicas trim separately. After one has, these have answered, and have this lowest op. The others
+    /// may still have the op, so they are asked until the timeout.
     trimmed: Option<(ReplicaSet, OpNumber)>,
 }
 
@@ -131,6 +132,7 @@ impl Poller {
         &mut self,
         result: Result<Reply, ClientError>,
     ) -> Option<Result<Reply, ClientError>> {
+        let mut is_answered = true;
         match result {
             Ok(_) => {
                 self.shorten_attempt_timeout();
@@ -140,12 +142,14 @@ impl Poller {
             Err(ClientError::Call(CallError::Trimmed { first_op })) => {
                 let (_, lowest_op) = self.trimmed.get_or_insert((ReplicaSet::default(), first_op));
                 *lowest_op = first_op.min(*lowest_op);
+                self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
             }
             Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) => {
                 if last_rejection == Some(RejectionReason::OpNotReached) {
                     self.shorten_attempt_timeout();
                     self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
                 } else {
+                    is_answered = false;
                     self.suspect_replica();
                 }
             }
@@ -153,15 +157,21 @@ impl Poller {
                 if self.pinned_replica.is_none() => {}
             Err(_) => return Some(result),
         }
-        if let Some((asked, first_op)) = &mut self.trimmed {
-            asked.insert(self.replica);
+        let is_timed_out = self.get_remaining_time().is_zero();
+        if let Some((answered, first_op)) = &mut self.trimmed {
+            if is_answered {
+                answered.insert(self.replica);
+            }
             let mut members = self.client.owner.driver.get_membership().iter_replicas();
-            if self.pinned_replica.is_some() || members.all(|replica| asked.contains(replica)) {
+            if is_timed_out
+                || self.pinned_replica.is_some()
+                || members.all(|replica| answered.contains(replica))
+            {
                 return Some(Err(CallError::Trimmed { first_op: *first_op }.into()));
             }
         }
         self.select_next_replica();
-        self.get_remaining_time().is_zero().then_some(result)
+        is_timed_out.then_some(result)
     }
 
     fn get_remaining_time(&self) -> Duration {
@@ -195,10 +205,10 @@ impl Poller {
     fn select_next_replica(&mut self) {
         self.suspicions.retain(|(_, time)| time.elapsed() < SUSPICION_DURATION);
         let links = self.client.owner.driver.list_links();
-        let (asked, _) = self.trimmed.unwrap_or_default();
+        let (answered, _) = self.trimmed.unwrap_or_default();
         let best = links.into_iter().min_by_key(|&(replica, is_connected)| {
             let is_suspected = self.suspicions.iter().any(|&(other, _)| other == replica);
-            (asked.contains(replica), !is_connected, is_suspected, replica <= self.replica)
+            (answered.contains(replica), !is_connected, is_suspected, replica <= self.replica)
         });
         self.replica = self.pinned_replica.or(best.map(|it| it.0)).unwrap_or(self.replica);
     }

@@ -108,8 +108,8 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, 
 /// Committed records in log order, each once, from any replica and across failovers.
 ///
 /// It waits without a limit while the log is idle. It fails with
-/// [`CallError::Trimmed`] if its position is no longer retained, with [`CallError::LostHistory`] if a
-/// restore has discarded records before its position, and with a
+/// [`CallError::Trimmed`] if no replica that answers within the client's timeout retains its position,
+/// with [`CallError::LostHistory`] if a restore has discarded records before its position, and with a
 /// timeout if no replica responds for the client's timeout. An error or a cancelled call loses
 /// nothing: the next call continues at the same position.
 ///

@@ -4,10 +4,10 @@ use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_core::Stream;
-use vsrlog::testing::TestCluster;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, OpNumber, ReplicaId,
     Snapshot, StateMachine, Subscription, Wait,
@@ -71,6 +71,24 @@ async fn subscription_uses_the_replica_that_still_has_its_position() {
         panic!("expected Trimmed, got {error:?}");
     };
     assert!(first_op > OpNumber(1));
+
+    // A replica that does not answer may have the position, so only the timeout ends the wait for it.
+    cluster.stop_replica(ReplicaId(0)).unwrap();
+    let mut subscription = local_client.subscribe(OpNumber(1));
+    let result = tokio::time::timeout(3 * SHORT_TIMEOUT, subscription.next_record()).await;
+    assert!(result.is_err(), "{result:?}");
+    let mut short_subscription = local_client.with_timeout(SHORT_TIMEOUT).subscribe(OpNumber(1));
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    let error = loop {
+        match short_subscription.next_record().await.unwrap_err() {
+            ClientError::Call(CallError::Timeout { .. }) if Instant::now() < deadline => {}
+            error => break error,
+        }
+    };
+    assert!(matches!(error, ClientError::Call(CallError::Trimmed { .. })), "{error}");
+    cluster.get_config_mut().storage.log_retention_mib = 1;
+    cluster.start_stopped_replicas().unwrap();
+    receive_requests(&mut subscription, 1..=100).await;
 }
 
 #[tokio::test]
