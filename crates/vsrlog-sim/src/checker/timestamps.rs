@@ -150,6 +150,12 @@ impl TimestampChecker {
         monotonic == 0 && wrong_count <= u32::from(self.voter_count >= 3)
     }
 
+    /// Returns whether the only faults were monotonic clocks that gained time, which cannot delay log time.
+    pub(crate) fn is_lag_excluded(&self) -> bool {
+        let faults = &self.faults;
+        faults.wall_ahead.0 | faults.wall_behind.0 | faults.monotonic_slow.0 == 0
+    }
+
     fn may_be_ahead(&self, now: Instant) -> bool {
         let faults = &self.faults;
         let wrong_wall = faults.wall_ahead.0 | faults.wall_behind.0;

@@ -109,8 +109,9 @@ impl Driver {
         }
     }
 
-    /// Checks that one wrong wall clock does not hold log time back. After more than that, the clocks are
-    /// corrected: log time must then catch up after the delay, and be correct after a reset.
+    /// Checks that neither one wrong wall clock nor fast monotonic clocks hold log time back. After more
+    /// than one wrong wall clock or any wrong monotonic one, the clocks are corrected: log time must then
+    /// catch up after the delay, and be correct after a reset.
     pub(super) fn require_current_log_time(
         &mut self,
         group: &[ReplicaId],
@@ -119,6 +120,9 @@ impl Driver {
     ) -> Result<(), StaleExpectation> {
         if self.cluster.get_protocol_checker().timestamps.is_outvoting_certain() {
             return self.require_no_time_lag(group, deadline, client);
+        }
+        if self.cluster.get_protocol_checker().timestamps.is_lag_excluded() {
+            self.require_no_time_lag(group, deadline, client)?;
         }
         self.correct_wall_clocks(&self.list_other_replicas(&[]));
         let protocol = &self.cluster.get_options().protocol;
