@@ -1,5 +1,7 @@
 //! Past balances, the search by time, the first answers of old ids, and the deletion of history.
 
+use std::time::UNIX_EPOCH;
+
 use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
 
 use super::{BatchReply, LedgerClient, LedgerError, SummaryReply, check_batch_size};
@@ -163,12 +165,17 @@ impl LedgerClient {
     }
 
     /// Like [`LedgerClient::delete_history`], for the transfers with a timestamp before `timestamp_ns`.
-    /// Returns the first op that is kept.
+    /// Returns the first op that is kept. It refuses a time after both the latest write and the local clock.
     pub async fn delete_history_before_time(
         &self,
         timestamp_ns: u64,
     ) -> Result<OpNumber, LedgerError> {
         let BatchReply { time, results, .. } = self.read_op_at_time(timestamp_ns).await?;
+        let local_time_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let max_timestamp_ns = local_time_ns.max(time.timestamp_ns.saturating_add(1));
+        if timestamp_ns > max_timestamp_ns {
+            return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
+        }
         let timestamp_ns = timestamp_ns.saturating_sub(1).min(time.timestamp_ns);
         self.submit_cut(HistoryCut { op: results[0].0, timestamp_ns }).await?;
         Ok(results[0])

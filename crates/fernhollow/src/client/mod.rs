@@ -52,6 +52,16 @@ pub enum LedgerError {
         /// The first op of which no transfer is missing.
         first_op: OpNumber,
     },
+    /// [`LedgerClient::delete_history_before_time`] deleted nothing, because its time has not come.
+    #[error(
+        "the time {timestamp_ns} ns is in the future, expected at most {max_timestamp_ns} ns; nothing was deleted"
+    )]
+    FutureTime {
+        /// The requested time.
+        timestamp_ns: u64,
+        /// The later of the local clock and the time just after the latest write.
+        max_timestamp_ns: u64,
+    },
     /// The batch executed, but the earlier results of its ids outside the id window could not be read.
     #[error(
         "op {op} executed the batch, but the lookup of its ids outside the id window failed: {cause}"
@@ -74,6 +84,7 @@ impl LedgerError {
         match self {
             Self::BatchSize { .. }
             | Self::IncompleteHistory { .. }
+            | Self::FutureTime { .. }
             | Self::Replay(_)
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::OldIdLookup { .. } => Execution::Executed,

@@ -70,6 +70,10 @@ fn fetch_transfers(
     }
     run_with_ledger(&client, async |client| {
         let client = client.with_read_replica(replica.map(ReplicaId));
+        if let Some(to_op) = to_op {
+            // An op that a restore discarded would silently end the export at the restored op.
+            client.get_log_client().resolve_position(OpNumber(to_op.saturating_add(1))).await?;
+        }
         let write_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
         let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
         let mut export = client.export_transfers(match from_time {

@@ -30,6 +30,8 @@ fn history_is_read_by_op_time_and_id_until_an_operator_deletes_it() {
     assert_eq!(cluster.run_client(&format!("lookup-transfer {}", get_field(0, "id"))), lines[0]);
     expect_failure("lookup-transfer 5".to_owned(), "does not exist");
     expect_failure("delete-history --before-op 100000".to_owned(), "has not reached");
+    expect_failure("delete-history --before-time 2200-01-01T00:00:00Z".to_owned(), "in the future");
+    assert_eq!(cluster.run_client("export"), output);
 
     cluster.run_client(&format!("delete-history --before-op {}", get_field(1, "op")));
     assert_eq!(

@@ -30,7 +30,9 @@ fn ops_of_the_lost_history_fail_and_kept_ones_have_their_answers() {
     let processes = restored.start_replicas();
     let expect_lost_ops = || {
         let parting = format!("the histories part after op {};", kept.0);
-        for arguments in ["export --from-op", "export --follow --from-op", "balance 2 --at-op"] {
+        for arguments in
+            ["export --from-op", "export --follow --from-op", "export --to-op", "balance 2 --at-op"]
+        {
             expect_error(
                 &mut restored.build_client_command(&format!("{arguments} {lost_op}")),
                 &parting,
@@ -43,6 +45,8 @@ fn ops_of_the_lost_history_fail_and_kept_ones_have_their_answers() {
     let [first, new @ (_, 9)] = export_transfers(&restored, 1)[..] else { panic!("two transfers") };
     assert_eq!((first, export_transfers(&restored, kept.0 + 1)), (kept, vec![new]));
     assert_eq!(restored.run_client(&show_balance), kept_balance);
+    let export_kept = format!("export --to-op {}", kept.0);
+    assert_eq!(restored.run_client(&export_kept), cluster.run_client(&export_kept));
 
     // A checkpoint packs the ops on both sides of the gap together.
     for _ in 0..10 {
