@@ -29,12 +29,13 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 6] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 7] = [
         Self::adopt_archive_hint,
         Self::delete_objects,
         Self::verify_evicted_segment,
         Self::replace_damaged_object,
         Self::upload_segment,
+        Self::repeat_failed_read,
         Self::scrub_object,
     ];
 
@@ -125,6 +126,14 @@ impl HistoryWorker {
             return Ok(StepOutcome::Idle);
         };
         self.update_state(step, |state| record_archived(state, &entry))
+    }
+
+    /// The status has only the errors of this lane, so this makes it show a reader's, and their end.
+    fn repeat_failed_read(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let Some(id) = self.store.lock_state().unread_segment else { return Ok(StepOutcome::Idle) };
+        self.is_piece_archived(step, id, &Piece::new(id, 0..1))?;
+        self.store.lock_state().unread_segment.take_if(|it| *it == id);
+        Ok(StepOutcome::Progressed)
     }
 
     /// Reads only the last block of an object, because an archive charges for each byte. That finds

@@ -65,6 +65,8 @@ pub(super) struct SharedState {
     pub(super) written: VecDeque<SegmentId>,
     /// Whether the last read of the archive for a reader or a copy has failed.
     pub(super) has_archive_failed: bool,
+    /// The segment of such a read, until the archive lane has repeated it successfully.
+    pub(super) unread_segment: Option<SegmentId>,
 }
 
 impl SharedState {
@@ -78,6 +80,13 @@ impl SharedState {
         let Holdings { start, archive, .. } = self.holdings;
         if (start.number..archive.archived_end.number).contains(&number) {
             record_damage(&mut self.damaged_in_archive, number);
+        }
+    }
+
+    fn record_archive_read(&mut self, id: SegmentId, has_failed: bool) {
+        self.has_archive_failed = has_failed;
+        if has_failed {
+            self.unread_segment = Some(id);
         }
     }
 
@@ -242,7 +251,7 @@ impl TieredStore {
         let (invalid, Range { start, end }) =
             (piece.find_invalid_parts(bytes), piece.get_byte_range());
         let result = self.archive.as_ref().map(|it| it.read_segment(id, start as u64..end as u64));
-        self.lock_state().has_archive_failed = matches!(result, Some(Err(_)));
+        self.lock_state().record_archive_read(id, matches!(result, Some(Err(_))));
         let Some(Ok(archived)) = result else { return invalid };
         let mut archived = archived.map(Vec::from).unwrap_or_default();
         archived.resize(piece.get_size(), 0);
