@@ -30,8 +30,8 @@ pub(crate) struct ArchiveState {
     /// The highest argument of a deletion.
     pub(crate) deleted_end: u64,
     pub(crate) has_had_damage: bool,
-    /// Whether a segment was uploaded after its deletion.
-    pub(crate) has_had_late_upload: bool,
+    /// The segments that were uploaded after their deletion.
+    pub(crate) late_uploads: BTreeSet<SegmentId>,
     rng: Rng,
 }
 
@@ -71,7 +71,7 @@ impl SimulatedArchive {
             request_count: 0,
             deleted_end: 0,
             has_had_damage: false,
-            has_had_late_upload: false,
+            late_uploads: BTreeSet::new(),
             rng: Rng::with_seed(seed),
         })))
     }
@@ -115,7 +115,7 @@ impl Archive for ArchiveClient {
         assert!(id.decode_object(&object).is_some(), "segment {id} is uploaded with wrong content");
         let state = &mut *self.begin_request()?;
         state.objects.insert(id, object);
-        state.has_had_late_upload |= id.number < state.deleted_end;
+        state.late_uploads.extend((id.number < state.deleted_end).then_some(id));
         if state.rng.draw_chance(state.faults.bad_upload_probability) {
             state.damage_object(id);
         }

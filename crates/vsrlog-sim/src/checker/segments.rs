@@ -36,6 +36,8 @@ pub(crate) struct FileActivity {
     freed_numbers: Vec<u64>,
     /// Those whose allocation has succeeded, and that must therefore exist after any crash.
     pub(crate) allocated_numbers: BTreeSet<u64>,
+    /// Whether the replica has begun to save a checkpoint after a state transfer, which alone may omit segments.
+    pub(crate) has_transferred: bool,
 }
 
 impl FileActivity {

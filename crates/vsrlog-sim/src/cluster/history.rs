@@ -41,6 +41,8 @@ impl HistoryState {
 pub(super) struct Tiers {
     pub(super) store: Arc<TieredStore>,
     archive: Arc<ArchiveClient>,
+    /// That of the last heartbeat.
+    pub(super) evicted_end: u64,
 }
 
 impl Cluster {
@@ -105,8 +107,26 @@ impl Cluster {
         self.history_state.archive.lock_state().has_had_damage
     }
 
-    pub(crate) fn has_archive_had_late_upload(&self) -> bool {
-        self.history_state.archive.lock_state().has_had_late_upload
+    pub(crate) fn is_late_upload(&self, id: SegmentId) -> bool {
+        self.history_state.archive.lock_state().late_uploads.contains(&id)
+    }
+
+    /// Returns the number below which the last heartbeat of the running `replica` has left the segments
+    /// to the archive.
+    pub(crate) fn get_evicted_end(&self, replica: ReplicaId) -> u64 {
+        self.hosts[replica.to_index()].get_process().tiers.evicted_end
+    }
+
+    /// Returns the segments of the saved checkpoint of `replica` that are released and exceed the budget.
+    pub(crate) fn list_evictable_segments(&self, replica: ReplicaId) -> &[SegmentId] {
+        let list =
+            self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
+        let (budget, mut newer_bytes) = (self.options.protocol.history_budget_bytes, 0);
+        let last_index = list.segments.iter().rposition(|id| {
+            newer_bytes += id.get_object_size();
+            id.number < list.first_resident_number && budget.is_some_and(|it| newer_bytes > it)
+        });
+        &list.segments[..last_index.map_or(0, |index| index + 1)]
     }
 
     /// Reads every record of the saved checkpoint of `replica` as the jobs of reads would, and checks it.
@@ -151,7 +171,8 @@ impl Cluster {
         let has_archive = self.options.history.is_some_and(|it| it.has_archive);
         let client = has_archive.then(|| Arc::clone(&archive) as _);
         let store = TieredStore::open(storage.chunks.clone(), files, client);
-        Ok(Tiers { store: Arc::new(store.map_err(|_| BootFailure::DeviceError)?), archive })
+        let store = Arc::new(store.map_err(|_| BootFailure::DeviceError)?);
+        Ok(Tiers { store, archive, evicted_end: 0 })
     }
 
     /// Runs `work`, which alone may use the archive.
@@ -268,7 +289,7 @@ impl Cluster {
         }
     }
 
-    /// Like [`Cluster::select_stored_segments`], without the released segments that the running `replica`
+    /// Like [`Cluster::select_stored_segments`], without the evictable segments that the running `replica`
     /// has read back from the archive. It may be about to free those, even if they were damaged there since.
     pub(crate) fn select_retained_segments(
         &self,
@@ -277,20 +298,19 @@ impl Cluster {
     ) -> Vec<SegmentId> {
         let archive = &self.hosts[replica.to_index()].get_process().tiers.archive;
         let verified_numbers = archive.verified_numbers.lock().expect("no holder panics");
-        let list =
-            self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
+        let end = self.list_evictable_segments(replica).last().map_or(0, |id| id.number + 1);
         let mut stored = self.select_stored_segments(replica, segments);
-        stored.retain(|id| {
-            id.number >= list.first_resident_number || !verified_numbers.contains(&id.number)
-        });
+        stored.retain(|id| id.number >= end || !verified_numbers.contains(&id.number));
         stored
     }
 
-    /// Returns whether each segment of `checkpoint` is intact in `stored`, or in the archive.
+    /// Returns whether each segment of `checkpoint` is intact in `stored` or in the archive, or is released
+    /// and below `evicted_end`.
     pub(crate) fn has_all_segments(
         &self,
         checkpoint: &CheckpointDescriptor,
         stored: &BTreeSet<SegmentId>,
+        evicted_end: u64,
     ) -> bool {
         let archive = self.history_state.archive.lock_state();
         let list = self.protocol.checkpoints.get_segments(checkpoint);
@@ -300,6 +320,7 @@ impl Cluster {
         let is_down = archive.faults.error_probability > 0.0;
         list.segments.iter().all(|&id| {
             stored.contains(&id)
+                || id.number < evicted_end.min(list.first_resident_number)
                 || archive.contains_segment(id)
                     && !(is_down && (has_damage || id.number >= list.first_resident_number))
         })

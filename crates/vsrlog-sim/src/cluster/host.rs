@@ -399,6 +399,11 @@ impl Cluster {
                     _ => None,
                 };
                 self.milestones.extend(milestone.map(|milestone| (replica, milestone)));
+                if let Payload::Heartbeat(heartbeat) = &message.payload
+                    && message.sender == replica
+                {
+                    self.get_process(replica).tiers.evicted_end = heartbeat.history.evicted_end;
+                }
                 self.send_message(replica, next_hop, message);
             }
             Action::SendToClient(connection, message) => {
@@ -413,6 +418,12 @@ impl Cluster {
             }
             Action::Write(command) => {
                 self.trace(Node::from(replica), format_args!("issues {command:?}"));
+                // A save can take effect without completing.
+                if matches!(command.operation, WriteOperation::SaveCheckpoint(_))
+                    && self.get_status(replica).transfer_count > 0
+                {
+                    self.lock_file_activity(replica).has_transferred = true;
+                }
                 let writes = &mut self.get_process(replica).writes;
                 writes.push_back(command);
                 if writes.len() == 1 {
@@ -613,7 +624,9 @@ impl Cluster {
                         // A state that the log no longer continues is about to be replaced.
                         ExecutorEvent::Blocked(CheckpointError::Unavailable(id)) => assert!(
                             self.get_disk(replica).may_have_lost_chunks()
-                                || id.is_piece() && self.has_restored(replica)
+                                || id.is_piece()
+                                    && self.has_restored(replica)
+                                    && self.lock_file_activity(replica).has_transferred
                                 || op < self.get_status(replica).trimmed_op,
                             "the executor of {} lacks chunk {id}, without a disk fault",
                             Node::from(replica)

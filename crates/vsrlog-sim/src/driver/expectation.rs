@@ -29,6 +29,8 @@ pub(super) enum Expectation {
 pub(super) struct Premise {
     holders: Vec<Holder>,
     commit: OpNumber,
+    /// A holder has left the segments below this number to the archive, so no commit depends on them.
+    evicted_end: u64,
 }
 
 /// What one running replica can read.
@@ -84,8 +86,16 @@ impl Driver {
             let previous = epochs.get_membership(Epoch(epoch.0.saturating_sub(1)));
             holders.retain(|holder| previous.contains(holder.replica));
         }
-        self.premise = Premise { holders, commit: self.cluster.get_commit() };
+        let evicted_ends = holders.iter().map(|it| self.cluster.get_evicted_end(it.replica));
+        let evicted_end = evicted_ends.max().unwrap_or_default();
+        self.premise = Premise { holders, commit: self.cluster.get_commit(), evicted_end };
         self.derive_expectation(&self.premise)
+    }
+
+    /// Returns whether the last expectation of progress held only because evicted segments do not count.
+    pub(super) fn has_lost_evicted_segment(&self) -> bool {
+        self.derive_expectation(&Premise { evicted_end: 0, ..self.premise.clone() })
+            != Expectation::Progress
     }
 
     /// Returns whether the last expectation for `group` relied on entries that a replica has since
@@ -105,11 +115,14 @@ impl Driver {
         self.derive_expectation(&premise) != self.derive_expectation(&self.premise)
     }
 
-    fn derive_expectation(&self, Premise { holders, commit }: &Premise) -> Expectation {
+    fn derive_expectation(
+        &self,
+        Premise { holders, commit, evicted_end }: &Premise,
+    ) -> Expectation {
         if !self.is_vote_quorum(holders.iter()) || !self.is_replication_quorum(holders) {
             return Expectation::WaitForReplicas;
         }
-        let Some(base_op) = self.find_restorable_op(holders) else {
+        let Some(base_op) = self.find_restorable_op(holders, *evicted_end) else {
             return Expectation::WaitForIntactCopy;
         };
         let is_usable = |holder: &&Holder| {
@@ -158,7 +171,7 @@ impl Driver {
 
     /// Returns the op of the latest checkpoint, or of the initial state, of which every chunk has
     /// an intact copy and which some replica's log can continue.
-    fn find_restorable_op(&self, holders: &[Holder]) -> Option<OpNumber> {
+    fn find_restorable_op(&self, holders: &[Holder], evicted_end: u64) -> Option<OpNumber> {
         let list_chunks = |holder: &Holder| self.cluster.list_checkpoint_chunks(&holder.checkpoint);
         let mut intact_chunks = BTreeSet::new();
         for holder in holders {
@@ -166,16 +179,19 @@ impl Driver {
             intact_chunks.extend(chunks.filter(|id| !holder.damaged_chunks.contains(id)));
         }
         let intact_segments = holders.iter().flat_map(|it| it.segments.iter().copied()).collect();
+        let has_segments = |holder: &Holder| {
+            self.cluster.has_all_segments(&holder.checkpoint, &intact_segments, evicted_end)
+        };
         let is_restorable = |holder: &&Holder| {
             let op = holder.checkpoint.head.op;
             list_chunks(holder).iter().all(|id| intact_chunks.contains(id))
-                && self.cluster.has_all_segments(&holder.checkpoint, &intact_segments)
+                && has_segments(holder)
                 && holders.iter().any(|other| other.trimmed_op.max(other.checkpoint.head.op) <= op)
         };
         let op = holders.iter().filter(is_restorable).map(|it| it.checkpoint.head.op).max()?;
         // A transfer trusts the peers' copies of segments, so it may discard the log that could replace them.
         (holders.iter().filter(|holder| holder.checkpoint.head.op > op))
-            .all(|holder| self.cluster.has_all_segments(&holder.checkpoint, &intact_segments))
+            .all(has_segments)
             .then_some(op)
     }
 

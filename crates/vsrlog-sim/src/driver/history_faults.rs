@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::history_store::{HistoryLimits, SegmentId};
+use vsrlog_core::history_store::HistoryLimits;
 use vsrlog_core::types::{Instant, ReplicaId};
 use vsrlog_storage::BLOCK_SIZE;
 
@@ -95,7 +95,10 @@ impl Driver {
         // Segments that only a nondeterministic replica had are gone with its disk.
         let is_deviant =
             |&id: &ReplicaId| checker.checkpoints.is_deviant(&checker.get_saved_checkpoint(id));
-        if self.cluster.get_options().history.is_none() || group.iter().any(is_deviant) {
+        if self.cluster.get_options().history.is_none()
+            || group.iter().any(is_deviant)
+            || self.has_lost_evicted_segment()
+        {
             return Ok(());
         }
         self.cluster.set_archive_faults(ArchiveFaults::default());
@@ -119,18 +122,17 @@ impl Driver {
         let Some(status) = &cluster.get_status(replica).history else {
             return (!list.segments.is_empty()).then(|| format!("a history on replica {replica}"));
         };
-        let (budget, mut newer_bytes) = (options.protocol.history_budget_bytes, 0);
-        let (kept, evicted): (Vec<SegmentId>, Vec<SegmentId>) =
-            list.segments.iter().rev().partition(|id| {
-                newer_bytes += id.get_object_size();
-                id.number >= list.first_resident_number || budget.is_none_or(|it| newer_bytes <= it)
-            });
-        let first_kept_number = evicted.first().map_or(list.deleted_end, |id| id.number + 1);
+        let total_bytes: u64 = list.segments.iter().map(|id| id.get_object_size()).sum();
+        let (evicted, kept) =
+            list.segments.split_at(cluster.list_evictable_segments(replica).len());
+        let first_kept_number = evicted.last().map_or(list.deleted_end, |id| id.number + 1);
         let may_hide_damage = cluster.get_disk(replica).may_have_lost_chunks()
             && options.protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS;
         // Only the scrubber finds what a lagging replica has uploaded before it was removed or erased.
-        let may_keep_objects = options.protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS
-            && cluster.has_archive_had_late_upload();
+        let may_keep_object = |id| {
+            options.protocol.scrub_interval_ms == DISABLED_SCRUB_INTERVAL_MS
+                && cluster.is_late_upload(id)
+        };
         let objects = cluster.list_objects();
         let is_archived = |&id: &_| objects.contains(&(id, true));
         let is_deleted_by_all = |number| {
@@ -141,7 +143,7 @@ impl Driver {
         };
         let goals = [
             ("a complete history", status.missing_bytes == 0 && status.damaged_segment_count == 0),
-            ("the size of the history", status.total_bytes == newer_bytes),
+            ("the size of the history", status.total_bytes == total_bytes),
             ("a complete archive", status.archived_bytes.is_none_or(|it| it == status.total_bytes)),
             (
                 "intact objects",
@@ -151,11 +153,11 @@ impl Driver {
             ),
             (
                 "deleted objects",
-                may_keep_objects || !objects.iter().any(|(id, _)| is_deleted_by_all(id.number)),
+                objects.iter().all(|&(id, _)| !is_deleted_by_all(id.number) || may_keep_object(id)),
             ),
             (
                 "intact segments",
-                may_hide_damage || cluster.select_stored_segments(replica, &kept) == kept,
+                may_hide_damage || cluster.select_stored_segments(replica, kept) == kept,
             ),
             (
                 "freed segments",
