@@ -56,7 +56,13 @@ down would keep the cluster waiting for hours. Known damage does not lower a rep
 everywhere would then block every future transfer. The price showed in one of 9,500 seeds. With a single voter, whose copy was damaged, a standby
 discarded the log from which it could have computed the segment again. That takes damage to all R copies.
 
-Removing a member is the same loss by other means, so the primary refuses it until R remaining voters have the history.
+Removing a member is the same loss by other means, so the primary refuses it until R remaining voters have the history. The first
+version looked only at members that lack no segment, so one damaged segment let the last holder of all the others be removed. Such a member
+is now compared by its complete prefix. Requiring complete voters instead would refuse every removal for ever once a segment is lost everywhere.
+
+A replaced replica never gets a segment that is lost everywhere, so its report stays below it, and enough replacements do block later
+transfers. With the simulator expecting progress despite any lost released segment, 1 of 2,000 seeds failed, in this way. It remains a documented limit:
+a transfer cannot tell a lost segment from one whose holder is down.
 
 ## Eviction
 
