@@ -64,7 +64,7 @@ fn outage_of_the_archive_stops_no_commit_shutdown_or_start_and_frees_nothing() {
                 assert!(cluster.run_client(&format!("tail --from {first_op}")) == recent);
                 if outage == Availability::Down {
                     wait_until("the status names the failure", || {
-                        cluster.run_client("status").contains("archive").then_some(())
+                        cluster.run_client("status").contains("the archive fails").then_some(())
                     });
                     let mut sizes = (0..3).map(|replica| cluster.measure_local_history(replica));
                     assert!(sizes.all(|size| size >= 2 * (BUDGET_MIB << 20)));

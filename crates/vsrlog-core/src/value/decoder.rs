@@ -4,6 +4,7 @@ use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer, SeqDeseri
 use serde::de::{self, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor};
 use serde::forward_to_deserialize_any;
 
+use super::tuple::TupleVisitor;
 use super::{NEW_NAME, ValueError, tag};
 
 type Name = &'static str;
@@ -205,6 +206,19 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
     }
 
+    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {
+        self.decode_any(TupleVisitor { visitor, length })
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: Name,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.deserialize_tuple(length, visitor)
+    }
+
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         self.decode_strictly(&[tag::NONE, tag::SOME], visitor)
     }
@@ -226,8 +240,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_bytes() deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(Name)
-        deserialize_seq() deserialize_tuple(usize) deserialize_tuple_struct(Name, usize)
-        deserialize_map() deserialize_identifier()
+        deserialize_seq() deserialize_map() deserialize_identifier()
     }
 }
 

@@ -10,6 +10,7 @@ mod encoder;
 mod fields;
 #[cfg(test)]
 mod tests;
+mod tuple;
 
 use std::fmt::Display;
 use std::marker::PhantomData;

@@ -172,6 +172,21 @@ fn field_that_serde_drops_from_its_buffer_is_an_error() {
 }
 
 #[test]
+fn tuple_that_skipped_a_field_is_an_error() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Pair<T: Default + PartialEq>(
+        #[serde(default, skip_serializing_if = "is_default")] T,
+        #[serde(default)] T,
+    );
+    fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+        *value == T::default()
+    }
+    assert_refused::<Pair<u8>>(Pair(0_u8, 1), "a tuple of 2 fields has only 1");
+    assert_refused::<Pair<u64>>(Pair(0_u64, 1), "a tuple of 2 fields has only 1");
+    assert!(matches!(decode_value(&encode(&Pair(1_u8, 2))), Ok(Pair(1_u8, 2))));
+}
+
+#[test]
 fn nesting_is_limited_for_input_only() {
     let nest = |child, _| Tree::Node { children: vec![child], bytes: Vec::new() };
     let tree = (0..MAX_INPUT_DEPTH).fold(Tree::Leaf, nest);

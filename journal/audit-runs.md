@@ -1,0 +1,42 @@
+# Audit runs of release 0.1.0
+
+These ran before the ledger kept its history. `docs/audit.md` has the current run.
+
+No run found a violation by the product. Run 5 failed because of a bug in the checker. Each run offered 160,000
+transfers/s with the default limits. The executed rate includes repeated and refused transfers.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Commit | `2c16471` | `2c16471` | `2c16471` | `de84f94` | `de84f94` | `de84f94` |
+| Machines for the replicas | 1 | 6 | 6 | 1 | 6 | 6 |
+| Verdict | passed | passed | passed | passed | **failed** | passed |
+| Seconds of load | 3,600 | 1,289 | 1,259 | 365 | 2 | 599 |
+| Transfers checked, millions | 582.4 | 214.7 | 209.0 | 59.5 | 0.2 | 100.1 |
+| Transfers executed per second | 161,739 | 166,404 | 165,891 | 162,909 | | 166,847 |
+| Linearizable reads checked | 723,905 | 305,955 | 292,283 | 83,009 | 191 | 129,877 |
+| Failed writes that had executed | 618,065 | 177,048 | 181,077 | 60,810 | 240 | 96,750 |
+| Power losses: all replicas / a zone / one | | 5 / 5 / 7 | 8 / 8 / 8 | | | 7 / 9 / 2 |
+| Erased, rolled-back or damaged disks | 321 | 75 | 77 | 38 | | 17 |
+| Restarts observed | 1,254 | 329 | 357 | 130 | | 165 |
+| New primaries observed | 838 | 134 | 140 | 93 | | 63 |
+| State transfers observed | 177 | 52 | 49 | 17 | | 19 |
+| Longest gap between replies despite a quorum, ms | 2,201 | 1,111 | 2,728 | 811 | | 432 |
+| Ops that the export returned | 48% | 97% | 93% | 70% | | 52% |
+
+- **Run 5** reported `ReadValues` five times. A lagging replica answered stale reads from ops during the creation of the
+  accounts, and the checker assumed that all accounts exist. It now computes the summary at those ops too, and the
+  five answers equal it, including their digests (test `stale_read_during_account_creation_is_compared_with_its_op`).
+  Run 6 repeats run 5 with the same binary.
+- **The longest gap** came within 10% of the limit of 3,000 ms in run 3. Its cause is not known.
+- **The export falls behind** the audit's retention of 64 MiB, and gets `Trimmed`: 509 times in run 1. The
+  subscription never did.
+- Run 1 injected 1,846 faults, among them 53 kills of all replicas and 45 replacements. A replica used at most
+  1,379 MiB of memory and 880 MiB of disk. The emulator was 9.2 ms late at p99.
+- On six machines, a fault from outside began about every 18 s, in addition to the supervisors' own: a power loss, a
+  partition, 20% packet loss, or a step of one wall clock by a day. Run 2 had none of these for 5.5 minutes.
+
+The machines were AMD EPYC virtual machines with Linux. Steal time was at most 8% in runs 1 to 3, and 40% on one
+replica in run 6. The builds had no link-time optimization. Runs 1 and 4 had 8 cores and 32 GiB for everything. In the
+others, each replica had 4 cores and 16 GiB, and the load had 8 cores. A power loss killed the processes and discarded
+the unsynced writes in the page cache. It kept writes made with direct I/O, and tore no block, so these runs do not
+test the flush of a drive's cache.
