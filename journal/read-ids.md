@@ -21,3 +21,5 @@ for account 2, and got account 1 in 3 runs of 3. The simulator stayed as it was.
 It costs one `getrandom` for each query, 0.37 to 0.46 µs beside a read of 65 to 130 µs on a loaded machine, and one map entry. Requests
 draw nothing. The program then got account 2 in 3 runs of 3. A read that is in flight in the image is the same read in both copies, so any
 answer to it is right. The kernel must reseed its generator after a restore, which Linux does when the hypervisor reports a new VM generation id.
+The two seeds take other schedules with the fix, so the evidence is that program and the script
+`second_run_of_a_memory_image_takes_no_answer_to_a_read_of_the_first`, which fails with a counter.

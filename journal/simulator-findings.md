@@ -532,3 +532,17 @@ Test: `unmatched_entries_are_matched_although_the_log_diverges_at_their_successo
 Every change gives the seeds other schedules, so a seed that passes afterwards shows little. The four seeds without progress
 in findings 32, 34 and 35 were run on their own commits with the fixes enabled only once the faults had stopped, and passed.
 Seeds 0 to 999,999 then all passed at `1f47759` and at `5a50bbd`, with unchanged checkers.
+
+## Two wrong checks in the million seeds at `c669478`
+
+**Seed 223,673; a view of epoch 1 started after epoch 2.** Both of two voters got an old copy of their disk, and one then booted with
+`--trust-disk`. That copy lacked only the synced membership of epoch 2. The checker compared the view, the checkpoint and the log, so it did
+not count a rollback, and allowed a boot that no guarantee covers. It now compares the epoch too. A lost epoch without an injected fault still fails the run.
+
+Test: `loss_of_only_a_synced_membership_counts_as_a_rollback`.
+
+**Seed 299,369; no progress with one replica down and two hanging disks.** The primary offered a handover to a cluster of six healthy replicas.
+The check began 11 ms later, and the successor accepted after another 8 ms, before any disk could look slow. A view change needs four disks. The check excused only
+offers after its start, and now also one that is completed after it. No protocol can know that a disk is about to hang.
+
+Test: `only_a_handover_of_the_primary_excuses_a_view_change`.

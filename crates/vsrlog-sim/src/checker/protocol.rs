@@ -8,7 +8,7 @@ use vsrlog_core::entry::{Entry, EntryHeader, EntryRange, LogHead};
 use vsrlog_core::message::{Message, Payload, Role, Standing};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
+use vsrlog_core::types::{Epoch, Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 
 use super::bounds::{QueueSizes, check_bound, is_exempt_from_limits};
@@ -128,6 +128,7 @@ impl ProtocolChecker {
         &self,
         replica: ReplicaId,
         stored: &StoredState,
+        epoch: Epoch,
         has_undetectable_fault: bool,
     ) -> bool {
         let (name, record) = (Node::from(replica), &self.replicas[replica.to_index()]);
@@ -147,12 +148,13 @@ impl ProtocolChecker {
         }
         let has_lost_data = state.is_empty
             || stored.durable_state.view < state.view
+            || epoch < self.reconfiguration.get_synced_epoch(replica)
             || stored.checkpoint.head.op < record.saved_checkpoint.head.op
             || stored.trimmed_op > record.trimmable_op
             || !self.log.contains_entry(&stored.head, head.view, head.op);
         assert!(
             !has_lost_data || has_undetectable_fault,
-            "{name} silently lost synced data: it had {state:?} and {head:?}, and found {stored:?}"
+            "{name} silently lost synced data: it had {state:?} and {head:?}, and found {stored:?} in epoch {epoch}"
         );
         has_lost_data || record.is_rolled_back
     }

@@ -66,22 +66,9 @@ impl ReconfigurationChecker {
         self.waived_epochs.insert(epoch);
     }
 
-    /// Checks a boot that found `epoch`. Only a disk that `may_have_lost_data` can have an older one
-    /// than it had synced.
-    pub(crate) fn check_boot(
-        &mut self,
-        replica: ReplicaId,
-        epoch: Epoch,
-        is_empty: bool,
-        may_have_lost_data: bool,
-    ) {
+    /// Records a boot that found `epoch`.
+    pub(crate) fn record_boot(&mut self, replica: ReplicaId, epoch: Epoch, is_empty: bool) {
         let record = &mut self.replicas[replica.to_index()];
-        assert!(
-            epoch >= record.synced_epoch || is_empty || may_have_lost_data,
-            "{} had synced epoch {}, and boots in epoch {epoch}",
-            Node::from(replica),
-            record.synced_epoch
-        );
         *record = ReplicaRecord {
             synced_epoch: epoch,
             has_placeholder: is_empty && epoch == Epoch(0),
@@ -90,6 +77,10 @@ impl ReconfigurationChecker {
             position: None,
             ..*record
         };
+    }
+
+    pub(super) fn get_synced_epoch(&self, replica: ReplicaId) -> Epoch {
+        self.replicas[replica.to_index()].synced_epoch
     }
 
     pub(super) fn record_membership_issued(&mut self, replica: ReplicaId) {

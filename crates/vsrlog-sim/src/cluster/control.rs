@@ -131,20 +131,17 @@ impl Cluster {
         let stored = storage.stored_state.clone();
         self.trace(Node::from(id), format_args!("boots with trust_disk {trust_disk}: {stored:?}"));
         let host = &mut self.hosts[id.to_index()];
+        let epoch = storage.membership.get_epoch();
         let is_rolled_back =
-            self.protocol.check_stored_state(id, &stored, host.has_undetectable_fault);
+            self.protocol.check_stored_state(id, &stored, epoch, host.has_undetectable_fault);
         if is_rolled_back
             && !self.options.allows_excess_rollbacks
             && (trust_disk || !self.protocol.can_roll_back(id))
         {
             return Err(BootFailure::ExcessRollback);
         }
-        self.protocol.reconfiguration.check_boot(
-            id,
-            storage.membership.get_epoch(),
-            stored.durable_state.is_empty,
-            std::mem::take(&mut host.has_undetectable_fault),
-        );
+        host.has_undetectable_fault = false;
+        self.protocol.reconfiguration.record_boot(id, epoch, stored.durable_state.is_empty);
         let boot_id = BootId(self.rng.u64(1..));
         self.protocol.record_boot(id, &stored, is_rolled_back);
         for (is_reached, mark) in [

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
+use vsrlog_core::message::ViewChangeReason;
 use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_core::types::{ReplicaId, ReplicaSet, View};
 
 use super::Driver;
 use super::liveness::{PROGRESS_TIMEOUT_COUNT, count_yields};
@@ -66,6 +67,7 @@ impl Driver {
         let configured_voters = list_configured_voters(&membership);
         let is_excused = |cluster: &Cluster| {
             count_yields(cluster) > yield_count
+                || has_handed_over(cluster, primary, view)
                 || list_configured_voters(cluster.get_membership()) != configured_voters
                 || !intact.iter().all(|&id| cluster.is_running(id))
         };
@@ -99,7 +101,47 @@ impl Driver {
     }
 }
 
+/// Returns whether `primary` has left `view` by a handover of its own, which it may have offered before
+/// the faults began.
+fn has_handed_over(cluster: &Cluster, primary: ReplicaId, view: View) -> bool {
+    use ViewChangeReason::{NearerReplica, PrimaryFlapping, PrimaryImpaired};
+    cluster.find_status(primary).is_some_and(|status| {
+        status.view > view
+            && matches!(status.view_reason, NearerReplica | PrimaryFlapping | PrimaryImpaired)
+    })
+}
+
 fn list_configured_voters(membership: &Membership) -> ReplicaSet {
     let is_configured = |&id: &ReplicaId| membership.is_voter(id) || membership.is_demoted(id);
     membership.iter_replicas().filter(is_configured).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_handover_of_the_primary_excuses_a_view_change() {
+        for is_impaired in [true, false] {
+            let mut cluster = Cluster::start(Default::default());
+            let client = cluster.add_client();
+            cluster.commit_request(client);
+            let primary = cluster.find_primary().expect("a view has started");
+            let view = cluster.get_status(primary).view;
+            if is_impaired {
+                cluster.stall_stage(primary, Stage::Write);
+                cluster.submit_request(client);
+                cluster.wait_until(|cluster| count_yields(cluster) > 0);
+            } else {
+                cluster.isolate_replicas(&[primary]);
+                cluster.wait_for_primary_after(view);
+                cluster.heal_links();
+            }
+            assert!(!has_handed_over(&cluster, primary, view));
+
+            cluster.wait_until(|cluster| cluster.get_status(primary).view > view);
+
+            assert_eq!(has_handed_over(&cluster, primary, view), is_impaired);
+        }
+    }
 }

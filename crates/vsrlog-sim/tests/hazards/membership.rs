@@ -46,6 +46,31 @@ fn get_refusal(cluster: &mut Cluster, client: ClientId, change: MembershipChange
 }
 
 #[test]
+fn loss_of_only_a_synced_membership_counts_as_a_rollback() {
+    let (mut cluster, client) = start_with_standbys();
+    let epoch = cluster.get_membership().get_epoch();
+    cluster.drop_packets(match_packets!(Payload::Prepare(..), |p| {
+        p.destination == B && p.message.epoch > epoch
+    }));
+    let change = cluster.create_change(&[A, B, C], &[D, E]);
+    cluster.request_membership_change(client, A, change);
+    cluster.wait_until(|cluster| cluster.get_status(B).head.op > cluster.get_status(B).commit);
+    let head = cluster.get_status(B).head;
+    cluster.wait_until(|cluster| cluster.get_status(B).synced_op == head.op);
+    let image = cluster.copy_disk(B);
+    let confirmations =
+        cluster.copy_packets(match_packets!(Payload::ConfirmEpochOk(..), |p| p.source == B));
+    cluster.wait_for_packet(confirmations);
+    assert_eq!(cluster.get_status(B).head, head);
+
+    cluster.restore_disk(B, &image);
+
+    assert_eq!(cluster.boot_replica(B, true), Err(BootFailure::ExcessRollback));
+    assert_eq!(cluster.boot_replica(B, false), Ok(()));
+    cluster.commit_request(client);
+}
+
+#[test]
 fn every_voter_is_replaced_under_load_without_a_timeout() {
     let zones = vec![0, 0, 1, 1, 2, 2];
     let options = ClusterOptions { spare_zones: zones, ..Default::default() }.with_checkpoints();
