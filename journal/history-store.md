@@ -71,6 +71,9 @@ Writing the simulator's check showed the hole: after a crash the holdings can om
 copy. Eviction now goes by the files. An object that is damaged and cannot be replaced stops eviction at that segment. Uploading the
 surviving blocks instead could overwrite another replica's good upload.
 
+Four of a million seeds then freed a file unread: a checkpoint job that a transfer had superseded wrote its segment after the verification had
+passed that number. Rewinding the verification when a file is created would race with both lanes, so the deletion itself checks the number and rewinds.
+
 Only the primary uploads; six replicas that check and then put would race. Every replica reads an object before it frees its copy,
 so safety does not rest on the primary's report.
 

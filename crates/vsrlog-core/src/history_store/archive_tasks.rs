@@ -98,6 +98,7 @@ impl HistoryWorker {
                 let Some(entry) = self.ensure_archived(step, Some(number))? else {
                     return Ok(StepOutcome::Idle);
                 };
+                self.update_state(step, |state| state.verified_numbers.insert(number..number + 1))?;
                 end = (number + 1, Some(entry.range.end));
                 break;
             }

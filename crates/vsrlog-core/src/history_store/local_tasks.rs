@@ -123,8 +123,19 @@ impl HistoryWorker {
         }
         for number in numbers.take(MAX_PROBED_COUNT) {
             let size = self.store.files.get_size(number)?;
+            if size > 0 && self.restart_verification(number) {
+                break;
+            }
             self.store.files.delete_segment(number)?;
-            self.store.lock_state().holdings.unlinked_end = number + 1;
+            {
+                let state = &mut *self.store.lock_state();
+                // Another thread has created an earlier file meanwhile.
+                if state.holdings.unlinked_end < number {
+                    break;
+                }
+                state.holdings.unlinked_end = number + 1;
+                state.verified_numbers.remove(0..number + 1);
+            }
             if size > 0 {
                 // Freeing blocks can occupy a disk as long as writing them.
                 (step.pace)(size as usize);
@@ -132,6 +143,18 @@ impl HistoryWorker {
             }
         }
         Ok(StepOutcome::Progressed)
+    }
+
+    /// Returns whether the archive lane must read segment `number` before its file is deleted, and makes it
+    /// do so. A checkpoint job that a transfer has superseded can write a file after that lane has passed it.
+    fn restart_verification(&self, number: u64) -> bool {
+        let state = &mut *self.store.lock_state();
+        let is_unverified =
+            number >= state.holdings.start.number && !state.verified_numbers.contains(&number);
+        if is_unverified {
+            (state.verified_end, state.verified_end_number) = (Position::default(), number);
+        }
+        is_unverified
     }
 
     /// Returns the highest number below `end` whose segment the replica should hold and does not.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 
 use super::archive::Archive;
 use super::holdings::{ArchiveHoldings, Holdings, Position};
@@ -54,10 +55,12 @@ pub(super) struct SharedState {
     pub(super) generation: u64,
     /// The position before which the budget leaves no room for released segments.
     pub(super) budget_start: Position,
-    /// This process has read back from the archive each segment that has a file and lies before this
-    /// position, or below this number.
+    /// This process has read back from the archive each segment that lies before this position, or below
+    /// this number, and that had a file at that time.
     pub(super) verified_end: Position,
     pub(super) verified_end_number: u64,
+    /// The numbers of those segments, until their files are deleted.
+    pub(super) verified_numbers: RangeSet<u64>,
     /// The numbers of the segments that should be in `holdings.local` or the archive, and failed a read.
     pub(super) damaged: BTreeSet<u64>,
     pub(super) damaged_in_archive: BTreeSet<u64>,

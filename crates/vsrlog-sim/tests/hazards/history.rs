@@ -197,6 +197,32 @@ fn object_that_is_damaged_after_its_upload_is_replaced_before_a_copy_is_freed() 
 }
 
 #[test]
+fn segment_of_a_superseded_checkpoint_job_replaces_a_damaged_object_before_it_is_freed() {
+    let mut options = create_options(true);
+    // Without resident records, the job reads no segment that the transfer has evicted.
+    options.history.as_mut().unwrap().resident_count = 0;
+    let (mut cluster, client) = start_with_history(options);
+    let others = &ALL[..5];
+    cluster.stall_stage(F, Stage::Checkpoint);
+    commit_checkpoints(&mut cluster, client, others, 1);
+    let id = *cluster.list_segments(A).last().unwrap();
+    cluster.run_for_timeouts(1);
+    cluster.isolate_replicas(&[F]);
+    commit_checkpoints(&mut cluster, client, others, 20);
+    cluster.heal_links();
+    cluster.wait_until(|it| it.list_segment_files(F) == it.list_segment_files(A));
+    cluster.run_for_timeouts(16);
+    assert!(ALL.iter().all(|&replica| !cluster.list_segment_files(replica).contains(&id.number)));
+    cluster.damage_object(id);
+
+    cluster.resume_stage(F, Stage::Checkpoint);
+    cluster.wait_until(|cluster| cluster.list_segment_files(F).contains(&id.number));
+    cluster.wait_until(|cluster| !cluster.list_segment_files(F).contains(&id.number));
+
+    assert!(cluster.list_objects().contains(&(id, true)));
+}
+
+#[test]
 fn last_copies_of_the_history_are_not_removed_from_the_membership() {
     let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
     let (mut cluster, client) = start_with_history(options);
