@@ -546,3 +546,18 @@ The check began 11 ms later, and the successor accepted after another 8 ms, befo
 offers after its start, and now also one that is completed after it. No protocol can know that a disk is about to hang.
 
 Test: `only_a_handover_of_the_primary_excuses_a_view_change`.
+
+## A transfer between diverged states
+
+Seed 959394 never answered again. Two replicas had diverged without a majority, and both had a damaged copy of their own variant
+of one segment. Only the variant of the former primary was in the archive. That replica's repair and its state transfer both begin
+after 16 suspicion timeouts, so it repaired its state and then replaced it with the other's, whose segment was lost. A transfer
+exempts the numbers of the replica's own segments from the fetch, and so did not notice.
+
+| Option | Verdict |
+|---|---|
+| Cancel a transfer when the damage is repaired | A slow archive still loses the race. |
+| Fetch the differing segments before the installation | They overwrite the replica's own files, which have the same numbers. |
+| **Take no checkpoint at the saved op from a peer that lacks a segment** | Chosen. Such a checkpoint exists only after a divergence, so no other transfer changes. |
+
+A peer whose checkpoint is newer, or that has not found its damage yet, is still trusted.

@@ -190,8 +190,13 @@ impl Replica {
 
     fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
         let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
-        let checkpoints = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.checkpoint);
-        let mut usable: Vec<_> = checkpoints
+        // Another checkpoint at the op of the saved one has diverged, and a transfer does not fetch its
+        // segments first. If the peer lacks one, it may be lost, while the saved state may still be repaired.
+        let saved_op = self.log.get_checkpoint().head.op;
+        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+        let mut usable: Vec<_> = heartbeats
+            .filter(|it| it.checkpoint.head.op != saved_op || !it.lacks_history)
+            .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
                 checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
             })
