@@ -48,8 +48,8 @@ pub(super) struct Poller {
     attempt_timeout: Duration,
     wait_start: Option<Instant>,
     suspicions: Vec<(ReplicaId, Instant)>,
-    /// Replicas trim separately. After one has, these have answered, and have this lowest op. The others
-    /// may still have the op, so they are asked until the timeout.
+    /// Replicas trim separately. These have trimmed the op, and have this lowest op. The others may still
+    /// have it, also one that could not read it in time, so they are asked until the timeout.
     trimmed: Option<(ReplicaSet, OpNumber)>,
 }
 
@@ -132,7 +132,6 @@ impl Poller {
         &mut self,
         result: Result<Reply, ClientError>,
     ) -> Option<Result<Reply, ClientError>> {
-        let mut is_answered = true;
         match result {
             Ok(_) => {
                 self.shorten_attempt_timeout();
@@ -140,16 +139,18 @@ impl Poller {
                 return Some(result);
             }
             Err(ClientError::Call(CallError::Trimmed { first_op })) => {
-                let (_, lowest_op) = self.trimmed.get_or_insert((ReplicaSet::default(), first_op));
+                let (replicas, lowest_op) =
+                    self.trimmed.get_or_insert((ReplicaSet::default(), first_op));
+                replicas.insert(self.replica);
                 *lowest_op = first_op.min(*lowest_op);
                 self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
             }
             Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) => {
                 if last_rejection == Some(RejectionReason::OpNotReached) {
                     self.shorten_attempt_timeout();
-                    self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
+                    let is_idle = self.time_limit == TimeLimit::Silence && self.trimmed.is_none();
+                    self.wait_start.take_if(|_| is_idle);
                 } else {
-                    is_answered = false;
                     self.suspect_replica();
                 }
             }
@@ -158,16 +159,13 @@ impl Poller {
             Err(_) => return Some(result),
         }
         let is_timed_out = self.get_remaining_time().is_zero();
-        if let Some((answered, first_op)) = &mut self.trimmed {
-            if is_answered {
-                answered.insert(self.replica);
-            }
+        if let Some((replicas, first_op)) = self.trimmed {
             let mut members = self.client.owner.driver.get_membership().iter_replicas();
             if is_timed_out
                 || self.pinned_replica.is_some()
-                || members.all(|replica| answered.contains(replica))
+                || members.all(|replica| replicas.contains(replica))
             {
-                return Some(Err(CallError::Trimmed { first_op: *first_op }.into()));
+                return Some(Err(CallError::Trimmed { first_op }.into()));
             }
         }
         self.select_next_replica();
@@ -205,10 +203,15 @@ impl Poller {
     fn select_next_replica(&mut self) {
         self.suspicions.retain(|(_, time)| time.elapsed() < SUSPICION_DURATION);
         let links = self.client.owner.driver.list_links();
-        let (answered, _) = self.trimmed.unwrap_or_default();
+        let (trimmed_replicas, _) = self.trimmed.unwrap_or_default();
         let best = links.into_iter().min_by_key(|&(replica, is_connected)| {
             let is_suspected = self.suspicions.iter().any(|&(other, _)| other == replica);
-            (answered.contains(replica), !is_connected, is_suspected, replica <= self.replica)
+            (
+                trimmed_replicas.contains(replica),
+                !is_connected,
+                is_suspected,
+                replica <= self.replica,
+            )
         });
         self.replica = self.pinned_replica.or(best.map(|it| it.0)).unwrap_or(self.replica);
     }
