@@ -180,16 +180,22 @@ impl From<ExportedTransfer> for TransferState {
 }
 
 impl TransferState {
+    /// Returns a found transfer as an export has it.
+    pub fn to_exported(self) -> Option<ExportedTransfer> {
+        let Self::Found { op, item_index, result, timestamp_ns, transfer, lost_fields } = self
+        else {
+            return None;
+        };
+        let result = Some(result);
+        Some(ExportedTransfer { op, item_index, timestamp_ns, transfer, result, lost_fields })
+    }
+
     /// Encodes an item of a `lookup_transfers` reply.
     pub fn to_bytes(self) -> [u8; 96] {
-        match self {
-            Self::NotFound => [0; _],
-            Self::Found { op, item_index, result, timestamp_ns, transfer, lost_fields } => {
-                let result = Some(result);
-                ExportedTransfer { op, item_index, timestamp_ns, transfer, result, lost_fields }
-                    .to_bytes()
-            }
-            Self::Deleted => zerocopy::transmute!(TransferStateRecord {
+        match self.to_exported() {
+            Some(exported) => exported.to_bytes(),
+            None if self == Self::NotFound => [0; _],
+            None => zerocopy::transmute!(TransferStateRecord {
                 presence: DELETED,
                 ..TransferStateRecord::default()
             }),

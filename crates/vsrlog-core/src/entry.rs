@@ -270,18 +270,35 @@ impl Entry {
     /// [`Entry::decode`] leaves this out, because storage takes its errors for damage, and would discard an
     /// intact entry that a newer binary wrote.
     pub fn validate_body(&self) -> Result<(), DecodeError> {
-        let size = self.body.len();
-        let is_valid = match self.header.kind {
-            EntryKind::Request => true,
-            EntryKind::ViewStart => ViewParameters::decode(&self.body).is_ok(),
-            EntryKind::Register => size == size_of::<Registration>(),
-            EntryKind::RefusedRequest => size == size_of::<Checksum>(),
-            EntryKind::TimeStep => size == size_of::<Timestamp>(),
-            EntryKind::Reconfigure => Membership::decode(&self.body).is_some(),
-            EntryKind::SessionTick => matches!(self.body[..], [..=MAX_TICK_UNITS]),
-            EntryKind::Expire | EntryKind::Checkpoint | EntryKind::EpochStart => size == 0,
+        self.decode_body().map(drop)
+    }
+
+    /// Returns the body as the entry's kind defines it.
+    pub(crate) fn decode_body(&self) -> Result<EntryBody<'_>, DecodeError> {
+        let body = &self.body[..];
+        let decoded = match self.header.kind {
+            EntryKind::Request => Some(EntryBody::Request(body)),
+            EntryKind::ViewStart => ViewParameters::decode(body).ok().map(EntryBody::ViewStart),
+            EntryKind::Register => {
+                Registration::read_from_bytes(body).ok().map(EntryBody::Register)
+            }
+            EntryKind::RefusedRequest => {
+                Checksum::read_from_bytes(body).ok().map(EntryBody::RefusedRequest)
+            }
+            EntryKind::Reconfigure => Membership::decode(body).map(EntryBody::Reconfigure),
+            EntryKind::SessionTick => match *body {
+                [units @ ..=MAX_TICK_UNITS] => Some(EntryBody::SessionTick(units)),
+                _ => None,
+            },
+            EntryKind::Expire => body.is_empty().then_some(EntryBody::Expire),
+            EntryKind::TimeStep => {
+                (body.len() == size_of::<Timestamp>()).then_some(EntryBody::Marker)
+            }
+            EntryKind::Checkpoint | EntryKind::EpochStart => {
+                body.is_empty().then_some(EntryBody::Marker)
+            }
         };
-        is_valid.then_some(()).ok_or(DecodeError::InvalidField("body of a control entry"))
+        decoded.ok_or(DecodeError::InvalidField("body of a control entry"))
     }
 
     /// Returns an upper bound of the previous entry's timestamp.
@@ -296,6 +313,20 @@ impl Entry {
     pub fn get_encoded_size(&self) -> usize {
         ENTRY_HEADER_SIZE + self.body.len()
     }
+}
+
+/// The decoded body of an entry of the [`EntryKind`] with the same name.
+pub(crate) enum EntryBody<'a> {
+    Request(&'a [u8]),
+    /// The checksum of the request as its client sent it.
+    RefusedRequest(Checksum),
+    ViewStart(ViewParameters),
+    Register(Registration),
+    Reconfigure(Membership),
+    SessionTick(u8),
+    Expire,
+    /// An entry of which the executor needs only the header.
+    Marker,
 }
 
 impl fmt::Debug for Entry {

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::bail;
-use fernhollow::{ExportedTransfer, TransferState};
+use fernhollow::TransferState;
 use vsrlog::ReplicaId;
 use vsrlog_cli::ClientArguments;
 
@@ -28,23 +28,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })?;
     let mut lines = String::new();
     for (id, state) in ids.iter().zip(reply.results) {
-        match state {
-            TransferState::Found {
-                op,
-                item_index,
-                result,
-                timestamp_ns,
-                transfer,
-                lost_fields,
-            } => {
-                let mut exported =
-                    ExportedTransfer::new(op, item_index, timestamp_ns, transfer, Some(result));
-                exported.lost_fields = lost_fields;
-                lines += &(serde_json::to_string(&exported)? + "\n");
-            }
-            TransferState::NotFound => bail!("transfer {id} does not exist"),
-            TransferState::Deleted => bail!("the history of the time of transfer {id} is deleted"),
-        }
+        let exported = match state.to_exported() {
+            Some(exported) => exported,
+            None if state == TransferState::NotFound => bail!("transfer {id} does not exist"),
+            None => bail!("the history of the time of transfer {id} is deleted"),
+        };
+        lines += &(serde_json::to_string(&exported)? + "\n");
     }
     Ok(std::io::stdout().write_all(lines.as_bytes())?)
 }

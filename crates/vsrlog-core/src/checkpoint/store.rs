@@ -66,6 +66,9 @@ pub enum CheckpointError {
     /// The replica repeats the call later.
     #[error("the disk has no space for a chunk")]
     DiskFull,
+    /// The replica no longer needs the result, and ignores it.
+    #[error("the checkpoint was cancelled")]
+    Cancelled,
     /// The replica stops with this message.
     #[error("{0}")]
     Fatal(String),

@@ -212,15 +212,15 @@ impl ChunkWorker {
     }
 }
 
-/// Moves a fatal error to the outer result. The inner error is the damaged chunk, or `None` if the
-/// disk is full.
+/// Moves a fatal error to the outer result. The inner error is the damaged chunk, or `None` if no
+/// chunk is damaged.
 fn separate_fatal<T>(
     result: Result<T, CheckpointError>,
 ) -> Result<Result<T, Option<ChunkId>>, String> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(CheckpointError::Unavailable(id)) => Ok(Err(Some(id))),
-        Err(CheckpointError::DiskFull) => Ok(Err(None)),
+        Err(CheckpointError::DiskFull | CheckpointError::Cancelled) => Ok(Err(None)),
         Err(CheckpointError::Fatal(message)) => Err(message),
     }
 }

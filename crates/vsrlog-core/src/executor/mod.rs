@@ -17,25 +17,25 @@ use std::sync::{Arc, Mutex};
 
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use rebase::Rebase;
-use zerocopy::FromBytes;
 
 pub use self::reads::DeferredRead;
 use self::reads::PendingJobs;
 use self::replies::Routes;
 use self::state::ExecutorState;
+use crate::age::TimeSteps;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::config::ProtocolConfig;
-use crate::entry::{Entry, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
-use crate::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
+use crate::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::format::FIRST_FORMAT;
 use crate::load::LoadMeter;
 use crate::message::RejectionReason;
 use crate::quorum::{INITIAL_VERSION, Membership};
-use crate::session::{Registration, SessionError};
+use crate::session::SessionError;
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
-use crate::types::{Checksum, ReplicaId, SessionId};
+use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
@@ -257,27 +257,26 @@ impl<S: StateMachine> Executor<S> {
         if header.op.count_since(parent.op) != 1 || header.parent_checksum != parent.checksum {
             return Err(refuse(&format_args!("it does not follow the applied op {}", parent.op)));
         }
-        entry.validate_body().map_err(|error| refuse(&error))?;
-        if self.state.format < CURRENT_FORMAT
-            && matches!(header.kind, EntryKind::RefusedRequest | EntryKind::SessionTick)
+        let body = entry.decode_body().map_err(|error| refuse(&error))?;
+        if self.state.format == FIRST_FORMAT
+            && matches!(body, EntryBody::RefusedRequest(_) | EntryBody::SessionTick(_))
         {
-            return Err(refuse(&format_args!("format {} has no such kind", self.state.format)));
+            return Err(refuse(&format_args!("format {FIRST_FORMAT} has no such kind")));
         }
         let original_op = self.state.op_gaps.to_original_op(header.op);
-        match header.kind {
-            EntryKind::ViewStart => {
-                let parameters =
-                    ViewParameters::decode(entry.get_body()).map_err(|error| refuse(&error))?;
+        // The state takes this copy only once the entry is applied, because a prefetch may fail.
+        let mut time_steps = self.state.time_steps;
+        time_steps.record_entry(parent.timestamp, header, original_op);
+        match body {
+            EntryBody::ViewStart(parameters) => {
                 self.state.sessions.set_parameters(parameters);
                 self.state.format = parameters.format;
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
-                self.state.time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
+                time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
                 self.state.view_start_op = header.op;
                 self.routes.advance_view(header.view);
             }
-            EntryKind::Register => {
-                let registration = Registration::read_from_bytes(entry.get_body())
-                    .expect("validate_body has checked the size");
+            EntryBody::Register(registration) => {
                 if header.session != SessionId(0) {
                     self.end_session(header.session).map_err(|error| refuse(&error))?;
                 }
@@ -285,25 +284,23 @@ impl<S: StateMachine> Executor<S> {
                     .map_err(|error| refuse(&error))?;
                 self.send_registered(SessionId(original_op.0), emit);
             }
-            EntryKind::Request => {
-                self.apply_request(header, entry.get_body(), header.body_checksum, emit)?
+            EntryBody::Request(request) => {
+                let context = self.create_context(header, original_op, time_steps)?;
+                self.apply_request(header, &context, request, header.body_checksum, emit)?
             }
-            EntryKind::RefusedRequest => {
-                let checksum = Checksum::read_from_bytes(entry.get_body())
-                    .expect("validate_body has checked the size");
-                self.apply_request(header, &[], checksum, emit)?
+            EntryBody::RefusedRequest(checksum) => {
+                let context = self.create_context(header, original_op, time_steps)?;
+                self.apply_request(header, &context, &[], checksum, emit)?
             }
-            EntryKind::Expire => {
+            EntryBody::Expire => {
                 self.end_session(header.session).map_err(|error| refuse(&error))?
             }
-            EntryKind::SessionTick => {
-                self.state.sessions.record_tick(entry.get_body()[0]);
+            EntryBody::SessionTick(units) => {
+                self.state.sessions.record_tick(units);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionTickApplied));
             }
-            EntryKind::Checkpoint | EntryKind::EpochStart | EntryKind::TimeStep => {}
-            EntryKind::Reconfigure => {
-                let membership =
-                    Membership::decode(entry.get_body()).expect("validate_body has decoded it");
+            EntryBody::Marker => {}
+            EntryBody::Reconfigure(membership) => {
                 let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
                 if epoch < Some(membership.get_epoch()) {
                     self.report_membership(&membership, membership.get_version(), emit)?;
@@ -313,7 +310,7 @@ impl<S: StateMachine> Executor<S> {
             }
         }
         if self.state.format != FIRST_FORMAT {
-            self.state.time_steps.record_entry(parent.timestamp, header, original_op);
+            self.state.time_steps = time_steps;
         }
         self.state.applied = header.to_head();
         self.load.record_head(&self.state.applied);
@@ -328,31 +325,35 @@ impl<S: StateMachine> Executor<S> {
         self.state.sessions.expire_session(session)
     }
 
+    fn create_context(
+        &self,
+        header: &EntryHeader,
+        original_op: OpNumber,
+        time_steps: TimeSteps,
+    ) -> Result<ApplyContext, Failure> {
+        let caller = self.state.sessions.check_request(header);
+        Ok(ApplyContext {
+            caller: caller.map_err(|error| refuse_entry(header, &error))?,
+            op: original_op,
+            timestamp: header.timestamp,
+            version: self.state.version.max(INITIAL_VERSION),
+            format: self.state.format,
+            history_budget_bytes: self.state.history_budget_bytes,
+            time_steps,
+        })
+    }
+
     /// Applies `request`. `request_checksum` is that of the request as its client sent it.
     fn apply_request(
         &mut self,
         header: &EntryHeader,
+        context: &ApplyContext,
         request: &[u8],
         request_checksum: Checksum,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
-        let version = self.state.version.max(INITIAL_VERSION);
-        let caller = self.state.sessions.check_request(header);
-        // The state records the entry only once it is applied, because a prefetch may fail.
-        let mut time_steps = self.state.time_steps;
-        let op = self.state.op_gaps.to_original_op(header.op);
-        time_steps.record_entry(self.state.applied.timestamp, header, op);
-        let context = ApplyContext {
-            caller: caller.map_err(|error| refuse_entry(header, &error))?,
-            op,
-            timestamp: header.timestamp,
-            version,
-            format: self.state.format,
-            history_budget_bytes: self.state.history_budget_bytes,
-            time_steps,
-        };
-        self.state_machine.prefetch_request(&context, request, &self.checkpoint)?;
-        let reply = self.state_machine.apply(&context, request);
+        self.state_machine.prefetch_request(context, request, &self.checkpoint)?;
+        let reply = self.state_machine.apply(context, request);
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
         self.state.reply_checksum = checksum.to_u64();
         // A boxed slice has no spare capacity that the reply budget would not count.

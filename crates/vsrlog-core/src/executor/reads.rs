@@ -31,21 +31,26 @@ fn lock_jobs(jobs: &Mutex<PendingJobs>) -> MutexGuard<'_, PendingJobs> {
     jobs.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl PendingJobs {
-    fn contains_read(&self, read: &ReadRoute) -> bool {
-        self.read_ids.get(&read.connection).is_some_and(|ids| ids.contains(&read.read_id))
-    }
+enum Insertion {
+    Inserted,
+    Duplicate,
+    LimitReached,
+}
 
-    /// Returns whether there was room for `read`.
-    fn insert_read(&mut self, read: &ReadRoute) -> bool {
-        let connection_count = self.read_ids.get(&read.connection).map_or(0, BTreeSet::len);
-        let has_room =
-            connection_count < MAX_CONNECTION_JOB_COUNT && self.job_count < MAX_JOB_COUNT;
-        if has_room {
-            self.read_ids.entry(read.connection).or_default().insert(read.read_id);
-            self.job_count += 1;
+impl PendingJobs {
+    fn insert_read(&mut self, read: &ReadRoute) -> Insertion {
+        let ids = self.read_ids.get(&read.connection);
+        if ids.is_some_and(|ids| ids.contains(&read.read_id)) {
+            return Insertion::Duplicate;
         }
-        has_room
+        if ids.map_or(0, BTreeSet::len) >= MAX_CONNECTION_JOB_COUNT
+            || self.job_count >= MAX_JOB_COUNT
+        {
+            return Insertion::LimitReached;
+        }
+        self.read_ids.entry(read.connection).or_default().insert(read.read_id);
+        self.job_count += 1;
+        Insertion::Inserted
     }
 
     fn remove_read(&mut self, read: &ReadRoute) {
@@ -145,18 +150,22 @@ impl<S: StateMachine> Executor<S> {
         query: &[u8],
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
-        if lock_jobs(&self.pending_jobs).contains_read(&route) {
-            route.release_query(emit);
-        } else if let Some(job) = self.state_machine.defer_read(query, &self.checkpoint)? {
-            if lock_jobs(&self.pending_jobs).insert_read(&route) {
-                let pending_jobs = Arc::clone(&self.pending_jobs);
-                emit(ExecutorOutput::RunRead(DeferredRead { route, job, pending_jobs }));
-            } else {
-                route.send_result(Err(RejectionReason::ReadUnavailable), emit);
-            }
-        } else {
+        let Some(job) = self.state_machine.defer_read(query, &self.checkpoint)? else {
             self.state_machine.prefetch_query(query, &self.checkpoint)?;
             route.send_result(Ok(self.state_machine.read(query)), emit);
+            return Ok(());
+        };
+        // The lock is released before `emit`, which may run the job.
+        let insertion = lock_jobs(&self.pending_jobs).insert_read(&route);
+        match insertion {
+            Insertion::Inserted => {
+                let pending_jobs = Arc::clone(&self.pending_jobs);
+                emit(ExecutorOutput::RunRead(DeferredRead { route, job, pending_jobs }));
+            }
+            Insertion::Duplicate => route.release_query(emit),
+            Insertion::LimitReached => {
+                route.send_result(Err(RejectionReason::ReadUnavailable), emit)
+            }
         }
         Ok(())
     }

@@ -11,7 +11,9 @@ use super::{Executor, ExecutorEvent, ExecutorOutput};
 use crate::entry::{Body, EntryHeader, LogHead};
 use crate::message::{CLIENT, Message, Payload, Registered, Reply, ReplyUnavailable};
 use crate::session::{RequestState, RetainedReply, SessionTable};
-use crate::types::{ClientAddress, ConnectionId, Epoch, ReplicaId, RequestNumber, SessionId, View};
+use crate::types::{
+    ClientAddress, ConnectionId, Epoch, OpNumber, ReplicaId, RequestNumber, SessionId, View,
+};
 
 /// A backup answers a large request only if that is this many times larger than its reply, and under
 /// a light load any request whose reply fits into one packet. Both bound the additional traffic.
@@ -80,15 +82,14 @@ impl<S> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
         let EntryHeader { session, request_number: number, op, .. } = *header;
-        let min_awaited_bytes = self.get_min_awaited_bytes().into();
-        let reply = Reply { session, number, op, min_awaited_bytes, request_checksum };
         let request_size = header.body_size as usize;
         let is_large = request_size >= self.config.large_request_bytes;
         let is_worthwhile = is_large && body.len() <= request_size / MIN_REQUEST_TO_REPLY_RATIO
-            || body.len() <= MAX_SMALL_REPLY_BYTES && min_awaited_bytes == 0;
+            || body.len() <= MAX_SMALL_REPLY_BYTES && self.get_min_awaited_bytes() == 0;
         let find_awaiting = || is_worthwhile.then(|| self.routes.awaited.get(&session)).flatten();
         if let Some(&connection) = self.routes.connections.get(&session).or_else(find_awaiting) {
-            emit(self.address_payload(connection, Payload::Reply(reply, Body::new(body.clone()))));
+            let payload = self.create_reply(session, number, op, request_checksum, body);
+            emit(self.address_payload(connection, payload));
         }
     }
 
@@ -105,9 +106,7 @@ impl<S> Executor<S> {
         let payload = match self.state.sessions.find_request(session, number) {
             RequestState::NotExecuted => return,
             RequestState::Executed(&RetainedReply(op, request_checksum, ref body)) => {
-                let min_awaited_bytes = self.get_min_awaited_bytes().into();
-                let reply = Reply { session, number, op, min_awaited_bytes, request_checksum };
-                Payload::Reply(reply, Body::new(body.clone()))
+                self.create_reply(session, number, op, request_checksum, body)
             }
             RequestState::ReplyDropped(last_number, chain) => {
                 Payload::ReplyUnavailable(ReplyUnavailable { session, number, last_number, chain })
@@ -134,6 +133,19 @@ impl<S> Executor<S> {
             };
             emit(self.address_payload(connection, Payload::Registered(registered)));
         }
+    }
+
+    fn create_reply(
+        &self,
+        session: SessionId,
+        number: RequestNumber,
+        op: OpNumber,
+        request_checksum: u64,
+        body: &Bytes,
+    ) -> Payload {
+        let min_awaited_bytes = self.get_min_awaited_bytes().into();
+        let reply = Reply { session, number, op, min_awaited_bytes, request_checksum };
+        Payload::Reply(reply, Body::new(body.clone()))
     }
 
     fn get_min_awaited_bytes(&self) -> u32 {

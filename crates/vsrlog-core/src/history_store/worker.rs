@@ -113,6 +113,7 @@ impl From<CheckpointError> for StepOutcome {
         match error {
             CheckpointError::Unavailable(id) => Self::Missing(vec![id]),
             CheckpointError::DiskFull => Self::DiskFull,
+            CheckpointError::Cancelled => Self::Idle,
             CheckpointError::Fatal(message) => Self::Fatal(message),
         }
     }

@@ -200,7 +200,8 @@ impl Replica {
                 self.report_damaged_chunk(id);
                 Some(Blocker::Chunk(id))
             }
-            CheckpointError::DiskFull => {
+            // Only a superseded job is cancelled. A state machine that says so by itself is retried.
+            CheckpointError::DiskFull | CheckpointError::Cancelled => {
                 Some(Blocker::Space { retry_at: self.get_now() + self.peers.get_timeout() * 4 })
             }
             CheckpointError::Fatal(message) => {

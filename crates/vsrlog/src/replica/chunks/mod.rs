@@ -80,7 +80,7 @@ impl ManagedStore {
         if self.context.lifecycle.is_stopping() {
             Err(CheckpointError::from_cause("cancelled by a shutdown"))
         } else if self.is_cancelled.load(Ordering::Relaxed) {
-            Err(CheckpointError::DiskFull)
+            Err(CheckpointError::Cancelled)
         } else {
             Ok(())
         }
@@ -288,6 +288,6 @@ mod tests {
             job_store.read_ranges(&[(id, 0..1)]).map(drop),
             job_store.sync_chunks(),
         ];
-        assert_eq!(results, [const { Err(CheckpointError::DiskFull) }; 3]);
+        assert_eq!(results, [const { Err(CheckpointError::Cancelled) }; 3]);
     }
 }
