@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::manifest::Manifest;
 use super::store::{CheckpointError, ChunkId, ChunkStore};
 use crate::entry::Body;
-use crate::history_store::{SegmentTransfer, TieredStore};
+use crate::history_store::{SegmentSources, SegmentTransfer, TieredStore};
 use crate::types::ReplicaId;
 
 /// Fetched chunks are synced after this many bytes, which bounds what a crash makes a transfer repeat.
@@ -25,8 +25,8 @@ pub enum ChunkCommand {
     /// Reads chunk `id`, which no peer has supplied, in case its read error was transient.
     Reread { id: ChunkId },
     /// Finds the chunks that the checkpoint with root `manifest` lacks, and then the pieces of its
-    /// segments from number `first_segment` on. Syncs if there are none.
-    ListMissing { manifest: ChunkId, first_segment: u64 },
+    /// segments of which `sources` hold too few copies. Syncs if there are none.
+    ListMissing { manifest: ChunkId, sources: SegmentSources },
     /// Frees every chunk outside the checkpoints with these roots. Nothing is freed if a `required`
     /// manifest is unreadable; an unreadable `optional` one is ignored.
     Collect { required: Vec<ChunkId>, optional: Vec<ChunkId> },
@@ -109,8 +109,8 @@ impl ChunkWorker {
                     is_valid && separate_fatal(self.store_chunk(id, &bytes, is_repair))?.is_ok();
                 ChunkEvent::Stored { id, is_stored }
             }
-            ChunkCommand::ListMissing { manifest, first_segment } => {
-                match separate_fatal(self.list_missing(manifest, first_segment))? {
+            ChunkCommand::ListMissing { manifest, sources } => {
+                match separate_fatal(self.list_missing(manifest, &sources))? {
                     Ok((missing, total_bytes)) => {
                         let later_bytes = std::mem::take(&mut self.segments.later_bytes);
                         ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes }
@@ -161,7 +161,7 @@ impl ChunkWorker {
     fn list_missing(
         &mut self,
         root: ChunkId,
-        first_segment: u64,
+        sources: &SegmentSources,
     ) -> Result<(Option<Vec<ChunkId>>, Option<u64>), CheckpointError> {
         let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
         let (mut missing, history) = Manifest::load_root(&*self.store, root)?;
@@ -175,7 +175,7 @@ impl ChunkWorker {
         let total_bytes = Some(chunks.iter().map(|id| id.size).sum());
         if missing.is_empty() {
             self.store.sync_chunks()?;
-            return Ok((self.segments.list_missing(&history, first_segment)?, total_bytes));
+            return Ok((self.segments.list_missing(&history, sources)?, total_bytes));
         }
         Ok((Some(missing), total_bytes))
     }

@@ -19,8 +19,7 @@ use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, Ta
 const DELETION_REPEAT_COUNT: u64 = 256;
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
-    let lineage_hash = u64::from_le_bytes(std::array::from_fn(|index| id.hash[8 + index]));
-    state.holdings.archive.fingerprint ^ lineage_hash
+    state.holdings.archive.fingerprint ^ id.get_lineage().hash
 }
 
 pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {

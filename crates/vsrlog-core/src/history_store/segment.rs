@@ -7,6 +7,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checkpoint::ChunkId;
 use crate::checkpoint::block::{BLOCK_SIZE, count_chunk_blocks, decode_block, encode_block};
@@ -25,7 +26,33 @@ pub struct SegmentId {
     pub size: usize,
 }
 
+/// Identifies the first segments of a history. A segment's number alone does not: an old disk or a
+/// nondeterministic state machine can have other segments under the same numbers.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct Lineage {
+    /// The number of those segments.
+    pub segment_count: u64,
+    /// The part of the last one's hash that covers them all.
+    pub hash: u64,
+}
+
+impl Lineage {
+    /// Returns whether both have the same number of segments, and different ones.
+    pub(crate) fn conflicts_with(self, other: Self) -> bool {
+        self.segment_count == other.segment_count && self.hash != other.hash
+    }
+}
+
 impl SegmentId {
+    /// Returns the identity of the history up to and including this segment.
+    pub(super) fn get_lineage(self) -> Lineage {
+        let hash = u64::from_le_bytes(std::array::from_fn(|index| self.hash[8 + index]));
+        Lineage { segment_count: self.number + 1, hash }
+    }
+
     /// Computes the name of the segment with `content` that follows `previous`.
     pub(super) fn compute(previous: Option<Self>, content: &[u8]) -> Self {
         let content_hash = blake3::hash(content);

@@ -170,9 +170,14 @@ impl TieredStore {
                 &object[part.get_byte_range()],
             )?;
         }
-        let written = &mut self.lock_state().written;
-        written.truncate(MAX_WRITTEN_COUNT - 1);
-        written.push_front(id);
+        let state = &mut *self.lock_state();
+        state.written.retain(|other| other.number != id.number);
+        state.written.truncate(MAX_WRITTEN_COUNT - 1);
+        state.written.push_front(id);
+        // A checkpoint job that a transfer has superseded may belong to another history.
+        if state.holdings.is_local(id.number) {
+            record_damage(&mut state.damaged, id.number);
+        }
         Ok(())
     }
 

@@ -1,15 +1,35 @@
 //! Finds the pieces of the segments that a state transfer must fetch before it installs its checkpoint.
+//!
+//! A checkpoint takes the place of log entries, and its new segments are part of it. So a replica that
+//! installs a peer's checkpoint may leave a segment to the background only if a replication quorum of other
+//! voters holds it, or the archive does. Otherwise its own log or its erased disk may have been one of the
+//! copies that a reply promised, and it fetches the segment before it acknowledges anything.
+//!
+//! Replicas report numbers of segments. A number counts only together with the [`Lineage`] that shows
+//! which segment it stands for.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::index::HistoryRoot;
 use super::reader::History;
+use super::segment::{Lineage, SegmentId};
 use super::store::TieredStore;
+use super::worker::HistorySummary;
 use crate::checkpoint::{CheckpointError, ChunkId};
+use crate::quorum::Membership;
+use crate::types::ReplicaId;
 
 /// One call reads at most this many complete segments, because peers wait behind it.
 const MAX_VERIFIED_COUNT: usize = 4;
+
+/// What the linked peers report of their histories during a state transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentSources {
+    pub(crate) membership: Membership,
+    pub(crate) summaries: Vec<(ReplicaId, HistorySummary)>,
+}
 
 pub(crate) struct SegmentTransfer {
     history: History,
@@ -32,19 +52,19 @@ impl SegmentTransfer {
         Self { history, store, complete: 0..0, later_bytes: 0 }
     }
 
-    /// Returns the missing pieces of the first incomplete segment of `root` from `first_number` on, or
-    /// `None` if it takes another call to tell.
-    ///
-    /// The segments of the replica's previous checkpoint are exempt: the transfer discards no copy of them.
+    /// Returns the missing pieces of the first incomplete segment of `root` that may not be left to the
+    /// background, or `None` if it takes another call to tell.
     pub(crate) fn list_missing(
         &mut self,
         root: &Arc<HistoryRoot>,
-        first_number: u64,
+        sources: &SegmentSources,
     ) -> Result<Option<Vec<ChunkId>>, CheckpointError> {
-        let last_segment = self.store.lock_state().holdings.last_segment;
-        let first_number = first_number.max(last_segment.map_or(0, |id| id.number + 1));
-        if self.history.root != *root || !self.complete.contains(&first_number) {
+        if self.history.root != *root {
             (self.history.root, self.history.lowest_stamp) = (Arc::clone(root), root.deleted_stamp);
+            self.complete = 0..0;
+        }
+        let first_number = self.find_first_required_number(sources)?;
+        if !self.complete.contains(&first_number) {
             self.complete = first_number..first_number;
         }
         for (index, id) in self.history.iter_segments(self.complete.end).enumerate() {
@@ -61,5 +81,42 @@ impl SegmentTransfer {
             self.complete.end = id.number + 1;
         }
         Ok(Some(Vec::new()))
+    }
+
+    fn find_first_required_number(&self, sources: &SegmentSources) -> Result<u64, CheckpointError> {
+        let get_dropped_end = |it: &HistorySummary| it.evicted_end.max(it.deleted_end);
+        let mut summaries = sources.summaries.clone();
+        summaries.sort_by_key(|(_, summary)| Reverse(get_dropped_end(summary)));
+        let (mut dropped_end, mut complete_ends) = (0, Vec::new());
+        for (replica, summary) in summaries {
+            let is_prefix = self.check_lineage(summary.lineage, dropped_end)?;
+            // A peer that is ahead cannot be checked, and nobody may have what it has dropped.
+            if is_prefix != Some(false) {
+                dropped_end = dropped_end.max(get_dropped_end(&summary));
+            }
+            if is_prefix == Some(true) {
+                complete_ends
+                    .push((replica, summary.complete_end.min(summary.lineage.segment_count)));
+            }
+        }
+        let number = dropped_end.max(sources.membership.find_replicated_value(complete_ends));
+        // The transfer discards no copy of the segments of the replica's previous checkpoint.
+        let last_segment = self.store.lock_state().holdings.last_segment;
+        let own = last_segment.map(SegmentId::get_lineage).unwrap_or_default();
+        Ok(if self.check_lineage(own, number)? == Some(true) { own.segment_count } else { number })
+    }
+
+    /// Returns whether the history begins with `lineage`, or `None` if that ends after the history, with a
+    /// deleted segment, or before segment `first_number`, whose predecessors no peer needs to supply.
+    fn check_lineage(
+        &self,
+        lineage: Lineage,
+        first_number: u64,
+    ) -> Result<Option<bool>, CheckpointError> {
+        if lineage.segment_count <= first_number {
+            return Ok(None);
+        }
+        let entry = self.history.find_segment(lineage.segment_count - 1)?;
+        Ok(entry.map(|entry| entry.id.get_lineage() == lineage))
     }
 }

@@ -17,6 +17,7 @@ use super::holdings::Position;
 use super::index::HistoryRoot;
 use super::node_cache::NodeCache;
 use super::reader::History;
+use super::segment::{Lineage, SegmentId};
 use super::store::{PaceFn, TieredStore};
 use crate::checkpoint::{CheckpointError, ChunkId};
 
@@ -40,6 +41,8 @@ pub enum HistoryLane {
 )]
 #[repr(C)]
 pub struct HistorySummary {
+    /// The history to which the numbers refer.
+    pub lineage: Lineage,
     /// The segments below are deleted.
     pub deleted_end: u64,
     /// The sender relies on the archive for the segments below.
@@ -294,6 +297,7 @@ impl HistoryWorker {
             |range: Range<Position>| range.end.offset.saturating_sub(range.start.offset);
         let kept_range = holdings.get_kept_start()..root.get_end();
         let summary = HistorySummary {
+            lineage: root.last_segment.map(SegmentId::get_lineage).unwrap_or_default(),
             deleted_end: holdings.start.number,
             evicted_end: archive.evicted_end.number,
             complete_end: holdings.get_complete_end().number,

@@ -1,11 +1,6 @@
-//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s, and decides how much of the history
-//! a state transfer must fetch.
-//!
-//! A checkpoint takes the place of log entries, and its new segments are part of it. So a replica that
-//! installs a peer's checkpoint may leave a segment to the background only if a replication quorum of other
-//! voters holds it, or the archive does. Otherwise its own log or its erased disk may have been one of the
-//! copies that a reply promised, and it fetches the segment before it acknowledges anything.
+//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s, and counts the copies of the history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +9,11 @@ use super::action::{Action, FatalError, TraceEvent};
 use super::chunks::ChunkFetcher;
 use crate::checkpoint::ChunkId;
 use crate::history_store::{HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
-use crate::history_store::{HistoryStatus, HistorySummary, StepOutcome};
+use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
 use crate::message::Role;
 use crate::operator::ChangeRefusal;
 use crate::quorum::Membership;
-use crate::types::{Instant, ReplicaId};
+use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The pause of a lane without work, and after an error, in suspicion timeouts.
 const IDLE_TIMEOUTS: u32 = 2;
@@ -188,12 +183,26 @@ impl Replica {
         self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history))
     }
 
-    /// Returns the number of the first segment that a state transfer may not leave to the background.
-    pub(super) fn find_first_required_segment(&self) -> u64 {
-        let complete_ends = self.iter_peer_histories().map(|(id, it)| (id, it.complete_end));
-        let dropped_ends =
-            self.iter_peer_histories().map(|(_, it)| it.evicted_end.max(it.deleted_end));
-        dropped_ends.fold(self.membership.find_replicated_value(complete_ends), u64::max)
+    /// Updates `lineages` with those of the peers whose checkpoints are not beyond the pinned one at `op`.
+    /// That checkpoint's history can confirm them, and none that these peers report later.
+    pub(super) fn record_lineages(
+        &self,
+        op: OpNumber,
+        lineages: &mut BTreeMap<ReplicaId, Lineage>,
+    ) {
+        let peers = self.peers.iter_linked().filter(|(_, it)| it.checkpoint.head.op <= op);
+        lineages.extend(peers.map(|(replica, heartbeat)| (replica, heartbeat.history.lineage)));
+    }
+
+    pub(super) fn list_segment_sources(
+        &self,
+        lineages: &BTreeMap<ReplicaId, Lineage>,
+    ) -> SegmentSources {
+        let summaries = self.iter_peer_histories().map(|(replica, summary)| {
+            let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
+            (replica, HistorySummary { lineage, ..summary })
+        });
+        SegmentSources { membership: self.membership.clone(), summaries: summaries.collect() }
     }
 
     /// Returns whether this replica may lack a segment that it has not left to the archive.
@@ -207,13 +216,12 @@ impl Replica {
             || damaged_segment_count > 0
     }
 
-    /// Iterates over the linked replicas, this one included, that hold a prefix of the history. Yields the
-    /// end of that prefix, and whether the replica lacks any segment.
-    fn iter_history_holders(&self) -> impl Iterator<Item = (ReplicaId, u64, bool)> {
+    /// Iterates over the linked replicas, this one included, that hold a prefix of a history. Yields their
+    /// summaries, and whether they lack any segment.
+    fn iter_history_holders(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary, bool)> {
         let peers = self.peers.iter_linked().map(|(id, it)| (id, it.history, it.lacks_history));
         (peers.chain([(self.id, self.history.summary, self.lacks_history())]))
-            .map(|(replica, summary, lacks_history)| (replica, summary.complete_end, lacks_history))
-            .filter(|&(_, complete_end, _)| complete_end > 0)
+            .filter(|(_, summary, _)| summary.complete_end > 0)
     }
 
     /// Refuses to remove a holder of the history while too few of the `next` voters hold as much.
@@ -223,9 +231,15 @@ impl Replica {
     pub(super) fn check_history_copies(&self, next: &Membership) -> Result<(), ChangeRefusal> {
         let required_count = next.get_replication_quorum();
         let removed = self.iter_history_holders().filter(|&(id, ..)| !next.contains(id));
-        for (replica, removed_end, is_incomplete) in removed {
-            let copies = self.iter_history_holders().filter(|&(_, complete_end, lacks_history)| {
-                !lacks_history || is_incomplete && complete_end >= removed_end
+        // The removal of a replica whose history differs from the primary's loses no copy.
+        let own = self.history.summary.lineage;
+        for (replica, held, is_incomplete) in
+            removed.filter(|(_, it, _)| !it.lineage.conflicts_with(own))
+        {
+            let copies = self.iter_history_holders().filter(|&(_, summary, lacks_history)| {
+                !summary.lineage.conflicts_with(held.lineage)
+                    && (!lacks_history
+                        || is_incomplete && summary.complete_end >= held.complete_end)
             });
             let copy_count = next.count_voters(copies.map(|(id, ..)| id));
             if copy_count < required_count {
@@ -243,7 +257,9 @@ impl Replica {
         (self.history.root.count_segments() > 0).then(|| HistoryStatus {
             copy_count: self
                 .iter_history_holders()
-                .filter(|&(.., lacks_history)| !lacks_history)
+                .filter(|&(_, summary, lacks_history)| {
+                    !lacks_history && !summary.lineage.conflicts_with(self.history.summary.lineage)
+                })
                 .count(),
             archive_error: self.history.archive_error.clone(),
             ..self.history.status

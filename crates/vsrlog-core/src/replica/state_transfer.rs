@@ -7,13 +7,14 @@
 //!
 //! Such a log lacks a committed prefix. It is a valid vote, because a vote only has to show every
 //! entry that the replica acknowledged. It is no copy, so the replica acknowledges nothing until the
-//! checkpoint is saved. That includes the segments of its history that `history_upkeep` requires.
+//! checkpoint is saved. That includes the segments of its history that too few peers hold.
 //!
 //! If a chunk of the pinned checkpoint is damaged everywhere, the old log may be the only way to
 //! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
 //! seen to apply new entries without this replica. Only then is there a live log to follow. Even
 //! then it waits while a peer extends the old log, or while a source refuses a chunk and none arrives.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,8 @@ use super::chunks::ChunkFetcher;
 use super::target::check_selected_log;
 use super::{Replica, ResendTimer};
 use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
-use crate::types::{Instant, OpNumber, ReplicaSet};
+use crate::history_store::Lineage;
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// A fetch has failed when it has made no progress for this many suspicion timeouts.
 pub(super) const STALL_TIMEOUTS: u32 = 16;
@@ -63,6 +65,8 @@ struct Transfer {
     initial_commit: OpNumber,
     /// The peers whose commit numbers `initial_commit` includes.
     sampled_peers: ReplicaSet,
+    /// The latest histories of the peers that `checkpoint` can confirm.
+    lineages: BTreeMap<ReplicaId, Lineage>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -125,6 +129,7 @@ impl Replica {
                 transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
             }
         }
+        self.record_lineages(transfer.checkpoint.head.op, &mut transfer.lineages);
         if self.must_follow_live_log(&transfer) {
             self.extend_log_to(transfer.checkpoint);
         }
@@ -147,9 +152,8 @@ impl Replica {
             && transfer.list_timer.poll_due(now, self.peers.get_timeout())
         {
             transfer.is_listing = true;
-            let first_segment = self.find_first_required_segment();
-            self.actions
-                .push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, first_segment }));
+            let sources = self.list_segment_sources(&transfer.lineages);
+            self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, sources }));
         }
         self.state_transfer.transfer = Some(transfer);
     }
@@ -190,8 +194,8 @@ impl Replica {
 
     fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
         let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
-        // Another checkpoint at the op of the saved one has diverged, and a transfer does not fetch its
-        // segments first. If the peer lacks one, it may be lost, while the saved state may still be repaired.
+        // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
+        // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
         let saved_op = self.log.get_checkpoint().head.op;
         let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let mut usable: Vec<_> = heartbeats
@@ -269,6 +273,7 @@ impl Replica {
             has_collected: false,
             initial_commit: self.known_commit,
             sampled_peers: ReplicaSet::default(),
+            lineages: BTreeMap::new(),
         });
     }
 

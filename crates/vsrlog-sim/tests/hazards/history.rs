@@ -5,8 +5,8 @@ use std::time::Duration;
 use vsrlog_core::history_store::HistoryStatus;
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, F};
-use vsrlog_sim::{HistoryOptions, Nondeterminism, Stage};
+use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
+use vsrlog_sim::{HistoryOptions, Nondeterminism, RuleId, Stage};
 
 use crate::script::*;
 
@@ -293,15 +293,7 @@ fn segment_that_is_damaged_everywhere_does_not_prevent_the_removal_of_a_member()
 fn segments_of_a_nondeterministic_replica_are_replaced_after_a_transfer() {
     let (mut cluster, client) = start_with_history(create_options(false));
     let others: Vec<_> = ALL.into_iter().filter(|&replica| replica != D).collect();
-    // D saves a wrong checkpoint, and crashes before it compares its results with anyone's.
-    let rule =
-        cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| it.destination == D));
-    cluster.set_nondeterminism(D, Some(Nondeterminism::Replies));
-    let op = cluster.commit_checkpoint(client, &others);
-    cluster.commit_request(client);
-    cluster.wait_until(|cluster| cluster.get_status(D).checkpoint.head.op == op);
-    cluster.run_for_timeouts(1);
-    assert_ne!(cluster.list_segments(D).last(), cluster.list_segments(A).last());
+    let rule = diverge_history(&mut cluster, client, D, &others);
     cluster.crash_replica(D);
     cluster.set_nondeterminism(D, None);
     commit_checkpoints(&mut cluster, client, &others, 5);
@@ -312,4 +304,68 @@ fn segments_of_a_nondeterministic_replica_are_replaced_after_a_transfer() {
     cluster.wait_until(|cluster| get_history(cluster, D).copy_count == 6);
     assert_eq!(cluster.list_segments(D), cluster.list_segments(A));
     assert_eq!(count_stored_segments(&cluster, D), cluster.list_segments(D).len());
+}
+
+/// Makes `replica` save a checkpoint with other segments than those of `others`, and hides the heartbeats
+/// that would stop it.
+fn diverge_history(
+    cluster: &mut Cluster,
+    client: ClientId,
+    replica: ReplicaId,
+    others: &[ReplicaId],
+) -> RuleId {
+    let rule =
+        cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| it.destination == replica));
+    cluster.set_nondeterminism(replica, Some(Nondeterminism::Replies));
+    let op = cluster.commit_checkpoint(client, others);
+    cluster.commit_request(client);
+    cluster.wait_until(|cluster| cluster.get_status(replica).checkpoint.head.op == op);
+    cluster.run_for_timeouts(1);
+    assert_ne!(cluster.list_segments(replica).last(), cluster.list_segments(A).last());
+    rule
+}
+
+#[test]
+fn transfer_fetches_the_segments_whose_numbers_the_previous_checkpoint_used_for_others() {
+    let (mut cluster, client) =
+        start_with_history(ClusterOptions { zones: vec![0, 1, 2], ..create_options(false) });
+    let rule = diverge_history(&mut cluster, client, C, &[A, B]);
+    cluster.crash_replica(C);
+    cluster.set_nondeterminism(C, None);
+    cluster.remove_rule(rule);
+    commit_checkpoints(&mut cluster, client, &[A, B], 5);
+
+    cluster.crash_replica(B);
+    cluster.stall_stage(C, Stage::History);
+    cluster.restart_trusted(C);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, C]));
+
+    assert_eq!(cluster.list_segments(C), cluster.list_segments(A));
+    assert_eq!(count_stored_segments(&cluster, C), cluster.list_segments(C).len());
+}
+
+#[test]
+fn peer_with_another_history_does_not_count_as_a_copy() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    for replica in [E, F] {
+        cluster.stall_stage(replica, Stage::History);
+        replace_replica(&mut cluster, replica);
+    }
+    let rule = diverge_history(&mut cluster, client, D, &[A, B, C, E, F]);
+    // D hears too few replicas to be outvoted.
+    cluster.remove_rule(rule);
+    cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
+        it.destination == D && it.source != A && it.source != C
+    }));
+    cluster.stall_stage(D, Stage::Checkpoint);
+    cluster.run_for_timeouts(4);
+    assert_eq!(get_history(&cluster, A).copy_count, 3);
+    commit_checkpoints(&mut cluster, client, &[A, B, C, E, F], 1);
+
+    cluster.stall_stage(C, Stage::History);
+    cluster.erase_disk(C);
+    cluster.restart_replica(C);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, B, C]));
+
+    assert_eq!(count_stored_segments(&cluster, C), cluster.list_segments(A).len());
 }
