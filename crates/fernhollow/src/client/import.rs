@@ -76,7 +76,7 @@ impl Importer<'_> {
     }
 
     async fn import_log(&mut self) -> Result<(), LedgerError> {
-        // This fails before any work if the client is only a reader.
+        // This fails before any work if the client is not an operator.
         self.submit_transfers(self.first_op - 1).await?;
         let (client, last_op) = (&self.client.client, self.status.last_op);
         let mut subscription = client.subscribe(OpNumber(self.first_op));
@@ -199,7 +199,7 @@ impl LedgerClient {
     /// After an upgrade from release 0.1.0, adds to the history what only the write-ahead log still holds:
     /// timestamps, the fields of invalid transfers, and transfers that had left the id window.
     ///
-    /// Returns whether anything remained to be done, in which case a reader's role does not suffice. It
+    /// Returns whether anything remained to be done, in which case it needs the operator's role. It
     /// continues an earlier attempt, and several clients may run it at once.
     pub async fn import_log(&self) -> Result<bool, LedgerError> {
         let query = encode_request::<u8>(Operation::GetImportStatus, &[]);
@@ -220,7 +220,7 @@ impl LedgerClient {
         importer.import_log().await.map(|()| true)
     }
 
-    /// Like [`LedgerClient::import_log`], but does nothing with a reader's role.
+    /// Like [`LedgerClient::import_log`], but does nothing without the operator's role.
     pub(super) async fn try_import_log(&self) -> Result<bool, LedgerError> {
         match self.import_log().await {
             Err(LedgerError::Client(ClientError::Call(CallError::NotPermitted { .. }))) => {

@@ -9,8 +9,6 @@ use fernhollow::{Ledger, LedgerClient, LedgerError};
 use vsrlog::{CallError, ClientError, Config, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
-use super::run_with_ledger;
-
 /// Each replica waits this much longer than the one before, so that normally only one does the work.
 const REPLICA_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -22,16 +20,19 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
-    run_with_ledger(&arguments.client, async |client| Ok(client.import_log().await?))?;
+    (arguments.client).run_with_operator(async |client| {
+        Ok(LedgerClient::new(client.clone()).import_log().await?)
+    })?;
     Ok(writeln!(std::io::stdout(), "The log of release 0.1.0 is imported")?)
 }
 
 /// Makes `ledger`, which replica `id` of `config` runs, start the import when it finds one pending.
+/// That succeeds only on a machine that has the operator's certificate.
 pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId) -> Ledger {
     let started = Once::new();
     ledger.with_import_hook(move || {
         started.call_once(|| {
-            let config = config.clone();
+            let config = config.to_operator_config();
             thread::spawn(move || {
                 thread::sleep(REPLICA_DELAY * id.0.into());
                 match repeat_import(&config) {

@@ -25,7 +25,7 @@ impl Ledger {
                 ops.last_op <= switch_op && ops.first_op <= ops.last_op + 1
             }
         };
-        if matches!(edit, HistoryWrite::Delete(_)) && !context.has_operator_permission() {
+        if !context.has_operator_permission() {
             Err(Refusal::OperatorRequired)
         } else if !is_in_range {
             Err(Refusal::OpOutOfRange)

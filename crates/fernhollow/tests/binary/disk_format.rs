@@ -127,6 +127,7 @@ fn remove_lost_fields(transfer: &mut Value) {
 /// Runs `check` after the upgrade, and again after the old log is trimmed and the replica has restarted.
 fn check_before_and_after_trim(cluster: &mut TestCluster, check: impl Fn(&TestCluster)) {
     let processes = cluster.start_replicas();
+    cluster.run_client("import-log");
     check(cluster);
     drop(processes);
     trim_whole_log(cluster);
@@ -178,6 +179,23 @@ fn replica_imports_the_log_of_format_1_without_a_command() {
     drop(processes);
     trim_whole_log(&mut cluster);
     let _processes = cluster.start_replicas();
+    assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+}
+
+#[test]
+fn client_certificate_does_not_import_the_log_of_format_1() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let operator_config = cluster.config.clone();
+    cluster.edit_config(|config| {
+        config.operator_certificate = config.client_certificate.clone();
+        config.operator_key = config.client_key.clone();
+    });
+    let _processes = cluster.start_replicas();
+    expect_error(&mut cluster.build_client_command("import-log"), "operator");
+    expect_error(&mut cluster.build_client_command("export"), "complete from op");
+
+    cluster.edit_config(|config| *config = operator_config);
+    cluster.run_client("import-log");
     assert_eq!(parse_lines(&cluster.run_client("export")), expected);
 }
 

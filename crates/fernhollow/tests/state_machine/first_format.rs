@@ -1,13 +1,14 @@
 //! The transfers of a log that begins in the format of release 0.1.0.
 
 use fernhollow::TransferResult::{Exists, IdAlreadyFailed, IdOutOfWindow};
-use fernhollow::wire::ReplyError;
 use fernhollow::wire::history::{ExportRange, Import};
+use fernhollow::wire::{ReplyError, decode_reply};
 use fernhollow::{
     ExportedTransfer, LedgerLimits, LostFields, Refusal, Transfer, TransferResult, TransferState,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use vsrlog::{ApplyContext, ClientIdentity, StateMachine, Timestamp};
 
 use crate::checkpoints::{create_numbered_accounts, generate_transfers};
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_transfer};
@@ -194,4 +195,21 @@ fn old_entry_cannot_change_history_and_a_new_op_cannot_be_imported() {
         ledger.apply_edit(&import.encode()),
         Err(ReplyError::Refused(Refusal::OpOutOfRange))
     );
+}
+
+#[test]
+fn only_an_operator_imports_history() {
+    let mut ledger = TestLedger::new();
+    ledger.format = 1;
+    let transfers = decide_transfers(&mut ledger, &[build_transfer(START_MS, 0)]);
+    let ops = ExportRange { first_op: 1, last_op: ledger.op.0 };
+    let request = Import { ops, transfers }.encode();
+    ledger.format = 2;
+
+    ledger.op += 1;
+    let mut context = ApplyContext::new(ledger.op, Timestamp(START_MS * 1_000_000));
+    context.caller = ClientIdentity::default();
+    let refusal = decode_reply::<u8, u8>(&ledger.ledger.apply(&context, &request), 0, Some);
+    assert_eq!(refusal, Err(ReplyError::Refused(Refusal::OperatorRequired)));
+    ledger.apply_edit(&request).unwrap();
 }
