@@ -26,6 +26,10 @@ const MAX_ACTION_COUNT: usize = 100_000;
 pub(crate) struct ByteCounter(u64);
 
 impl StateMachine for ByteCounter {
+    fn get_name() -> &'static str {
+        "byte-counter"
+    }
+
     fn apply(&mut self, _: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.0 += request.len() as u64;
         request.to_vec()

@@ -10,6 +10,9 @@
 //! struct Counter(u64);
 //!
 //! impl StateMachine for Counter {
+//!     fn get_name() -> &'static str {
+//!         "counter"
+//!     }
 //!     fn apply(&mut self, _: &ApplyContext, request: &[u8]) -> Vec<u8> {
 //!         self.0 += 1;
 //!         self.read(request)

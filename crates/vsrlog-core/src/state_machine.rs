@@ -99,10 +99,16 @@ pub enum StoredData<'a> {
 /// A deterministic application that every replica runs on the same sequence of requests.
 ///
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
-/// applies the log from there. A state that fits in memory needs only the four required methods.
+/// applies the log from there. A state that fits in memory needs only the five required methods.
 /// The others let a state machine leave most of its state in the checkpoint's chunks, and move work
 /// off the path from commit to reply.
 pub trait StateMachine {
+    /// Returns a name of 1 to 32 bytes that none of your other programs has. Data directories, peers,
+    /// clients and backups are bound to it, so it must stay the same in every release.
+    fn get_name() -> &'static str
+    where
+        Self: Sized;
+
     /// Applies a committed request and returns its reply.
     ///
     /// The new state and the reply may depend only on the previous state, `context` and `request`.
@@ -126,22 +132,19 @@ pub trait StateMachine {
     /// After an error, the next call to the state machine is another `restore`.
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError>;
 
-    /// Returns a name of at most 32 bytes, to which data directories, peers, clients and backups are
-    /// bound, so that another program cannot use them by mistake. It can never change.
+    /// Fails if `data` belongs to another state machine. A data directory of release 0.1.0 has no name,
+    /// so before a state machine takes it over, it is shown the checkpoint, or else some requests.
     ///
-    /// The default is no name. A program may add one later, with a restart of all replicas and clients.
-    fn get_name() -> &'static str
-    where
-        Self: Sized,
-    {
-        ""
-    }
-
-    /// Fails if `data` belongs to another state machine. Before a named state machine takes over a data
-    /// directory without a name, it is shown the checkpoint, or else some requests.
-    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
-        let _ = data;
-        Ok(())
+    /// The default restores a checkpoint, and passes a request to the validator if there is one.
+    fn check_data(&mut self, data: StoredData<'_>) -> Result<(), CheckpointError> {
+        match data {
+            StoredData::Checkpoint(checkpoint) => self.restore(checkpoint),
+            StoredData::Request(request) => {
+                self.get_request_validator().map_or(Ok(()), |validate| {
+                    validate(request, self.get_version()).map_err(CheckpointError::Fatal)
+                })
+            }
+        }
     }
 
     /// Returns the highest version of the behavior that this binary implements.

@@ -143,6 +143,10 @@ impl HashChain {
 }
 
 impl StateMachine for HashChain {
+    fn get_name() -> &'static str {
+        "hash-chain"
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         assert!(context.version <= self.supported_version, "a binary applies a later version");
         let salt = self.state.digest

@@ -78,6 +78,10 @@ struct Arguments {
 struct OpEcho;
 
 impl StateMachine for OpEcho {
+    fn get_name() -> &'static str {
+        "op-echo"
+    }
+
     fn apply(&mut self, context: &ApplyContext, _request: &[u8]) -> Vec<u8> {
         context.op.0.to_le_bytes().to_vec()
     }
@@ -100,6 +104,8 @@ impl StateMachine for OpEcho {
 struct SizeEcho;
 
 impl TypedStateMachine for SizeEcho {
+    const NAME: &'static str = "size-echo";
+
     type Request = String;
     type Reply = usize;
     type Query = ();

@@ -23,6 +23,10 @@ struct ChunkRewriter {
 }
 
 impl StateMachine for ChunkRewriter {
+    fn get_name() -> &'static str {
+        "chunk-rewriter"
+    }
+
     fn apply(&mut self, context: &ApplyContext, _request: &[u8]) -> Vec<u8> {
         context.op.0.to_le_bytes().to_vec()
     }

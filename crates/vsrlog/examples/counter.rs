@@ -8,6 +8,10 @@ use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Client, Snapshot, StateM
 struct Counter(u64);
 
 impl StateMachine for Counter {
+    fn get_name() -> &'static str {
+        "counter"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         // A malformed request adds nothing. A panic here would stop every replica.
         self.0 = self.0.wrapping_add(request.try_into().map_or(0, u64::from_le_bytes));
@@ -30,6 +34,7 @@ impl StateMachine for Counter {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut cluster = TestCluster::start(3, Counter::default)?;
     let client = Client::connect(cluster.get_config()).wait()?;
+    let client = client.with_state_machine(Counter::get_name());
     client.submit(40_u64.to_le_bytes().to_vec()).wait()?;
 
     // Any one of the three may fail.

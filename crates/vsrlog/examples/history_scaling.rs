@@ -44,6 +44,10 @@ fn decode_number(bytes: &[u8]) -> u64 {
 }
 
 impl StateMachine for ChunkAppender {
+    fn get_name() -> &'static str {
+        "chunk-appender"
+    }
+
     fn apply(&mut self, _: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.chunk_count += decode_number(request);
         self.chunk_count.to_le_bytes().to_vec()

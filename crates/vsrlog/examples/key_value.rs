@@ -16,6 +16,8 @@ enum Request {
 }
 
 impl TypedStateMachine for Store {
+    const NAME: &'static str = "store";
+
     type Request = Request;
     /// The previous value.
     type Reply = Option<String>;

@@ -14,6 +14,10 @@ use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, Sta
 struct LocalValue(u8);
 
 impl StateMachine for LocalValue {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.read(request)
     }

@@ -47,6 +47,10 @@ impl Histogram {
 }
 
 impl StateMachine for Histogram {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         assert!(context.version <= self.get_version());
         assert!(self.fault != Fault::PanicsOnShortRequest || !request.is_empty());

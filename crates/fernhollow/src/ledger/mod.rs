@@ -218,7 +218,7 @@ impl StateMachine for Ledger {
         name::NAME
     }
 
-    fn check_data(&self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
+    fn check_data(&mut self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
         name::check_data(data)
     }
 

@@ -199,14 +199,12 @@ fn old_entry_cannot_change_history_and_a_new_op_cannot_be_imported() {
 
 #[test]
 fn only_an_operator_imports_history() {
-    let mut ledger = TestLedger::new();
-    ledger.format = 1;
-    let transfers = decide_transfers(&mut ledger, &[build_transfer(START_MS, 0)]);
+    let (mut ledger, _) = create_old_ledger(1_000, 10);
     let ops = ExportRange { first_op: 1, last_op: ledger.op.0 };
-    let request = Import { ops, transfers }.encode();
+    let request = Import { ops, transfers: Vec::new() }.encode();
     ledger.format = 2;
 
-    ledger.op += 1;
+    ledger.op.0 += 1;
     let mut context = ApplyContext::new(ledger.op, Timestamp(START_MS * 1_000_000));
     context.caller = ClientIdentity::default();
     let refusal = decode_reply::<u8, u8>(&ledger.ledger.apply(&context, &request), 0, Some);

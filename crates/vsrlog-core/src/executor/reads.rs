@@ -184,6 +184,10 @@ mod tests {
     struct DeferringMachine;
 
     impl StateMachine for DeferringMachine {
+        fn get_name() -> &'static str {
+            "deferring-machine"
+        }
+
         fn apply(&mut self, _: &ApplyContext, _: &[u8]) -> Vec<u8> {
             Vec::new()
         }

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
-use crate::state_machine::{ApplyContext, RequestValidator, StateMachine, StoredData};
+use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{decode_reply, decode_value, encode_value};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -29,6 +29,9 @@ const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
 /// new release may add variants and fields with a default, but may not remove or rename any. A replica
 /// stops before a committed request or a checkpoint that is not a value of its type.
 pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'static {
+    /// A name that never changes. See [`StateMachine::get_name`].
+    const NAME: &'static str;
+
     /// A change of the state.
     type Request: Serialize + DeserializeOwned;
     /// The result of a request.
@@ -37,9 +40,6 @@ pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'stat
     type Query: Serialize + DeserializeOwned;
     /// The result of a query.
     type Answer: Serialize + DeserializeOwned;
-
-    /// See [`StateMachine::get_name`].
-    const NAME: &'static str = "";
 
     /// See [`StateMachine::get_version`].
     const VERSION: u32 = crate::quorum::INITIAL_VERSION;
@@ -156,15 +156,6 @@ fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
 impl<S: TypedStateMachine> StateMachine for S {
     fn get_name() -> &'static str {
         S::NAME
-    }
-
-    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
-        match data {
-            StoredData::Request(request) => {
-                validate_request::<S>(request, u32::MAX).map_err(CheckpointError::Fatal)
-            }
-            StoredData::Checkpoint(checkpoint) => self.clone().restore(checkpoint),
-        }
     }
 
     fn get_version(&self) -> u32 {

@@ -155,7 +155,7 @@ impl StateMachine for PlainLog {
         super::NAME
     }
 
-    fn check_data(&self, data: StoredData<'_>) -> Result<(), CheckpointError> {
+    fn check_data(&mut self, data: StoredData<'_>) -> Result<(), CheckpointError> {
         match data {
             StoredData::Request(request) => (decode_message::<Request>(request).map(drop))
                 .ok_or_else(|| CheckpointError::Fatal("not a request of the plain log".to_owned())),

@@ -1,6 +1,6 @@
-//! Decides whether a named state machine may take over a data directory that has no name.
+//! Decides whether a state machine may take over a data directory that has no name.
 //!
-//! Release 0.1.0 stored no name, nor does a state machine without one, so the content has to tell.
+//! Release 0.1.0 stored no name, so the content has to tell.
 
 use std::sync::Arc;
 
@@ -18,11 +18,8 @@ const MAX_REQUESTS_PER_RECOGNIZED: usize = 3;
 pub(super) fn check_unnamed_directory<S: StateMachine>(
     disk: Arc<dyn Disk>,
     name: StateMachineName,
-    state_machine: &S,
+    state_machine: &mut S,
 ) -> Result<(), StorageError> {
-    if name.is_empty() {
-        return Ok(());
-    }
     let metadata = DirectoryMetadata::read_from(Arc::clone(&disk))?;
     if !metadata.state_machine.is_empty() {
         return Ok(());
@@ -37,7 +34,7 @@ pub(super) fn check_unnamed_directory<S: StateMachine>(
 /// Returns `None` if there is no checkpoint of a state machine, or if it is damaged.
 fn judge_checkpoint(
     metadata: &DirectoryMetadata,
-    state_machine: &impl StateMachine,
+    state_machine: &mut impl StateMachine,
 ) -> Option<bool> {
     let manifest = metadata.checkpoint.find_manifest()?;
     let checkpoint = Checkpoint::open(Arc::clone(&metadata.chunks), manifest).ok()?;
@@ -53,7 +50,7 @@ fn judge_checkpoint(
 
 fn judge_requests(
     disk: Arc<dyn Disk>,
-    state_machine: &impl StateMachine,
+    state_machine: &mut impl StateMachine,
 ) -> Result<bool, StorageError> {
     let log = match LogIterator::open(disk) {
         Err(StorageError::NotFormatted) => return Ok(true),

@@ -81,6 +81,10 @@ impl<'a, S: StateMachine> TrackedStateMachine<'a, S> {
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
+    fn get_name() -> &'static str {
+        S::get_name()
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let call = || self.inner.apply(context, request);
         self.tracker.track_call("StateMachine::apply", Some(context.op), call)
@@ -259,6 +263,8 @@ mod tests {
     struct VersionedMachine;
 
     impl TypedStateMachine for VersionedMachine {
+        const NAME: &'static str = "versioned-machine";
+
         type Request = u32;
         type Reply = ();
         type Query = ();

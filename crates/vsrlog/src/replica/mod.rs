@@ -105,12 +105,12 @@ impl Replica {
         config: &Config,
         replica: ReplicaId,
         options: ReplicaOptions,
-        state_machine: S,
+        mut state_machine: S,
     ) -> Result<Self, ReplicaError> {
         let name = StateMachineName::new(S::get_name());
-        if name.to_text() != S::get_name() {
+        if name.is_empty() || name.to_text() != S::get_name() {
             let (name, limit) = (S::get_name(), StateMachineName::MAX_SIZE);
-            let message = format!("the state machine's name {name:?} is longer than {limit} bytes");
+            let message = format!("the state machine's name {name:?} must have 1 to {limit} bytes");
             return Err(ConfigError::InvalidValue(message).into());
         }
         let membership = config.to_membership()?;
@@ -157,7 +157,8 @@ impl Replica {
             zone: Some(replica_config.zone),
             ..config.storage.to_options()
         };
-        adoption::check_unnamed_directory(disk.clone(), name, &state_machine).map_err(to_error)?;
+        adoption::check_unnamed_directory(disk.clone(), name, &mut state_machine)
+            .map_err(to_error)?;
         let Storage {
             stored_state,
             membership,

@@ -38,6 +38,10 @@ impl BlobStore {
 }
 
 impl StateMachine for BlobStore {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.call_counts.apply_count.fetch_add(1, Ordering::Relaxed);
         let previous = self.read(request);

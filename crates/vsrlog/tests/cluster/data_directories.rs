@@ -19,22 +19,25 @@ use crate::fixture::{
 const FIRST: ReplicaId = ReplicaId(0);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Sum<const IS_NAMED: bool>(u64);
+struct Sum<const NAME_INDEX: usize = 0> {
+    total: u64,
+}
 
-impl<const IS_NAMED: bool> TypedStateMachine for Sum<IS_NAMED> {
-    const NAME: &'static str = if IS_NAMED { "sum" } else { "" };
+impl<const NAME_INDEX: usize> TypedStateMachine for Sum<NAME_INDEX> {
+    const NAME: &'static str =
+        ["sum", "other-sum", "", "a-name-that-has-more-than-32-bytes"][NAME_INDEX];
     type Request = u64;
     type Reply = u64;
     type Query = ();
     type Answer = u64;
 
     fn apply_request(&mut self, _: &ApplyContext, amount: u64) -> u64 {
-        self.0 += amount;
-        self.0
+        self.total += amount;
+        self.total
     }
 
     fn answer_query(&self, (): ()) -> u64 {
-        self.0
+        self.total
     }
 }
 
@@ -119,37 +122,62 @@ async fn directory_and_its_restored_backup_refuse_another_state_machine() {
     for config in [config, &restored_config] {
         let expected = "belongs to the state machine \"vsrlog\", and this program has";
         expect_refusal(config, RequestCounter::default(), expected);
-        expect_refusal(config, Sum::<true>::default(), expected);
+        expect_refusal(config, Sum::<0>::default(), expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn state_machines_that_differ_only_in_name_share_no_directory_and_no_client() {
+    let mut cluster = TestCluster::start(1, Sum::<0>::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let error = TypedClient::<Sum<1>>::new(client.clone()).submit(&5).await.unwrap_err();
+    assert!(matches!(error, ClientError::WrongStateMachine { .. }), "{error}");
+    assert_eq!(TypedClient::<Sum>::new(client).submit(&1).await.unwrap().value, 1);
+    cluster.stop_all_replicas().unwrap();
+
+    let config = cluster.get_config();
+    expect_refusal(config, Sum::<1>::default(), "belongs to the state machine \"sum\"");
+    expect_refusal(config, Sum::<2>::default(), "must have 1 to 32 bytes");
+    expect_refusal(config, Sum::<3>::default(), "must have 1 to 32 bytes");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_it() {
     for checkpoint_interval_bytes in [1 << 30, 1_000] {
-        let mut cluster = TestCluster::create(1, Sum::<false>::default).unwrap();
+        let mut cluster = TestCluster::create(1, Sum::<1>::default).unwrap();
         cluster.get_config_mut().protocol.checkpoint_interval_bytes = checkpoint_interval_bytes;
         cluster.start_stopped_replicas().unwrap();
-        let client = TypedClient::<Sum<false>>::new(cluster.connect_client().await.unwrap());
+        let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
         for _ in 0..30 {
             client.submit(&1).await.unwrap();
         }
-        let has_checkpoint = || cluster.get_replica(FIRST).get_status().checkpoint.head.op.0 > 0;
+        // A backup ends at the last op that the disk records as committed.
+        client.submit(&0).await.unwrap();
+        let has_checkpoint = checkpoint_interval_bytes == 1_000;
         wait_until("a checkpoint is saved", || {
-            has_checkpoint() || checkpoint_interval_bytes > 1_000
+            !has_checkpoint || cluster.get_replica(FIRST).get_status().checkpoint.head.op.0 > 0
         })
         .await;
         cluster.stop_all_replicas().unwrap();
-        expect_refusal(cluster.get_config(), PlainLog::default(), "another program's data");
+        let directory = create_directory();
+        let (backup, target) = (directory.path().join("backup"), directory.path().join("new"));
+        let source = cluster.get_data_directory(FIRST);
+        create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
+        // Release 0.1.0 wrote no name.
+        fs::remove_file(backup.join("state-machine")).unwrap();
+        let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
+        let repository = Repository::open(backup).unwrap();
+        let (config, _) = restore_backup(&repository, None, target, &locations).unwrap();
+        expect_refusal(&config, PlainLog::default(), "another program's data");
+        if has_checkpoint {
+            expect_refusal(&config, RequestCounter::default(), "another program's data");
+        }
 
-        cluster.start_stopped_replicas_with(|_| Sum::<true>::default()).unwrap();
-        let client = TypedClient::<Sum<true>>::new(cluster.connect_client().await.unwrap());
+        let replica = Replica::start(&config, FIRST, Default::default(), Sum::<0>::default());
+        let client = TypedClient::<Sum>::connect(&config).await.unwrap();
         assert_eq!(client.submit(&1).await.unwrap().value, 31);
-        cluster.stop_all_replicas().unwrap();
-        expect_refusal(
-            cluster.get_config(),
-            Sum::<false>::default(),
-            "a state machine without a name",
-        );
+        drop(replica.unwrap());
+        expect_refusal(&config, Sum::<1>::default(), "belongs to the state machine \"sum\"");
     }
 }
 

@@ -24,6 +24,10 @@ struct Counter {
 }
 
 impl StateMachine for Counter {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _: &ApplyContext, _: &[u8]) -> Vec<u8> {
         self.count += 1;
         Vec::new()

@@ -21,6 +21,10 @@ struct HashedCounts {
 }
 
 impl StateMachine for HashedCounts {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         *self.counts.entry(request.to_vec()).or_default() += 1;
         let mut reply = self.read(&[]);

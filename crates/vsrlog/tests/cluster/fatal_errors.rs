@@ -204,6 +204,10 @@ async fn damaged_superblock_is_rewritten_while_the_replica_runs() {
 struct PanickingMachine;
 
 impl StateMachine for PanickingMachine {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         assert!(request.is_empty(), "unexpected request");
         Vec::new()

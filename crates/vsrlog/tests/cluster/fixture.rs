@@ -17,6 +17,10 @@ use vsrlog::{
 pub(crate) struct RequestCounter(u64);
 
 impl StateMachine for RequestCounter {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.0 += 1;
         self.read(request)

@@ -46,6 +46,10 @@ impl Journal {
 }
 
 impl StateMachine for Journal {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _: &ApplyContext, request: &[u8]) -> Vec<u8> {
         if let Ok(index) = <[u8; DELETION_SIZE]>::try_from(request) {
             self.deleted_count = u64::from_le_bytes(index);

@@ -128,6 +128,10 @@ async fn only_a_verified_replica_answers_and_only_with_committed_ops() {
 struct BlockingReader(RequestCounter, Arc<Mutex<()>>);
 
 impl StateMachine for BlockingReader {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.0.apply(context, request)
     }

@@ -183,6 +183,10 @@ async fn primary_may_fail_after_a_lost_zone_is_demoted() {
 struct VersionEcho(u32);
 
 impl StateMachine for VersionEcho {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, context: &ApplyContext, _: &[u8]) -> Vec<u8> {
         assert!(context.version <= self.0);
         vec![context.version as u8]

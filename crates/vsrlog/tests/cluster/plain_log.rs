@@ -166,6 +166,6 @@ fn another_state_machine_is_reported() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let log = LogClient::connect(cluster.get_config()).wait().unwrap();
     let error = log.append("record").wait().unwrap_err();
-    assert!(error.to_string().contains("runs a state machine without a name"), "{error}");
+    assert!(error.to_string().contains("runs the state machine \"test\""), "{error}");
     assert_eq!(error.get_execution(), Execution::NotExecuted);
 }

@@ -21,6 +21,10 @@ struct BlockingMachine {
 }
 
 impl StateMachine for BlockingMachine {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, _request: &[u8]) -> Vec<u8> {
         Vec::new()
     }

@@ -29,6 +29,8 @@ static APPLY_LOCK: Mutex<()> = Mutex::const_new(());
 struct BlockingSum<const VERSION: u32>;
 
 impl<const VERSION: u32> TypedStateMachine for BlockingSum<VERSION> {
+    const NAME: &'static str = "test";
+
     type Request = NewerRequest;
     type Reply = (u64, u64);
     type Query = ();

@@ -64,6 +64,8 @@ async fn client_deletes_nothing_and_reader_writes_nothing() {
 struct CallerEcho;
 
 impl TypedStateMachine for CallerEcho {
+    const NAME: &'static str = "test";
+
     type Request = ();
     type Reply = ClientIdentity;
     type Query = ();

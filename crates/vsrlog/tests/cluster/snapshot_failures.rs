@@ -25,6 +25,10 @@ enum Fault {
 struct FaultyMachine(RequestCounter, Fault);
 
 impl StateMachine for FaultyMachine {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.0.apply(context, request)
     }

@@ -22,6 +22,8 @@ enum Request {
 }
 
 impl TypedStateMachine for Sum {
+    const NAME: &'static str = "test";
+
     type Request = Request;
     type Reply = u64;
     type Query = ();
@@ -48,6 +50,8 @@ pub(crate) enum NewerRequest {
 }
 
 impl TypedStateMachine for NewerSum {
+    const NAME: &'static str = "test";
+
     type Request = NewerRequest;
     type Reply = (u64, u64);
     type Query = ();
@@ -86,6 +90,8 @@ impl<R> Default for Count<R> {
 }
 
 impl<R: Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Count<R> {
+    const NAME: &'static str = "test";
+
     type Request = R;
     type Reply = ();
     type Query = ();

@@ -24,6 +24,8 @@ impl<Row> Default for Table<Row> {
 impl<Row: Clone + Serialize + DeserializeOwned + Default + Send + 'static> TypedStateMachine
     for Table<Row>
 {
+    const NAME: &'static str = "test";
+
     /// `None` stores the default row.
     type Request = (u32, Option<Row>);
     type Reply = ();

@@ -22,6 +22,10 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 struct LastRequest(Vec<u8>);
 
 impl StateMachine for LastRequest {
+    fn get_name() -> &'static str {
+        "last-request"
+    }
+
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.0 = request.to_vec();
         Vec::new()
