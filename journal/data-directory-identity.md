@@ -19,12 +19,18 @@ It asks only for the inode and its creation time. ext4 reuses inode numbers at o
 ## The state machine's name
 
 `vsrlog start` opened a ledger's directory, and its next checkpoint made that unreadable for the ledger. `type_name` changes with a
-refactoring, and a required constant would break every program, so the name is a method whose default is "no name". The transport's greeting
+refactoring, and with the compiler, so it would lock users out of their data. My first version made the name optional, to break no program. Then two
+programs with default settings could still open each other's directory. A name in the configuration does not help, because the wrong program
+reads the same file, and the executable's name changes with packaging. So the name is required, which costs one line at the upgrade. A plain
+`Client` has no type from which to take a name, and tools use it for any state machine, so it checks only after `with_state_machine`.
+
+The transport's greeting
 carries it, because a check at registration would already write to the log and would not cover reads. The client checks per handle and not
 per connection, because Python builds a log client and a ledger client on one session.
 
 A directory of 0.1.0 has no name, so its content decides: the checkpoint, or else a third of the first 1,000 requests. "Any request" lets
 the plain log take a ledger that once got a stray `vsrlog append`, and "most requests" locks a young ledger out of its own directory after two.
+The default test restores the checkpoint. Accepting everything would let a wrong program put its name on the directory and lock the owner out.
 
 A directory without entries takes any name, so a wrong start on an empty one does no harm. My first rule stopped every replica that had
 *started* empty when it met another name. A test in which two replicas were replaced in turn then stopped the correct one. Now only a replica

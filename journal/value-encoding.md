@@ -38,3 +38,27 @@ nested option and a skipped field. So the format is ours, in about 600 lines.
 - **The log selects the format.** If the binary did, a replica that restored a checkpoint before an upgrade would disagree with
   peers that capture it again afterwards, and would be stopped as divergent. So `ViewStart` names the format, and the old writer
   stays for entries before the first new `ViewStart`.
+
+
+## Untagged enums
+
+`enum Amount { Narrow(u32), Wide(u64) }` with `#[serde(untagged)]` restored `Wide(1)` as `Narrow(1)`, and the check above passed,
+because it asked only whether the bytes decode.
+
+| Option | Result |
+|---|---|
+| Encode the restored value and compare the bytes | Misses this very case, since the encoding omits widths and type names. It also refuses a `HashMap` in a request, whose order changes. |
+| Refuse every type that calls `deserialize_any` | Refuses `flatten`, internal tags, JSON values and unambiguous enums, and does not see an enum inside another's buffer. |
+| Require `PartialEq` | Exact, but it changes every type of every program, and a `NaN` or a skipped cache would stop the replicas. |
+| Feed the type a value that fits no variant, and count the errors with equal expectations | Cannot tell `Cents(u64), Dollars(u64)` from the correct `Known(Code), Other(u64)` with `try_from`, and would stop the replicas for it. |
+| Compare a hash of all that a `Serializer` observes | Chosen: methods, values, type names of fields and collections, in any order of elements. |
+
+The sender compares, because only it has the original: the client for a request, and the replica for a reply or a checkpoint. A
+state is always compared. A message is compared only if its decoding called `deserialize_any`, because a request may normalize its input on
+purpose. So each typed message costs one more decoding, whose time is in the first table. State machines on bytes do not pay that.
+
+**What remains cannot be seen through `serde`.** For an untagged newtype variant the derived code is
+`Variant(field) => field.serialize(serializer)`. If two variants make the same calls with the same type parameters, every serializer
+gets identical input from both, so no function of that input differs. The serializer holds the enum only as `&T` with
+`T: ?Sized + Serialize`, which rules out `mem::discriminant`. The deserializer never sees the original.
+`untagged_variants_of_one_type_are_equal_for_a_serializer` pins this down.

@@ -74,7 +74,7 @@ impl<'a> CheckpointWriter<'a> {
     }
 
     /// Replaces the checkpoint's value, which may have any size. It is stored with the names of its
-    /// fields and variants, and is deserialized once to prove that it can be restored.
+    /// fields and variants, and is deserialized once to prove that it restores to the same value.
     pub fn write_value<T: Serialize + DeserializeOwned>(
         &mut self,
         value: &T,

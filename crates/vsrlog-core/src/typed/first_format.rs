@@ -33,6 +33,6 @@ mod tests {
     #[test]
     fn old_request_gets_its_old_reply() {
         let request = [&[7][..], &compute_shape_checksum(&7_u32).unwrap()].concat();
-        assert_eq!(process_input(&request, |number: u32| (number + 1, "a")), [0, 8, 1, b'a']);
+        assert_eq!(process_input(&request, |number: u32| (number + 1, 'a')), [0, 8, 1, b'a']);
     }
 }

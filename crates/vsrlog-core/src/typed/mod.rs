@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
-use crate::value::{decode_reply, decode_value, encode_value};
+use crate::value::{decode_reply, decode_value, encode_message};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
 const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
@@ -87,9 +87,9 @@ impl Outcome<()> {
     }
 }
 
-/// Encodes a request or a query.
-pub fn encode_input<T: Serialize>(value: &T) -> Result<Vec<u8>, EncodingError> {
-    let mut bytes = encode_value(value, Vec::new()).map_err(|error| EncodingError {
+/// Encodes a request or a query. Fails if a replica would decode another variant of an `untagged` enum.
+pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, EncodingError> {
+    let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
         execution: Execution::NotExecuted,
     })?;
@@ -135,7 +135,7 @@ fn validate_request<S: TypedStateMachine>(request: &[u8], active: u32) -> Result
 
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
-fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
+fn process_input<I: Serialize + DeserializeOwned, O: Serialize + DeserializeOwned>(
     bytes: &[u8],
     process: impl FnOnce(I) -> O,
 ) -> Vec<u8> {
@@ -148,8 +148,12 @@ fn process_input<I: Serialize + DeserializeOwned, O: Serialize>(
     if !bytes.ends_with(INPUT_SUFFIX) {
         return first_format::encode_output(output);
     }
-    encode_value(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
-        Outcome::InvalidOutput("the replica cannot encode its Reply or Answer".to_owned()).encode()
+    encode_message(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
+        Outcome::InvalidOutput(
+            "the replica cannot encode its Reply or Answer so that it decodes to the same value"
+                .to_owned(),
+        )
+        .encode()
     })
 }
 

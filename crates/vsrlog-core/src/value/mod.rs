@@ -8,6 +8,7 @@
 mod decoder;
 mod encoder;
 mod fields;
+mod fingerprint;
 #[cfg(test)]
 mod tests;
 mod tuple;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 
 use self::decoder::Decoder;
 use self::encoder::Encoder;
+use self::fingerprint::compute_fingerprint;
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;
@@ -84,6 +86,35 @@ pub fn encode_value<T: Serialize + ?Sized>(
     let mut encoder = Encoder::new(prefix);
     value.serialize(&mut encoder)?;
     Ok(encoder.into_bytes())
+}
+
+/// Like [`encode_value`], but fails if the receiver would guess a wrong type for a part of `value`.
+///
+/// A type that guesses nothing passes, so its `Deserialize` may normalize input. So does a value that cannot
+/// be decoded at all, because the receiver reports that.
+pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
+    value: &T,
+    prefix: Vec<u8>,
+) -> Result<Vec<u8>, ValueError> {
+    let start = prefix.len();
+    let bytes = encode_value(value, prefix)?;
+    let mut decoder = Decoder::new(&bytes[start..], MAX_INPUT_DEPTH);
+    if let Ok(decoded) = decoder.decode_exactly(PhantomData)
+        && decoder.is_buffered
+    {
+        check_equivalence(value, &decoded)?;
+    }
+    Ok(bytes)
+}
+
+/// Fails if a `Serializer` can tell `decoded` from `original`.
+pub(crate) fn check_equivalence<T: Serialize>(original: &T, decoded: &T) -> Result<(), ValueError> {
+    if compute_fingerprint(original)? == compute_fingerprint(decoded)? {
+        return Ok(());
+    }
+    Err(ValueError::new(
+        "the value is decoded as another value, for example as an earlier variant of an `untagged` enum",
+    ))
 }
 
 /// Decodes all of `bytes`, which come from another process.

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt::Debug;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
@@ -14,7 +14,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 
 #[track_caller]
 fn assert_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: T) {
-    let bytes = encode(&value);
+    let bytes = encode_message(&value, Vec::new()).unwrap();
     assert_eq!(decode_value::<T>(&bytes).as_ref(), Ok(&value));
     for size in 0..bytes.len() {
         assert!(decode_value::<T>(&bytes[..size]).is_err(), "{size} bytes of {value:?}");
@@ -102,6 +102,68 @@ fn serde_attributes_round_trip() {
     assert_round_trip([Internal::Empty, Internal::User(user), fields]);
     assert_round_trip([Adjacent::Empty, Adjacent::Pair(1, "a".into())]);
     assert_round_trip([Untagged::Number(-1), Untagged::Bytes(vec![1]), Untagged::Tree(tree)]);
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Either<A, B> {
+    First(A),
+    Second(B),
+}
+
+#[test]
+fn value_that_decodes_as_an_earlier_variant_is_an_error() {
+    #[track_caller]
+    fn assert_ambiguous<A: Serialize + DeserializeOwned, B: Serialize + DeserializeOwned>(
+        value: B,
+    ) {
+        let nested = BTreeMap::from([(1, vec![Some(Either::<A, B>::Second(value))])]);
+        let message = encode_message(&nested, Vec::new()).unwrap_err().to_string();
+        assert!(message.contains("`untagged`"), "{message}");
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Rank(u8);
+    #[derive(Serialize, Deserialize)]
+    struct Balance {
+        balance: u64,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Internal {
+        Amount { amount: Either<u32, u64> },
+    }
+    assert_ambiguous::<u32, u64>(1);
+    assert_ambiguous::<i64, u64>(1);
+    assert_ambiguous::<f64, u64>(1);
+    assert_ambiguous::<String, char>('a');
+    assert_ambiguous::<Level, Rank>(Rank(1));
+    assert_ambiguous::<User, Balance>(Balance { balance: 1 });
+    assert_ambiguous::<Balance, User>(User { email: Some("a@b".into()), ..User::default() });
+    assert_ambiguous::<Vec<u64>, (u64, u64)>((1, 2));
+    assert_ambiguous::<Vec<u64>, Vec<String>>(Vec::new());
+    assert_ambiguous::<Vec<u64>, BTreeSet<u64>>([1].into());
+    assert_ambiguous::<String, Tree>(Tree::Leaf);
+    assert!(encode_message(&Internal::Amount { amount: Either::Second(1) }, Vec::new()).is_err());
+    assert_round_trip([Either::First(1_u32), Either::Second(u64::MAX)]);
+}
+
+/// This is the documented limit: `Second(value)` calls nothing but `value.serialize`.
+#[test]
+fn untagged_variants_of_one_type_are_equal_for_a_serializer() {
+    let (first, second) = (Either::<u64, u64>::First(1), Either::Second(1));
+    assert_eq!(check_equivalence(&first, &second), Ok(()));
+    assert!(check_equivalence(&first, &Either::First(2)).is_err());
+}
+
+#[test]
+fn order_of_a_hashed_collection_is_no_difference() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        sets: HashMap<String, HashSet<u32>>,
+    }
+    let sets: HashMap<_, _> = (0..20).map(|end| (end.to_string(), (0..end).collect())).collect();
+    assert_round_trip((sets.clone(), Flattened { sets }));
 }
 
 #[test]

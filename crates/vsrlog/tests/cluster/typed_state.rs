@@ -123,3 +123,54 @@ async fn state_that_does_not_deserialize_is_never_saved() {
     cluster.start_stopped_replicas_with(|_| Table::<u8>::default()).unwrap();
     assert_eq!(TypedClient::<Table<u8>>::new(client).read(&1).await.unwrap().value, Some(0));
 }
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Amount {
+    Narrow(u32),
+    Wide(u64),
+}
+
+/// Stores every amount as `Wide`, which is decoded as `Narrow` if it is small.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct LastAmount(Option<Amount>);
+
+impl TypedStateMachine for LastAmount {
+    const NAME: &'static str = "test";
+
+    type Request = Amount;
+    type Reply = ();
+    type Query = ();
+    type Answer = Option<Amount>;
+
+    fn apply_request(&mut self, _: &ApplyContext, amount: Amount) {
+        self.0 = Some(match amount {
+            Amount::Narrow(number) => Amount::Wide(number.into()),
+            wide => wide,
+        });
+    }
+
+    fn answer_query(&self, (): ()) -> Option<Amount> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test]
+async fn ambiguous_untagged_variant_is_an_error_in_a_request_an_answer_and_a_checkpoint() {
+    let mut cluster = TestCluster::start(1, LastAmount::default).unwrap();
+    let client = TypedClient::<LastAmount>::new(cluster.connect_client().await.unwrap());
+    client.submit(&Amount::Wide(u64::MAX)).await.unwrap();
+    let error = client.submit(&Amount::Wide(1)).await.unwrap_err();
+    assert_eq!(error.get_execution(), vsrlog::Execution::NotExecuted, "{error}");
+    assert_eq!(client.read(&()).await.unwrap().value, Some(Amount::Wide(u64::MAX)));
+
+    client.submit(&Amount::Narrow(1)).await.unwrap();
+    let error = client.read(&()).await.unwrap_err();
+    assert!(error.to_string().contains("decodes to the same value"), "{error}");
+
+    cluster.stop_all_replicas().unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
+    cluster.start_stopped_replicas().unwrap();
+    let error = wait_for_error(&mut cluster, REPLICA).await.to_string();
+    assert!(error.contains("`untagged`") && error.contains("no checkpoint was saved"), "{error}");
+}
