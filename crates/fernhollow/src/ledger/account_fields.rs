@@ -12,7 +12,7 @@ use super::accounts::{AccountFields, AccountRow};
 use super::checkpoint::{ChunkKind, Group, Layout, build_format_error};
 use crate::table::prefetch;
 
-const CHUNK_ACCOUNTS: usize = 40_000;
+pub(super) const CHUNK_ACCOUNTS: usize = 40_000;
 
 type FieldLayout = Layout<5>;
 
@@ -62,6 +62,11 @@ impl FieldChunk {
     }
 
     #[inline(always)]
+    pub(super) fn iter_fields(&self) -> impl Iterator<Item = AccountFields> {
+        (0..self.layout.count_rows()).map(|index| self.get_fields(index))
+    }
+
+    #[inline(always)]
     fn get_rows(&self) -> &[u8] {
         &self.bytes[size_of::<FieldLayout>()..]
     }
@@ -71,6 +76,19 @@ impl FieldChunk {
         let [low, high, ledger, code, flags] = self.layout.decode_row(self.get_rows(), index);
         let id = u128::from(high) << 64 | u128::from(low);
         AccountFields { id, ledger: ledger as u32, code: code as u16, flags: flags as u16 }
+    }
+}
+
+#[inline(always)]
+fn get_fields(
+    chunks: &[FieldChunk],
+    last_fields: &[AccountFields],
+    row: AccountRow,
+) -> AccountFields {
+    let index = row as usize % CHUNK_ACCOUNTS;
+    match chunks.get(row as usize / CHUNK_ACCOUNTS) {
+        Some(chunk) => chunk.get_fields(index),
+        None => last_fields[index],
     }
 }
 
@@ -88,8 +106,7 @@ impl FieldTable {
 
     pub(super) fn from_chunks(mut chunks: Vec<FieldChunk>) -> Self {
         let last_chunk = chunks.pop_if(|chunk| chunk.layout.count_rows() < CHUNK_ACCOUNTS);
-        let last_fields = (last_chunk.iter())
-            .flat_map(|chunk| (0..chunk.layout.count_rows()).map(|index| chunk.get_fields(index)));
+        let last_fields = last_chunk.iter().flat_map(FieldChunk::iter_fields);
         Self { last_fields: Arc::new(last_fields.collect()), full_chunks: Arc::new(chunks) }
     }
 
@@ -119,11 +136,7 @@ impl FieldTable {
     /// Returns the fields of an account that exists.
     #[inline(always)]
     pub(super) fn get_fields(&self, row: AccountRow) -> AccountFields {
-        let index = row as usize % CHUNK_ACCOUNTS;
-        match self.full_chunks.get(row as usize / CHUNK_ACCOUNTS) {
-            Some(chunk) => chunk.get_fields(index),
-            None => self.last_fields[index],
-        }
+        get_fields(&self.full_chunks, &self.last_fields, row)
     }
 
     /// Writes the chunks that have changed since a checkpoint of `stored_count` accounts.
@@ -152,6 +165,11 @@ pub(super) struct FieldAppender<'a> {
 impl FieldAppender<'_> {
     pub(super) fn count_accounts(&self) -> usize {
         self.full_chunks.len() * CHUNK_ACCOUNTS + self.last_fields.len()
+    }
+
+    /// Returns the fields of an account that exists.
+    pub(super) fn get_fields(&self, row: AccountRow) -> AccountFields {
+        get_fields(self.full_chunks, self.last_fields, row)
     }
 
     #[inline]

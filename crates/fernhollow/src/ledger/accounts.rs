@@ -1,4 +1,4 @@
-//! The immutable fields of the accounts, in a hash table by id that other threads can search.
+//! What a transfer needs of each account, in a hash table by id that other threads can search.
 //!
 //! Where an account is in that table depends on the hash key. What is the same on every replica is its
 //! *row*, its position in creation order, by which totals, records and checkpoints name it.
@@ -6,14 +6,19 @@
 use std::io;
 use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
+use vsrlog::CheckpointError;
 use zerocopy::FromZeros;
 
 use super::account_fields::{FieldAppender, FieldTable};
+use super::checkpoint::build_memory_error;
 use crate::records::Account;
 use crate::table::{KeyedRow, RowLoader, RowMap};
 
 /// The position of an account in creation order.
 pub(super) type AccountRow = u32;
+
+/// A row leaves one bit of its integer unused. This many accounts would take 150 GB of memory.
+pub(super) const MAX_ACCOUNT_COUNT: u32 = 1 << 31;
 
 /// The immutable fields of an account, in 24 bytes.
 #[derive(Clone, Copy, FromZeros)]
@@ -32,16 +37,42 @@ impl AccountFields {
     }
 }
 
+/// An entry of the hash table, in 24 bytes. The [`FieldTable`] has all fields.
 #[derive(Clone, Copy, FromZeros)]
+#[repr(C, packed(8))]
 pub(super) struct StoredAccount {
-    pub(super) fields: AccountFields,
-    pub(super) row: AccountRow,
+    id: u128,
+    pub(super) ledger: u32,
+    /// The row, and below it whether the debits must not exceed the credits.
+    row_and_limit: u32,
+}
+
+impl StoredAccount {
+    #[inline(always)]
+    pub(super) fn new(fields: AccountFields, row: AccountRow) -> Self {
+        let is_limited = fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
+        Self {
+            id: fields.id,
+            ledger: fields.ledger,
+            row_and_limit: row << 1 | u32::from(is_limited),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_row(&self) -> AccountRow {
+        self.row_and_limit >> 1
+    }
+
+    #[inline(always)]
+    pub(super) fn is_limited(&self) -> bool {
+        self.row_and_limit & 1 != 0
+    }
 }
 
 impl KeyedRow for StoredAccount {
     #[inline(always)]
     fn get_id(&self) -> u128 {
-        self.fields.id
+        self.id
     }
 }
 
@@ -67,8 +98,8 @@ pub(super) struct AccountTable {
 }
 
 impl AccountTable {
-    pub(super) fn new(capacity: usize) -> io::Result<Self> {
-        let directory = AccountDirectory(Arc::new(RowMap::new(capacity)?.into()));
+    pub(super) fn new() -> io::Result<Self> {
+        let directory = AccountDirectory(Arc::new(RowMap::new()?.into()));
         Ok(Self { directory, fields: FieldTable::default() })
     }
 
@@ -84,15 +115,16 @@ impl AccountTable {
         &self.fields
     }
 
-    /// Fills an empty table with the accounts of `fields`, which `load` passes to the loader. After an
-    /// error, the table must not be used.
-    pub(super) fn load_accounts<E>(
+    /// Fills an empty table with `account_count` accounts. `load` passes them to the loader, and returns
+    /// their fields. After an error, the table must not be used.
+    pub(super) fn load_accounts(
         &mut self,
-        fields: FieldTable,
-        load: impl FnOnce(RowLoader<'_, StoredAccount>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.fields = fields;
-        self.directory.lock_for_insertion().load_rows(self.count_accounts(), load)
+        account_count: usize,
+        load: impl FnOnce(&RowLoader<'_, StoredAccount>) -> Result<FieldTable, CheckpointError>,
+    ) -> Result<(), CheckpointError> {
+        let mut rows = self.directory.lock_for_insertion();
+        self.fields = load(&rows.begin_load(account_count).map_err(build_memory_error)?)?;
+        Ok(())
     }
 
     /// Waits for the lookups that other threads have begun, and blocks further ones.
@@ -120,14 +152,14 @@ impl AccountInserter<'_> {
     }
 
     pub(super) fn find_account(&self, id: u128) -> Option<Account> {
-        self.rows.find_row(id).map(|account| account.fields.to_account())
+        self.rows.find_row(id).map(|account| self.fields.get_fields(account.get_row()).to_account())
     }
 
     /// Adds an account whose id is not in the table.
     pub(super) fn insert_account(&mut self, account: &Account) {
         let &Account { id, ledger, code, flags, .. } = account;
         let (row, fields) = (self.count_accounts(), AccountFields { id, ledger, code, flags });
-        self.rows.insert_row(&StoredAccount { fields, row: row as AccountRow });
+        self.rows.insert_row(&StoredAccount::new(fields, row as AccountRow));
         self.fields.append_fields(fields);
     }
 }

@@ -7,7 +7,7 @@
 use super::accounts::{AccountDirectory, AccountRow};
 use super::digest::compute_transfer_term;
 use super::totals::{CREDIT, DEBIT};
-use crate::records::{Account, Transfer};
+use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::table::{IdHash, IdHasher};
 use crate::wire::{PackedTransfers, TransferItem};
@@ -33,9 +33,9 @@ pub(super) fn find_accounts(
 ) {
     directory.find_accounts(ids, |account| {
         accounts.push(account.map(|account| FoundAccount {
-            row: account.row,
-            ledger: account.fields.ledger,
-            is_limited: account.fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0,
+            row: account.get_row(),
+            ledger: account.ledger,
+            is_limited: account.is_limited(),
         }));
     });
 }

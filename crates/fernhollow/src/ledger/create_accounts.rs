@@ -2,7 +2,7 @@
 
 use zerocopy::Unalign;
 
-use super::accounts::AccountInserter;
+use super::accounts::{AccountInserter, MAX_ACCOUNT_COUNT};
 use super::{Ledger, digest};
 use crate::records::Account;
 use crate::results::AccountResult;
@@ -13,7 +13,7 @@ const GROUP_SIZE: usize = 128;
 
 impl Ledger {
     pub(super) fn create_accounts(&mut self, accounts: &[Unalign<Account>]) -> Vec<u8> {
-        let max_account_count = self.limits.max_account_count as usize;
+        let max_account_count = self.limits.max_account_count.min(MAX_ACCOUNT_COUNT) as usize;
         let mut results = Vec::with_capacity(accounts.len());
         let mut table = self.accounts.begin_insertions();
         for accounts in accounts.chunks(GROUP_SIZE) {

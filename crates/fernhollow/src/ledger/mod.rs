@@ -38,7 +38,7 @@ pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS, get_id_slice};
 use self::journal::{HistoryEdits, JournalState};
 use self::previews::PreviewQueue;
 use self::totals::{Posting, TotalTable};
-use crate::table::{IdHasher, Prefaulter};
+use crate::table::IdHasher;
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
@@ -57,7 +57,7 @@ const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
-    /// The maximum number of accounts. An account takes about 80 bytes of memory.
+    /// The maximum number of accounts, which counts up to 2^31. Each takes about 70 bytes of memory.
     pub max_account_count: u32,
     /// The number of transfer ids in the id window at which it shortens. Each takes about 25 bytes
     /// of local disk space. The default covers a day at 150,000 transfers/s.
@@ -104,7 +104,6 @@ pub struct Ledger {
     counters: Counters,
     capture_mark: CaptureMark,
     total_writer: Arc<Mutex<TotalWriter>>,
-    posting_prefaulter: Prefaulter,
     batch: TransferBatch,
     /// The op of `batch`, from its reply until `finish_request`.
     unrecorded_op: Option<OpNumber>,
@@ -119,8 +118,8 @@ impl Ledger {
         Self::with_limits(LedgerLimits::default())
     }
 
-    /// Creates an empty ledger. It reserves address space at once, and commits memory as it grows,
-    /// starting with about 30 MiB.
+    /// Creates an empty ledger. Its memory and its address space grow with its data, starting at about
+    /// 30 MiB.
     pub fn with_limits(limits: LedgerLimits) -> io::Result<Self> {
         let add_context = |error: io::Error| {
             io::Error::new(
@@ -129,12 +128,12 @@ impl Ledger {
             )
         };
         let total_writer = TotalWriter::new().map_err(add_context)?;
-        let (hasher, max_account_count) = (IdHasher::new(), limits.max_account_count as usize);
+        let hasher = IdHasher::new();
         Ok(Self {
             limits,
             id_cache_size: DEFAULT_ID_CACHE_SIZE,
-            accounts: AccountTable::new(max_account_count).map_err(add_context)?,
-            totals: TotalTable::new(max_account_count).map_err(add_context)?,
+            accounts: AccountTable::new().map_err(add_context)?,
+            totals: TotalTable::new().map_err(add_context)?,
             history: IdHistory::new().map_err(add_context)?,
             journal: Arc::default(),
             written_journal: None,
@@ -143,7 +142,6 @@ impl Ledger {
             import_hook: None,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
-            posting_prefaulter: total_writer.clone_prefaulter(),
             total_writer: Arc::new(total_writer.into()),
             batch: TransferBatch::default(),
             unrecorded_op: None,
@@ -176,7 +174,10 @@ impl Ledger {
         let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
         self.history
             .reserve_memory(scale_count(2 * CHECKPOINT_RECORD_COUNT), scale_count(cache_size));
-        self.posting_prefaulter.commit_rows(2 * scale_count(CHECKPOINT_RECORD_COUNT));
+        // A checkpoint that is being written must not delay this thread.
+        if let Ok(mut total_writer) = self.total_writer.try_lock() {
+            total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));
+        }
     }
 
     fn assert_finished(&self) {

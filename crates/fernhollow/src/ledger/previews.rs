@@ -212,7 +212,7 @@ mod tests {
 
     #[test]
     fn batch_is_prepared_although_a_worker_stopped_during_its_job() {
-        let mut table = AccountTable::new(2_000).unwrap();
+        let mut table = AccountTable::new().unwrap();
         (1..=2_000).for_each(|id| {
             table.begin_insertions().insert_account(&Account { id, ..Account::default() })
         });

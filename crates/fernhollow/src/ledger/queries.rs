@@ -3,7 +3,7 @@
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
-use super::accounts::{AccountRow, StoredAccount};
+use super::accounts::AccountRow;
 use super::totals::Totals;
 use crate::records::{AccountState, Summary};
 use crate::wire::begin_reply;
@@ -43,15 +43,20 @@ impl Ledger {
         ids: impl Iterator<Item = u128>,
     ) -> impl Iterator<Item = Option<(AccountRow, AccountState)>> {
         let ids: Vec<_> = ids.collect();
-        let mut accounts = Vec::with_capacity(ids.len());
-        self.accounts
-            .get_directory()
-            .find_accounts(&ids, |account| accounts.push(account.copied()));
-        accounts.iter().flatten().for_each(|account| self.totals.prefetch_totals(account.row));
-        accounts.into_iter().map(|account| {
-            account.map(|StoredAccount { fields, row }| {
+        let (mut rows, fields) = (Vec::with_capacity(ids.len()), self.accounts.get_fields());
+        let directory = self.accounts.get_directory();
+        directory.find_accounts(&ids, |account| rows.push(account.map(|it| it.get_row())));
+        for &row in rows.iter().flatten() {
+            self.totals.prefetch_totals(row);
+            fields.prefetch_fields(row);
+        }
+        rows.into_iter().map(|row| {
+            row.map(|row| {
                 let Totals { debits, credits } = self.totals.get_totals(row);
-                (row, AccountState { account: fields.to_account(), debits, credits })
+                (
+                    row,
+                    AccountState { account: fields.get_fields(row).to_account(), debits, credits },
+                )
             })
         })
     }

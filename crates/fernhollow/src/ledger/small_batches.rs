@@ -32,7 +32,8 @@ impl Ledger {
         }
         let mut rows = Vec::with_capacity(account_ids.len());
         let directory = self.accounts.get_directory();
-        directory.find_accounts(&account_ids, |account| rows.extend(account.map(|it| it.row)));
+        directory
+            .find_accounts(&account_ids, |account| rows.extend(account.map(|it| it.get_row())));
         rows.iter().for_each(|&row| self.totals.prefetch_totals(row));
     }
 }

@@ -6,9 +6,6 @@
 use std::io;
 use std::sync::Mutex;
 
-use memmap2::{MmapMut, MmapOptions};
-use zerocopy::{FromBytes, FromZeros};
-
 use super::accounts::AccountRow;
 use crate::table::{Column, prefetch};
 
@@ -20,7 +17,7 @@ const WIDE: u64 = u64::MAX;
 /// How many postings ahead of an addition its total is prefetched.
 const PREFETCH_DISTANCE: usize = 48;
 
-#[derive(Clone, Copy, FromZeros)]
+#[derive(Clone, Copy)]
 pub(super) struct Totals {
     pub(super) debits: u128,
     pub(super) credits: u128,
@@ -35,30 +32,20 @@ pub(super) fn locate_total(row: AccountRow, side: usize) -> usize {
     2 * row as usize + side
 }
 
-/// An array of `u128`, in which only the pages that are written take memory.
-struct SparseColumn(MmapMut);
-
-impl SparseColumn {
-    fn get_values(&self) -> &[u128] {
-        FromBytes::ref_from_bytes(&self.0).expect("a mapping is aligned")
-    }
-
-    fn get_values_mut(&mut self) -> &mut [u128] {
-        FromBytes::mut_from_bytes(&mut self.0).expect("a mapping is aligned")
-    }
+/// Stores a total that the dense column cannot hold. The sparse column ends with the last such total.
+fn set_wide_total(sparse: &mut Column<u128>, index: usize, total: u128) {
+    sparse.append_rows((index + 1).saturating_sub(sparse.len()));
+    sparse[index] = total;
 }
 
 pub(super) struct TotalTable {
     dense: Column<u64>,
-    sparse: SparseColumn,
+    sparse: Column<u128>,
 }
 
 impl TotalTable {
-    pub(super) fn new(account_capacity: usize) -> io::Result<Self> {
-        let total_count = 2 * account_capacity.max(1);
-        let size = total_count * size_of::<u128>();
-        let sparse = SparseColumn(MmapOptions::new().len(size).no_reserve_swap().map_anon()?);
-        Ok(Self { dense: Column::new(total_count)?, sparse })
+    pub(super) fn new() -> io::Result<Self> {
+        Ok(Self { dense: Column::new()?, sparse: Column::new_sparse()? })
     }
 
     pub(super) fn append_account(&mut self) {
@@ -70,13 +57,13 @@ impl TotalTable {
         &mut self,
         account_count: usize,
         group_size: usize,
-    ) -> TotalLoader<'_> {
-        let groups = self.dense.append_rows(2 * account_count).chunks_mut(2 * group_size);
-        TotalLoader {
-            groups: groups.map(Mutex::new).collect(),
+    ) -> io::Result<TotalLoader<'_>> {
+        self.dense.extend_for_load(2 * account_count)?;
+        Ok(TotalLoader {
+            groups: self.dense.chunks_mut(2 * group_size).map(Mutex::new).collect(),
             group_size,
             sparse: Mutex::new(&mut self.sparse),
-        }
+        })
     }
 
     /// Starts loading the totals of `row`, which need not exist.
@@ -88,7 +75,7 @@ impl TotalTable {
     #[inline(always)]
     fn get_total(&self, index: usize) -> u128 {
         match self.dense[index] {
-            WIDE => self.sparse.get_values()[index],
+            WIDE => self.sparse[index],
             total => total.into(),
         }
     }
@@ -105,7 +92,7 @@ impl TotalTable {
     fn set_total(&mut self, index: usize, total: u128) {
         self.dense[index] = total.try_into().unwrap_or(WIDE);
         if self.dense[index] == WIDE {
-            self.sparse.get_values_mut()[index] = total;
+            set_wide_total(&mut self.sparse, index, total);
         }
     }
 
@@ -139,20 +126,29 @@ impl TotalTable {
 pub(super) struct TotalLoader<'a> {
     groups: Vec<Mutex<&'a mut [u64]>>,
     group_size: usize,
-    sparse: Mutex<&'a mut SparseColumn>,
+    sparse: Mutex<&'a mut Column<u128>>,
 }
 
 impl TotalLoader<'_> {
-    /// Sets the totals of the `group_size` accounts at `group_index`.
-    pub(super) fn set_group(&self, group_index: usize, totals: &[Totals]) {
+    /// Returns a function that adds an amount to a total of the `group_size` accounts at `group_index`,
+    /// by its index in that group. That returns `None` if there is no such total, or if it overflows.
+    pub(super) fn open_group(&self, group_index: usize) -> impl FnMut(usize, u128) -> Option<()> {
         let mut dense = self.groups[group_index].lock().expect("one thread loads a group");
-        let totals = totals.iter().flat_map(|totals| [totals.debits, totals.credits]);
-        for (offset, (stored, total)) in dense.iter_mut().zip(totals).enumerate() {
-            *stored = total.try_into().unwrap_or(WIDE);
-            if *stored == WIDE {
-                let mut sparse = self.sparse.lock().expect("no load thread has panicked");
-                sparse.get_values_mut()[2 * group_index * self.group_size + offset] = total;
+        move |offset, amount| {
+            let stored = dense.get_mut(offset)?;
+            let total = stored.saturating_add(amount.try_into().unwrap_or(WIDE));
+            if total != WIDE {
+                *stored = total;
+                return Some(());
             }
+            let mut sparse = self.sparse.lock().expect("no load thread has panicked");
+            let index = 2 * group_index * self.group_size + offset;
+            let total = match std::mem::replace(stored, WIDE) {
+                WIDE => sparse[index],
+                total => total.into(),
+            };
+            set_wide_total(&mut sparse, index, total.checked_add(amount)?);
+            Some(())
         }
     }
 }

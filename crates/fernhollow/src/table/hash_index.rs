@@ -102,9 +102,14 @@ type Page = [Bucket; PAGE_BUCKETS];
 pub(crate) struct IndexPool(PagePool<Page>);
 
 impl IndexPool {
-    /// Creates a pool for at most `index_count` indexes with `entry_count` entries in total.
-    pub(crate) fn new(entry_count: usize, index_count: usize) -> io::Result<Self> {
-        PagePool::new(entry_count / MIN_ENTRIES_PER_PAGE + 2 * index_count).map(Self)
+    pub(crate) fn new() -> io::Result<Self> {
+        PagePool::new().map(Self)
+    }
+
+    /// Returns the entries that the pool's pages would hold at their lowest load.
+    #[cfg(test)]
+    pub(crate) fn get_capacity(&self) -> usize {
+        self.0.count_pages() * MIN_ENTRIES_PER_PAGE
     }
 
     /// Commits the memory of `entry_count` entries in the background.
@@ -275,9 +280,9 @@ impl HashIndex {
 mod tests {
     use super::*;
 
-    /// Inserts rows `0..row_count` into a pool of the minimum size, and finds exactly those.
+    /// Inserts rows `0..row_count`, and finds exactly those.
     fn check_index(row_count: u32, hash_row: impl Fn(u32) -> IdHash) -> HashIndex {
-        let mut pool = IndexPool::new(row_count as usize, 1).unwrap();
+        let mut pool = IndexPool::new().unwrap();
         let mut index = HashIndex::new(&mut pool, 0);
         for row in 0..row_count {
             assert_eq!(index.find_row(&pool, hash_row(row), |found| found == row), None);
@@ -316,7 +321,7 @@ mod tests {
     #[test]
     fn reused_pages_hold_no_old_entries() {
         let hasher = IdHasher::new();
-        let mut pool = IndexPool::new(10_000, 1).unwrap();
+        let mut pool = IndexPool::new().unwrap();
         for _ in 0..3 {
             let mut index = HashIndex::new(&mut pool, 0);
             for row in 0..10_000 {
@@ -326,5 +331,6 @@ mod tests {
             }
             index.release_pages(&mut pool);
         }
+        assert!(pool.get_capacity() < 11_000);
     }
 }

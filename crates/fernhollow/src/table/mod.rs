@@ -3,12 +3,16 @@
 mod column;
 mod hash_index;
 mod intrinsics;
+mod mapping;
 mod page_pool;
+mod parallel;
 mod prefault;
 mod row_map;
+mod row_pool;
 
-pub(crate) use column::{Column, OwnedRow, RowPool};
+pub(crate) use column::Column;
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool, compute_id_hash};
 pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch};
-pub(crate) use prefault::Prefaulter;
-pub(crate) use row_map::{KeyedRow, RowLoader, RowMap};
+pub(crate) use parallel::run_in_parallel;
+pub(crate) use row_map::{KeyedRow, LoadBuffer, RowLoader, RowMap};
+pub(crate) use row_pool::{OwnedRow, RowPool};

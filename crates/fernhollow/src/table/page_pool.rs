@@ -17,9 +17,14 @@ pub(super) struct PagePool<T> {
 }
 
 impl<T: FromZeros + Copy> PagePool<T> {
-    /// Creates a pool of which at most `page_count` pages are in use at a time.
-    pub(super) fn new(page_count: usize) -> io::Result<Self> {
-        Ok(Self { pages: Column::new(page_count)?, free_lists: Vec::new() })
+    pub(super) fn new() -> io::Result<Self> {
+        Ok(Self { pages: Column::new()?, free_lists: Vec::new() })
+    }
+
+    /// Returns the highest number of pages that have been in use at a time.
+    #[cfg(test)]
+    pub(super) fn count_pages(&self) -> usize {
+        self.pages.len()
     }
 
     /// Commits the memory of `page_count` pages in the background.

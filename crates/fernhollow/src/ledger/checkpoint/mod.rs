@@ -204,12 +204,8 @@ impl Ledger {
         self.counters = header.counters;
         self.history.restore_window(window, journal.iter_id_times_ms());
         (self.edits, self.journal) = (Arc::new(edits), Arc::new(journal));
-        account_loader::load_accounts(
-            checkpoint,
-            header.mark.account_count,
-            &mut self.accounts,
-            &mut self.totals,
-        )?;
+        account_loader::load_accounts(checkpoint, header.mark.account_count, &mut self.accounts)?;
+        account_loader::load_totals(checkpoint, header.mark.account_count, &mut self.totals)?;
         self.reserve_working_memory();
         self.report_pending_import();
         Ok(())
@@ -219,6 +215,11 @@ impl Ledger {
 /// Fails unless `checkpoint` has the value of a ledger.
 pub(super) fn check_value(checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
     read_value(checkpoint).map(drop)
+}
+
+/// Creates the error for a table whose memory the kernel refuses.
+pub(super) fn build_memory_error(error: std::io::Error) -> CheckpointError {
+    CheckpointError::Fatal(format!("cannot map memory for the ledger's tables: {error}"))
 }
 
 /// Creates the error for a chunk that has its correct hash but not the expected format.

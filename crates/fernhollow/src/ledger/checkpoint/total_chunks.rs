@@ -13,9 +13,8 @@ use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
 use crate::ledger::history::RecordRange;
-use crate::ledger::totals::Totals;
 use crate::results::TransferResult;
-use crate::table::{Column, Prefaulter, prefetch};
+use crate::table::{Column, prefetch};
 
 pub(in crate::ledger) const GROUP_ACCOUNTS: usize = 1 << 18;
 const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
@@ -26,8 +25,6 @@ const BLOCK_ROWS: usize = 256;
 const MERGE_STRIDE: u64 = 8;
 /// A group with this many runs merges out of turn: it may never change at its turn.
 const MAX_RUN_COUNT: usize = 40;
-/// The postings for which address space is reserved: two for each record that memory can hold.
-const MAX_POSTING_COUNT: usize = 1 << 32;
 /// How many postings ahead of an addition its sum is prefetched.
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -59,12 +56,12 @@ struct Increments {
 
 impl TotalWriter {
     pub(in crate::ledger) fn new() -> io::Result<Self> {
-        Ok(Self { postings: Column::new(MAX_POSTING_COUNT)?, increments: Increments::default() })
+        Ok(Self { postings: Column::new()?, increments: Increments::default() })
     }
 
-    /// Returns the prefaulter of the buffer, which has two rows for each record of a checkpoint.
-    pub(in crate::ledger) fn clone_prefaulter(&self) -> Prefaulter {
-        self.postings.clone_prefaulter()
+    /// Commits the buffer for a checkpoint of `record_count` records in the background.
+    pub(in crate::ledger) fn reserve_memory(&mut self, record_count: usize) {
+        self.postings.reserve_memory(2 * record_count);
     }
 
     /// Adds the successful transfers in `records` to the totals of `account_count` accounts. Each of
@@ -197,18 +194,13 @@ impl Increments {
     }
 }
 
-/// Adds the increments of the group at `index` to `totals`.
+/// Passes each number and increment of the group at `index` to `add_increment`.
 pub(super) fn read_group_totals(
     checkpoint: &Checkpoint,
     index: usize,
-    totals: &mut [Totals],
+    add_increment: impl FnMut(usize, u128) -> Option<()>,
 ) -> Result<(), CheckpointError> {
-    let group = Group::new(ChunkKind::Totals, index as u64);
-    decode_stored_runs(checkpoint, group, 0, |number, amount| {
-        let Totals { debits, credits } = totals.get_mut(number / 2)?;
-        let total = if number % 2 == 0 { debits } else { credits };
-        total.checked_add(amount).map(|sum| *total = sum)
-    })
+    decode_stored_runs(checkpoint, Group::new(ChunkKind::Totals, index as u64), 0, add_increment)
 }
 
 /// Passes each number and increment of a run to `add_increment`. Returns `None` if that does, or if

@@ -39,8 +39,6 @@ const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
 const SHARED_SEGMENT_RECORDS: usize = 4_096;
 /// The ids whose index entries outlast their records, as a multiple of the size of the id cache.
 const EVICTED_INDEX_MULTIPLE: usize = 4;
-/// The records for which address space is reserved. They would take over 120 GB of memory.
-const MAX_MEMORY_RECORDS: usize = 1 << 31;
 /// After log time has gone back, ids this far ahead of it are indexed. They share no slot of the ring
 /// with the window.
 const INDEXED_LEAD_MS: u64 = WINDOW_MS / 2;
@@ -159,7 +157,7 @@ impl IdHistory {
         Ok(Self {
             window,
             captured_window: Arc::new(Mutex::new(captured_window)),
-            records: RecentRecords::new(MAX_MEMORY_RECORDS)?,
+            records: RecentRecords::new()?,
             slices: vec![[0; _]; SLICE_RING_SIZE],
             segments: HashMap::default(),
             open_segments: Vec::new(),
@@ -167,7 +165,7 @@ impl IdHistory {
             valid_times_ms: 0..u64::MAX,
             restored_slice_end: 0,
             stored_slice_end: 0,
-            pool: SegmentPool::new(MAX_MEMORY_RECORDS)?,
+            pool: SegmentPool::new()?,
             fetched: FetchedRecords::default(),
             hashes: Vec::new(),
         })
@@ -417,9 +415,6 @@ mod tests {
     fn history_at_its_budget_reuses_memory() {
         let (budget, hasher) = (20_000, IdHasher::new());
         let mut history = IdHistory::new().unwrap();
-        // Without reuse, these pools would be exhausted after 16 of the 100 batches.
-        history.pool = SegmentPool::new(1 << 17).unwrap();
-        history.records = RecentRecords::new(1 << 17).unwrap();
         for op in 1..=100 {
             let now_ms = op * PERIOD_MS;
             let records = (0..MAX_BATCH_SIZE as u16).map(|item_index| {
@@ -444,5 +439,7 @@ mod tests {
             }
             assert!(history.get_window().record_count <= budget as u64);
         }
+        // Without reuse, 16 of the 100 batches would reach this.
+        assert!(history.pool.get_capacity().max(history.records.get_capacity()) < 1 << 17);
     }
 }

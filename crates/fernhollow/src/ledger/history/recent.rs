@@ -31,9 +31,8 @@ pub(in crate::ledger) struct RecentRecords {
 }
 
 impl RecentRecords {
-    /// Creates a table of which at most `capacity` records are in memory at a time.
-    pub(super) fn new(capacity: usize) -> io::Result<Self> {
-        let mut pool = RowPool::new(capacity / PAGE_RECORDS)?;
+    pub(super) fn new() -> io::Result<Self> {
+        let mut pool = RowPool::new()?;
         Ok(Self {
             full_pages: VecDeque::new(),
             open_page: RecordPage::new(pool.allocate_row()),
@@ -44,6 +43,12 @@ impl RecentRecords {
             first_uncaptured_number: 0,
             end_number: 0,
         })
+    }
+
+    /// Returns the records for which memory has been allocated.
+    #[cfg(test)]
+    pub(super) fn get_capacity(&self) -> usize {
+        self.pool.count_rows() * PAGE_RECORDS
     }
 
     /// Commits the memory of `record_count` records in the background.

@@ -21,10 +21,13 @@ pub(super) struct SegmentPool {
 }
 
 impl SegmentPool {
-    /// Creates a pool for `record_count` records.
-    pub(super) fn new(record_count: usize) -> io::Result<Self> {
-        let indexes = IndexPool::new(record_count, record_count / (2 * SHARED_INDEX_ENTRIES))?;
-        Ok(Self { indexes, evicted_indexes: Vec::new() })
+    pub(super) fn new() -> io::Result<Self> {
+        Ok(Self { indexes: IndexPool::new()?, evicted_indexes: Vec::new() })
+    }
+
+    #[cfg(test)]
+    pub(super) fn get_capacity(&self) -> usize {
+        self.indexes.get_capacity()
     }
 
     /// Commits the memory of `entry_count` entries in the background.

@@ -72,7 +72,7 @@ impl Addressing {
         let group_page = (((hash >> 28) as u32 & 0xfff) * pages_per_group) >> 12;
         Home {
             page_index: group_page * group_count + (hash as u32 & (group_count - 1)),
-            bucket_index: (hash >> 40) as u16 % PAGE_BUCKETS as u16,
+            bucket_index: (u16::from((hash >> 40) as u8) * PAGE_BUCKETS as u16) >> 8,
             tag: (hash >> 48) as u16,
         }
     }

@@ -16,16 +16,16 @@ use std::io;
 use zerocopy::FromZeros;
 
 use self::addressing::{Addressing, MIN_GROUP_PAGES};
-pub(crate) use self::loader::RowLoader;
-use self::page::{BUCKET_ROWS, Bucket, Home, PAGE_BYTES, Page};
+pub(crate) use self::loader::{LoadBuffer, RowLoader};
+use self::page::{BUCKET_ROWS, Bucket, Home, PAGE_BYTES, Page, prefetch_row};
 use super::{CACHE_LINE_BYTES, Column, prefetch};
 
 /// At this average, at most 2% of the rows are not in their home bucket, and 0.1% not in their page.
-const ROWS_PER_PAGE: usize = 88;
+const ROWS_PER_PAGE: usize = 116;
 /// A lookup is two dependent misses: the tags, then the row. This many lookups take each step together.
 const BURST_SIZE: usize = 128;
 
-/// A row of 32 bytes, with a unique id.
+/// A row of 24 bytes, with a unique id.
 pub(crate) trait KeyedRow: FromZeros + Copy {
     fn get_id(&self) -> u128;
 }
@@ -41,10 +41,9 @@ pub(crate) struct RowMap<T> {
 }
 
 impl<T: KeyedRow> RowMap<T> {
-    /// Creates a table for at most `capacity` rows, which is below 2^32.
-    pub(crate) fn new(capacity: usize) -> io::Result<Self> {
+    pub(crate) fn new() -> io::Result<Self> {
         const { assert!(size_of::<Page<T>>() == PAGE_BYTES) };
-        let mut pages = Column::new(compute_page_count(capacity))?;
+        let mut pages = Column::new()?;
         pages.append_rows(MIN_GROUP_PAGES);
         let addressing = Addressing::new();
         Ok(Self { pages, addressing, row_count: 0, overflow: BTreeMap::new(), moved_rows: vec![] })
@@ -54,19 +53,19 @@ impl<T: KeyedRow> RowMap<T> {
     pub(crate) fn prefetch_insertions(&self, ids: impl Iterator<Item = u128>) {
         let buckets: Vec<_> =
             ids.map(|id| self.get_home_bucket(self.addressing.compute_home(id))).collect();
-        buckets.iter().for_each(|&bucket| prefetch(bucket));
-        buckets.into_iter().for_each(Bucket::prefetch_free_row);
+        buckets.iter().for_each(Bucket::prefetch_tags);
+        buckets.iter().for_each(Bucket::prefetch_free_row);
     }
 
     #[inline(always)]
-    fn get_home_bucket(&self, home: Home) -> &Bucket<T> {
-        &self.pages[home.page_index as usize].0[usize::from(home.bucket_index)]
+    fn get_home_bucket(&self, home: Home) -> Bucket<'_, T> {
+        self.pages[home.page_index as usize].get_bucket(home.bucket_index.into())
     }
 
     pub(crate) fn find_row(&self, id: u128) -> Option<&T> {
         let home = self.addressing.compute_home(id);
         for bucket_index in home.iter_bucket_indexes() {
-            let bucket = &self.pages[home.page_index as usize].0[bucket_index];
+            let bucket = self.pages[home.page_index as usize].get_bucket(bucket_index);
             let mut matches = bucket.match_rows(home.tag);
             while matches != 0 {
                 let row = &bucket.rows[matches.trailing_zeros() as usize];
@@ -85,7 +84,7 @@ impl<T: KeyedRow> RowMap<T> {
     /// Calls `visit` with the row of each of `ids` in order, and overlaps their cache misses.
     #[inline]
     pub(crate) fn find_rows(&self, ids: &[u128], mut visit: impl FnMut(Option<&T>)) {
-        let mut homes = [(&self.pages[0].0[0], 0); BURST_SIZE];
+        let mut homes = [(self.pages[0].get_bucket(0), 0); BURST_SIZE];
         let mut candidates = [None; BURST_SIZE];
         for ids in ids.chunks(BURST_SIZE) {
             let homes = &mut homes[..ids.len()];
@@ -94,10 +93,10 @@ impl<T: KeyedRow> RowMap<T> {
                 *entry = (self.get_home_bucket(home), home.tag);
             }
             // A prefetch retires only after its page walk, so walks overlap only in a tight loop.
-            homes.iter().for_each(|&(bucket, _)| prefetch(bucket));
+            homes.iter().for_each(|(bucket, _)| bucket.prefetch_tags());
             for (candidate, &(bucket, tag)) in candidates.iter_mut().zip(&*homes) {
                 *candidate = bucket.rows.get(bucket.match_rows(tag).trailing_zeros() as usize);
-                candidate.inspect(|&row| prefetch(row));
+                candidate.inspect(|&row| prefetch_row(row));
             }
             for (&id, candidate) in ids.iter().zip(&candidates) {
                 visit(candidate.filter(|row| row.get_id() == id).or_else(|| self.find_row(id)));
@@ -105,7 +104,7 @@ impl<T: KeyedRow> RowMap<T> {
         }
     }
 
-    /// Adds a row whose id is not in the table. The caller keeps within the capacity.
+    /// Adds a row whose id is not in the table. The table has fewer than 2^32 rows.
     pub(crate) fn insert_row(&mut self, row: &T) {
         self.row_count += 1;
         if compute_page_count(self.row_count) > self.pages.len() {
@@ -134,10 +133,7 @@ impl<T: KeyedRow> RowMap<T> {
         }
         let mut rows = std::mem::take(&mut self.moved_rows);
         for page_index in self.addressing.iter_next_group_pages() {
-            for bucket in &mut self.pages[page_index as usize].0 {
-                rows.extend_from_slice(&bucket.rows[..bucket.count_rows()]);
-                bucket.tags.zero();
-            }
+            self.pages[page_index as usize].take_rows(&mut rows);
             rows.extend(self.overflow.remove(&page_index).into_iter().flatten());
         }
         self.addressing.set_page_count(self.pages.len());

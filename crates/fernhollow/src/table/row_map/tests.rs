@@ -2,9 +2,10 @@ use super::page::PAGE_BUCKETS;
 use super::*;
 
 #[derive(Clone, Copy, FromZeros)]
+#[repr(C, packed(8))]
 struct TestRow {
     id: u128,
-    value: u128,
+    value: u64,
 }
 
 impl KeyedRow for TestRow {
@@ -14,7 +15,7 @@ impl KeyedRow for TestRow {
 }
 
 fn build_row(id: u128) -> TestRow {
-    TestRow { id, value: !id }
+    TestRow { id, value: !id as u64 }
 }
 
 /// Checks that `map` has exactly `ids`, which are even.
@@ -22,8 +23,8 @@ fn check_rows(map: &RowMap<TestRow>, ids: &[u128]) {
     assert_eq!(map.row_count, ids.len());
     let mut values = Vec::new();
     map.find_rows(ids, |row| values.push(row.unwrap().value));
-    assert!(values.into_iter().eq(ids.iter().map(|id| !id)));
-    assert!(ids.iter().all(|&id| map.find_row(id).unwrap().value == !id));
+    assert!(values.into_iter().eq(ids.iter().map(|id| !*id as u64)));
+    assert!(ids.iter().all(|&id| map.find_row(id).unwrap().value == !id as u64));
     let unknown_ids: Vec<_> = ids.iter().map(|id| id + 1).collect();
     map.find_rows(&unknown_ids, |found| assert!(found.is_none()));
 }
@@ -38,7 +39,7 @@ fn select_ids(map: &RowMap<TestRow>, id_count: usize, predicate: fn(Home) -> boo
 fn finds_every_row_across_expansions() {
     for shift in [1, 32, 64, 100] {
         let ids: Vec<u128> = (0..100_000).map(|number| number << shift).collect();
-        let mut map = RowMap::new(ids.len()).unwrap();
+        let mut map = RowMap::new().unwrap();
         for (row_count, &id) in ids.iter().enumerate() {
             if row_count % 9_973 == 0 || (row_count < 2_500 && row_count % 31 == 0) {
                 check_rows(&map, &ids[..row_count]);
@@ -53,7 +54,7 @@ fn finds_every_row_across_expansions() {
 
 #[test]
 fn rows_with_one_tag_and_home_stay_distinct() {
-    let mut map = RowMap::new(100).unwrap();
+    let mut map = RowMap::new().unwrap();
     let ids =
         select_ids(&map, 3, |home| (home.page_index, home.bucket_index, home.tag) == (0, 0, 0));
     ids.iter().for_each(|&id| map.insert_row(&build_row(id)));
@@ -62,7 +63,7 @@ fn rows_with_one_tag_and_home_stay_distinct() {
 
 #[test]
 fn rows_of_a_full_page_overflow_and_survive_its_expansion() {
-    let mut map = RowMap::new(10_000).unwrap();
+    let mut map = RowMap::new().unwrap();
     let mut ids = select_ids(&map, 200, |home| (home.page_index, home.bucket_index) == (0, 1));
     ids.iter().for_each(|&id| map.insert_row(&build_row(id)));
     assert_eq!(map.overflow[&0].len(), 200 - PAGE_BUCKETS * BUCKET_ROWS);
@@ -76,20 +77,18 @@ fn rows_of_a_full_page_overflow_and_survive_its_expansion() {
 
 #[test]
 fn loaded_table_finds_its_rows_and_grows() {
-    for row_count in [0, 1, 200, 353, 10_500, 60_000] {
-        let mut map = RowMap::new(row_count + 1_000).unwrap();
+    for row_count in [0, 1, 200, 465, 10_500, 60_000] {
+        let mut map = RowMap::new().unwrap();
         // In a table that keeps its initial size, these ids overflow their page.
         let ids = select_ids(&map, row_count + 1_000, |home| home.page_index == 0);
         let rows: Vec<_> = ids.iter().map(|&id| build_row(id)).collect();
-        let load = |loader: RowLoader<'_, TestRow>| {
-            std::thread::scope(|scope| {
-                for rows in rows[..row_count].chunks(10_000) {
-                    scope.spawn(|| loader.insert_rows(rows));
-                }
-            });
-            Ok::<_, ()>(())
-        };
-        map.load_rows(row_count, load).unwrap();
+        let loader = map.begin_load(row_count).unwrap();
+        std::thread::scope(|scope| {
+            for rows in rows[..row_count].chunks(10_000) {
+                scope.spawn(|| loader.insert_rows(rows.iter().copied(), &mut Default::default()));
+            }
+        });
+        drop(loader);
         check_rows(&map, &ids[..row_count]);
         rows[row_count..].iter().for_each(|row| map.insert_row(row));
         check_rows(&map, &ids);

@@ -1,0 +1,44 @@
+//! Divides a bulk load among threads.
+
+use std::num::NonZero;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+/// More threads would only wait for the disk and for memory.
+const MAX_THREAD_COUNT: usize = 16;
+
+/// Returns `run` of each index below `count`, or the error of the lowest index that has one. Each
+/// thread passes it a buffer of its own.
+pub(crate) fn run_in_parallel<B: Default, T: Send, E: Send>(
+    count: usize,
+    run: impl Fn(&mut B, usize) -> Result<T, E> + Sync,
+) -> Result<Vec<T>, E> {
+    let next_index = AtomicUsize::new(0);
+    let run_unclaimed = || {
+        let (mut buffer, mut results) = (B::default(), Vec::new());
+        loop {
+            let index = next_index.fetch_add(1, Ordering::Relaxed);
+            if index >= count {
+                return results;
+            }
+            let result = run(&mut buffer, index);
+            if result.is_err() {
+                next_index.fetch_max(count, Ordering::Relaxed);
+            }
+            results.push((index, result));
+        }
+    };
+    let core_count = thread::available_parallelism().map_or(1, NonZero::get);
+    let mut results = thread::scope(|scope| {
+        let threads: Vec<_> = (1..count.min(core_count).min(MAX_THREAD_COUNT))
+            .map(|_| scope.spawn(run_unclaimed))
+            .collect();
+        let mut results = run_unclaimed();
+        for thread in threads {
+            results.extend(thread.join().expect("a load thread panicked"));
+        }
+        results
+    });
+    results.sort_unstable_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
+}
