@@ -48,6 +48,41 @@ a wrong one that lasts longer leaves wrong timestamps in the log. `reset-time` e
 One case has no solution: if one of two replicas boots with a clock that is behind, the other is fewer than a quorum.
 Log time then continues from the last entry, and lags by the outage.
 
+## A second reading
+
+A reread against the requirement found that two of the choices above were wrong. Scripts reproduced both.
+
+**A provisional clock followed any jump.** With three of six clocks a year ahead at boot, a jump of a fourth was adopted at once. The
+correction of a clock that is behind looks exactly the same, so its immediate adoption had to go.
+
+| Option | Why not |
+|---|---|
+| No provisional state | A voter that boots late could not outvote a clock that is behind, although nothing has jumped |
+| The primary remembers each voter's first offset | It misses jumps before the first heartbeat, and a restart loses it |
+| Each voter reports its wall clock without the forward jumps since its boot, and the clock is final once all voters are heard | Chosen: 8 bytes per heartbeat. It also covers a jump before the first view |
+
+The cost is that a cluster that starts before its clocks are synchronized lags for the delay, or until `reset-time`.
+
+**`max(wall, steady)` let monotonic clocks vote alone.** At twice the rate, log time was 4 s ahead after 4 s. Slewing the steady clock
+toward the wall clocks would keep log time running through a backward jump, but a drift during a partition looks like such a jump afterwards.
+So a majority of the wall clocks now caps log time, and it stands still while they are behind, as at `a1dde4d`.
+
+The checker had excused both cases. It now excuses a fast monotonic clock only beside a wall clock that is ahead, and a start only
+from clocks that were ahead at boot.
+
+**A reset returned archived ids to the ledger's window.** The random history test read released chunks in its first seeds once it
+stopped excusing resets.
+
+| Option | Why not |
+|---|---|
+| Keep the window above what was released | The time of a checkpoint is no input of `apply`, so replicas would answer differently |
+| One floor above all ids that have left the window | An id from the wrong future would leave the floor there |
+| Keep ids from the future resident | Ops are released in order, so one such id would pin years of history |
+| Ranges of closed id times, with the window in a gap between them | Chosen. New ids are refused while the true time passes a closed range, so it applies only with an archive |
+
+The changed schedules of that test exposed an older fault. A deleted id from over two days ahead was freed once its time had passed, but
+lay above the floor, so a lookup denied it and a second reset could have executed it again. Such a deletion now closes those times too.
+
 ## Deleting by age
 
 An outage and wrong clocks at boot cannot be told apart, so both are withheld from ages for a grace period of running

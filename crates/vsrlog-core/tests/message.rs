@@ -54,6 +54,7 @@ fn create_samples() -> Vec<Message> {
         echo: Instant(2),
         echo_boot_id: BootId(3),
         wall_time: Timestamp(4),
+        start_time: Timestamp(3),
         steady_time: Timestamp(5),
         steady_state: vsrlog_core::message::SteadyState::Confirmed,
         time_reset_count: 6,

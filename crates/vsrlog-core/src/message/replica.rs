@@ -50,9 +50,9 @@ pub enum SteadyState {
     /// It has no time.
     #[default]
     Unset = 1,
-    /// It may be behind, because the clocks disagreed or were behind the log when it was set.
+    /// It may be behind, because the clocks disagreed and some voters were not heard when it was set.
     Provisional = 2,
-    /// It goes back to a time on which a majority of the wall clocks agreed.
+    /// It goes back to a time on which a majority of the wall clocks agreed, or that all voters gave.
     Confirmed = 3,
 }
 
@@ -146,6 +146,8 @@ define_wire_struct! {
         echo_boot_id: BootId,
         /// The sender's wall clock.
         wall_time: Timestamp,
+        /// `wall_time` without its forward jumps since the sender's boot or the last reset of log time.
+        start_time: Timestamp,
         /// The sender's estimate of the true time, which runs on its monotonic clock.
         steady_time: Timestamp,
         /// How far `steady_time` can be relied on.

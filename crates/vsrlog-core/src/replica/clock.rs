@@ -23,6 +23,8 @@ pub(super) struct Clock {
     monotonic_time: Instant,
     running_time: Instant,
     elapsed_time: Instant,
+    /// The wall clock at the boot or the last `accept_wall_time`, plus the elapsed time since then.
+    continued_wall: Timestamp,
     max_step: Duration,
 }
 
@@ -33,6 +35,7 @@ impl Clock {
             monotonic_time: now.monotonic,
             running_time: Instant(0),
             elapsed_time: Instant(0),
+            continued_wall: now.wall,
             max_step: heartbeat_interval * MAX_STEP_INTERVALS,
         }
     }
@@ -44,7 +47,9 @@ impl Clock {
         self.reading = now;
         self.monotonic_time = self.monotonic_time + step;
         self.running_time = self.running_time + step.min(self.max_step);
-        self.elapsed_time = self.elapsed_time + step.min(self.max_step.max(wall_step));
+        let elapsed = step.min(self.max_step.max(wall_step));
+        self.elapsed_time = self.elapsed_time + elapsed;
+        self.continued_wall.0 = self.continued_wall.0.saturating_add(elapsed.as_nanos() as u64);
         step
     }
 
@@ -58,6 +63,16 @@ impl Clock {
     /// clock does not move it.
     pub(super) fn get_elapsed_time(&self) -> Instant {
         self.elapsed_time
+    }
+
+    /// Returns the wall clock, but no later than the monotonic clock supports since the boot.
+    pub(super) fn get_start_time(&self) -> Timestamp {
+        self.reading.wall.min(self.continued_wall)
+    }
+
+    /// Makes [`Self::get_start_time`] include the jumps of the wall clock so far.
+    pub(super) fn accept_wall_time(&mut self) {
+        self.continued_wall = self.reading.wall;
     }
 
     pub(super) fn get_machine_time(&self) -> Now {

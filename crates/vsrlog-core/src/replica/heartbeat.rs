@@ -38,6 +38,7 @@ impl Replica {
             echo: Instant(0),
             echo_boot_id: BootId(0),
             wall_time: Timestamp(0),
+            start_time: Timestamp(0),
             steady_time: Timestamp(0),
             steady_state: self.get_steady_state(),
             time_reset_count: self.get_time_reset_count(),
@@ -124,6 +125,7 @@ impl Replica {
                     echo,
                     echo_boot_id,
                     wall_time,
+                    start_time: self.clock.get_start_time(),
                     steady_time,
                     ..description
                 };

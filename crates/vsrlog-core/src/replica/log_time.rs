@@ -1,7 +1,8 @@
 //! Log time: the timestamps that the primary gives to entries.
 //!
 //! A timestamp is limited by the primary's [steady clock](super::steady_clock), so that a jump of the
-//! wall clocks does not reach the log at once, and by the clocks of a quorum, so that fewer replicas
+//! wall clocks does not reach the log at once, by the wall clocks, so that fast monotonic clocks do not
+//! advance it, and by the clocks of a quorum, so that fewer replicas
 //! cannot advance it. Where timestamps advance by more than the primary's running time, or an operator
 //! sets them back, a `TimeStep` entry says so, and ages (`age.rs`) leave that difference out.
 
@@ -35,6 +36,9 @@ pub struct ClockStatus {
     pub remaining_jump_delay_ms: u64,
     /// How far the last timestamp of its log is ahead of a majority of the wall clocks, or 0.
     pub log_time_lead_ms: i64,
+    /// About the timestamp that it would give to an entry now, in milliseconds since the Unix epoch, if
+    /// it knows the cluster's time.
+    pub log_time_ms: Option<u64>,
     /// Whether it is a primary whose reset of log time has not committed yet.
     pub is_resetting: bool,
 }
@@ -124,7 +128,9 @@ impl Replica {
     }
 
     pub(super) fn record_time_reset_count(&mut self, reset_count: u32) {
-        self.log_time.steady_clock.record_reset_count(reset_count);
+        if self.log_time.steady_clock.record_reset_count(reset_count) {
+            self.clock.accept_wall_time();
+        }
     }
 
     /// Returns the clocks of the heard voters whose readings lag by at most `max_lag`.
@@ -137,6 +143,7 @@ impl Replica {
                     (self.describe_steady_time().0, self.get_steady_state());
                 return Some(ClockReading {
                     wall_ns: own_wall_ns,
+                    start_ns: self.clock.get_start_time().0,
                     steady_ns,
                     steady_state,
                     is_own: true,
@@ -149,6 +156,7 @@ impl Replica {
                 && heartbeat.time_reset_count == reset_count;
             (age.end().saturating_sub(*age.start()) <= max_lag).then(|| ClockReading {
                 wall_ns: add_age(heartbeat.wall_time),
+                start_ns: add_age(heartbeat.start_time),
                 steady_ns: if has_steady_time { add_age(heartbeat.steady_time) } else { 0 },
                 steady_state: if has_steady_time {
                     heartbeat.steady_state
@@ -171,6 +179,7 @@ impl Replica {
             readings,
             own_wall_ns,
             past_ns: head_ns.saturating_sub(2 * tolerance_ns),
+            voter_count: self.membership.get_voter_count(),
             majority: self.get_clock_majority(),
             quorum: self.get_clock_quorum(),
             tolerance_ns,
@@ -224,11 +233,11 @@ impl Replica {
         }
     }
 
-    /// Returns the cluster's time, as far as a quorum confirms it.
+    /// Returns the cluster's time, as far as the clocks of the heard voters support it.
     fn find_cluster_time(&self) -> Option<u64> {
         let sample = self.sample_clocks(Duration::MAX);
         let steady_ns = self.find_steady_time().or_else(|| sample.find_start_time())?;
-        Some(steady_ns.min(sample.find_quorum_time()?))
+        Some(steady_ns.min(sample.find_supported_time()?))
     }
 
     /// Returns the timestamp for the entries that the primary creates now after one with `head_time`.
@@ -295,8 +304,8 @@ impl Replica {
             let offset_ms = compute_offset_ms(time_ns, operator_time.0);
             return Err(OperatorError::OperatorClockDiffers { offset_ms });
         }
+        self.record_time_reset_count(self.get_time_reset_count().saturating_add(1));
         let steady_clock = &mut self.log_time.steady_clock;
-        steady_clock.record_reset_count(steady_clock.get_reset_count().saturating_add(1));
         steady_clock.set_time(self.clock.get_elapsed_time(), time_ns, SteadyState::Confirmed);
         self.log_time.reset = Some((self.view, Reset::Announced));
         self.is_heartbeat_due = true;
@@ -321,6 +330,7 @@ impl Replica {
             pending_jump_ms: (jump_ns / NANOSECONDS_PER_MS) as i64,
             remaining_jump_delay_ms: remaining.as_millis() as u64,
             log_time_lead_ms: passed_ns.map_or(0, |it| compute_offset_ms(head_ns, it)),
+            log_time_ms: self.find_cluster_time().map(|it| it.max(head_ns) / 1_000_000),
             is_resetting: self.find_reset().is_some_and(|reset| match reset {
                 Reset::Announced => true,
                 Reset::Appended(op) => self.log.get_commit() < op,

@@ -2,8 +2,9 @@
 //!
 //! It runs at the rate of the replica's monotonic clock, and is set in only four ways:
 //!
-//! 1. The first primary after a total outage starts it from a majority of the wall clocks. If they
-//!    disagree or are behind the log, it is provisional, and is set again as soon as that ends.
+//! 1. The first primary after a total outage starts it from a majority of the *start times*: the wall
+//!    clocks without their forward jumps since the boot. While an unheard voter could still settle a
+//!    disagreement, it is provisional, and rises to the start time that a majority has reached.
 //! 2. A replica copies its peers' median if that is more reliable, or more wall clocks agree with it.
 //! 3. A replica adopts an offset that a majority of the wall clocks has shown for `jump_delay`.
 //! 4. An operator resets it.
@@ -20,6 +21,8 @@ use crate::types::Instant;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ClockReading {
     pub(super) wall_ns: u64,
+    /// The wall clock without its forward jumps since the boot.
+    pub(super) start_ns: u64,
     /// Zero if `steady_state` is unset.
     pub(super) steady_ns: u64,
     pub(super) steady_state: SteadyState,
@@ -33,6 +36,7 @@ pub(super) struct ClockSample {
     pub(super) own_wall_ns: u64,
     /// A time that the log proves to have passed, or zero.
     pub(super) past_ns: u64,
+    pub(super) voter_count: usize,
     pub(super) majority: usize,
     /// The number of voters without which log time does not advance.
     pub(super) quorum: usize,
@@ -62,6 +66,11 @@ impl SortedTimes {
     fn find_lower_median(&self) -> Option<u64> {
         self.find_reached_by(self.1 / 2 + 1)
     }
+
+    /// Returns the time nearest to `time_ns` that `majority` of the times are neither ahead of nor behind.
+    fn clamp_time(&self, time_ns: u64, majority: usize) -> Option<u64> {
+        Some(time_ns.clamp(self.find_reached_by(majority)?, self.0[majority - 1]))
+    }
 }
 
 impl ClockSample {
@@ -76,12 +85,18 @@ impl ClockSample {
         SortedTimes::new(times).find_reached_by(self.quorum)
     }
 
+    /// Returns the highest time that log time may reach: [`Self::find_quorum_time`], unless a majority
+    /// of the wall clocks, or all that are heard, are behind it. Monotonic clocks alone never raise it.
+    pub(super) fn find_supported_time(&self) -> Option<u64> {
+        let walls = SortedTimes::new(self.iter_readings().map(|it| it.wall_ns));
+        Some(self.find_quorum_time()?.min(walls.0[self.majority.min(walls.1) - 1]))
+    }
+
     /// Returns the time nearest to `time_ns` that a majority of the wall clocks is neither ahead of
     /// nor behind. A clock is never left out for being implausible, or a wrong one could remain alone.
     pub(super) fn clamp_to_wall_clocks(&self, time_ns: u64) -> Option<u64> {
         let walls = SortedTimes::new(self.iter_readings().map(|it| it.wall_ns));
-        let earliest_ns = walls.find_reached_by(self.majority)?;
-        Some(time_ns.clamp(earliest_ns, walls.0[self.majority - 1]))
+        walls.clamp_time(time_ns, self.majority)
     }
 
     /// Returns the time on which a majority of the wall clocks agrees.
@@ -116,9 +131,12 @@ impl ClockSample {
 
     /// Returns the time from which a primary without a steady clock starts one.
     pub(super) fn find_start_time(&self) -> Option<u64> {
-        self.find_peer_time()
-            .map(|(time_ns, _)| time_ns)
-            .or_else(|| self.clamp_to_wall_clocks(self.past_ns))
+        let peer_ns = self.find_peer_time().map(|(time_ns, _)| time_ns);
+        peer_ns.or_else(|| self.clamp_to_start_times(self.past_ns))
+    }
+
+    fn clamp_to_start_times(&self, time_ns: u64) -> Option<u64> {
+        SortedTimes::new(self.iter_readings().map(|it| it.start_ns)).clamp_time(time_ns, self.majority)
     }
 
     fn count_agreeing_wall_clocks(&self, time_ns: u64) -> usize {
@@ -164,11 +182,13 @@ impl SteadyClock {
         self.reset_count
     }
 
-    /// Discards the time if `reset_count` is higher than any so far.
-    pub(super) fn record_reset_count(&mut self, reset_count: u32) {
-        if reset_count > self.reset_count {
+    /// Discards the time if `reset_count` is higher than any so far, and returns whether it is.
+    pub(super) fn record_reset_count(&mut self, reset_count: u32) -> bool {
+        let is_new = reset_count > self.reset_count;
+        if is_new {
             *self = Self { reset_count, ..Self::default() };
         }
+        is_new
     }
 
     /// Returns the offset of the wall clocks that is not adopted yet, and for how long it has lasted.
@@ -178,13 +198,19 @@ impl SteadyClock {
 
     /// Applies rule 1 at a primary whose clock is not confirmed.
     pub(super) fn start_from_wall_clocks(&mut self, now: Instant, sample: &ClockSample) {
-        if let Some(time_ns) = sample.find_agreed_wall_time() {
-            let is_plausible = time_ns >= sample.past_ns;
-            let state =
-                if is_plausible { SteadyState::Confirmed } else { SteadyState::Provisional };
-            self.set_time(now, time_ns, state);
-        } else if let (SteadyState::Unset, Some(time_ns)) = (self.state, sample.find_start_time()) {
+        let (Some(reached_ns), Some(mut time_ns)) =
+            (sample.clamp_to_start_times(0), self.find_time(now).or(sample.find_start_time()))
+        else {
+            return;
+        };
+        if self.state == SteadyState::Unset || reached_ns > time_ns.saturating_add(sample.tolerance_ns) {
+            time_ns = time_ns.max(reached_ns);
             self.set_time(now, time_ns, SteadyState::Provisional);
+        }
+        if sample.count_agreeing_wall_clocks(time_ns) >= sample.majority
+            || sample.iter_readings().count() == sample.voter_count
+        {
+            self.state = SteadyState::Confirmed;
         }
     }
 

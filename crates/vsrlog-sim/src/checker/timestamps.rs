@@ -2,8 +2,8 @@
 //!
 //! | Rule | Unless |
 //! |---|---|
-//! | No timestamp is ahead of the true time | A quorum has had wrong clocks, among them a fast monotonic one |
-//! | | A majority of the wall clocks has been ahead, and the delay has passed, or no confirmed steady clock was left, or an operator asked for a reset |
+//! | No timestamp is ahead of the true time | A quorum has had wrong clocks, among them a fast monotonic one and a wall clock that is ahead |
+//! | | A majority of the wall clocks has been ahead, and the delay has passed, or they were ahead at boot and no confirmed steady clock was left, or an operator asked for a reset |
 //! | No timestamp is below its parent's | An operator asked for a reset |
 //! | No age exceeds the true age | The grace period may have passed |
 //!
@@ -43,13 +43,14 @@ pub(crate) enum MonotonicFault {
 #[derive(Default)]
 struct Faults {
     wall_ahead: ReplicaSet,
+    wall_ahead_at_boot: ReplicaSet,
     wall_behind: ReplicaSet,
     monotonic_fast: ReplicaSet,
     monotonic_slow: ReplicaSet,
     monotonic_jump: ReplicaSet,
     /// When `wall_ahead` became a majority.
     majority_ahead_at: Option<Instant>,
-    /// Whether, since then, a replica could take its time from the wall clocks alone.
+    /// Whether a replica could take its time from the wall clocks alone, after a majority had booted ahead.
     has_started_from_wall_clocks: bool,
 }
 
@@ -100,6 +101,14 @@ impl TimestampChecker {
         }
     }
 
+    /// Records that `replica` has booted with `wall` at the true time `now`.
+    pub(crate) fn record_boot(&mut self, now: Instant, replica: ReplicaId, wall: Timestamp) {
+        self.record_wall_clock(now, replica, wall);
+        if wall.0 > get_true_wall_time(now).0 + self.config.max_clock_offset_ms * 1_000_000 {
+            self.faults.wall_ahead_at_boot.insert(replica);
+        }
+    }
+
     pub(crate) fn record_monotonic_fault(&mut self, replica: ReplicaId, fault: MonotonicFault) {
         match fault {
             MonotonicFault::Fast => self.faults.monotonic_fast.insert(replica),
@@ -125,7 +134,7 @@ impl TimestampChecker {
         let may_start = *state == SteadyState::Provisional
             || *state == SteadyState::Unset && status.role == Role::Primary;
         self.faults.has_started_from_wall_clocks |=
-            may_start && self.faults.majority_ahead_at.is_some();
+            may_start && self.faults.wall_ahead_at_boot.count_replicas() > self.voter_count / 2;
         for action in actions {
             if let Action::SendToReplica(_, message) = action
                 && let Payload::Heartbeat(heartbeat) = &message.payload
@@ -162,7 +171,7 @@ impl TimestampChecker {
         let fast = faults.monotonic_fast.0 | faults.monotonic_jump.0 & wrong_wall;
         let quorum = self.replication_quorum.min(self.voter_count / 2 + 1);
         let delay = Duration::from_millis(self.config.clock_jump_delay_ms);
-        fast != 0 && (fast | wrong_wall).count_ones() as usize >= quorum
+        fast != 0 && faults.wall_ahead.0 != 0 && (fast | wrong_wall).count_ones() as usize >= quorum
             || faults.majority_ahead_at.is_some_and(|time| {
                 now - time + self.get_max_error() >= delay
                     || faults.has_started_from_wall_clocks

@@ -183,7 +183,9 @@ impl Cluster {
             boot_id,
             trust_disk,
         };
-        let replica = Replica::new(options, stored, host.read_clocks(self.now));
+        let now = host.read_clocks(self.now);
+        self.protocol.timestamps.record_boot(self.now, options.id, now.wall);
+        let replica = Replica::new(options, stored, now);
         let process = Process::new(
             replica,
             storage,

@@ -82,13 +82,15 @@ impl Driver {
         }
     }
 
-    /// The drift is long, because it takes time to exceed the error of a timestamp.
+    /// The drift is long, because it takes time to exceed the error of a timestamp. The wall clocks
+    /// either share it or keep their rate.
     pub(super) fn start_oscillator_drift(&mut self, replica: ReplicaId) {
         let (rate_percent, group) =
             (self.rng.draw_element(&[25, 400, 400]), self.draw_clock_group(replica));
+        let wall_rate_percent = self.rng.draw_element(&[rate_percent, 100]);
         for &replica in &group {
             self.cluster.set_clock_rate(replica, rate_percent);
-            self.cluster.set_wall_clock_rate(replica, rate_percent);
+            self.cluster.set_wall_clock_rate(replica, wall_rate_percent);
         }
         let duration = self.draw_timeouts(10.0, 70.0);
         self.schedule_end_after(duration, FaultEnd::ResetOscillators(group));

@@ -147,10 +147,11 @@ fn machine_whose_clocks_both_run_fast_does_not_advance_log_time() {
 #[test]
 fn single_replica_continues_through_a_short_jump_of_either_clock() {
     let (mut cluster, client) = start_replicas(1);
-    for offset_ms in [YEAR_MS, -YEAR_MS, 0] {
+    // Log time stands still while the wall clock is behind it.
+    for (offset_ms, expected_ms) in [(YEAR_MS, 0), (-YEAR_MS, -5_000), (0, 0)] {
         cluster.set_wall_clock_offset(A, offset_ms);
         cluster.run_for(JUMP_DELAY / 2);
-        assert_log_time(&mut cluster, client, 0);
+        assert_log_time(&mut cluster, client, expected_ms);
     }
     cluster.advance_monotonic_clock(A, SECOND * 86_400);
     assert_log_time(&mut cluster, client, 0);
@@ -174,31 +175,98 @@ fn one_of_two_replicas_restarts_with_a_wrong_clock() {
     }
 }
 
+/// Nothing tells this correction from a jump of `B` to the wrong time of `A`.
 #[test]
-fn start_from_a_clock_that_is_behind_is_corrected_without_the_delay() {
+fn start_from_a_clock_that_is_behind_is_corrected_after_the_delay() {
     let mut cluster = Cluster::new(create_options(2));
     cluster.set_wall_clock_offset(B, -YEAR_MS);
     let client = cluster.add_client();
     cluster.run_for(SECOND);
     assert_log_time(&mut cluster, client, -YEAR_MS);
     cluster.set_wall_clock_offset(B, 0);
+    cluster.run_for(JUMP_DELAY - SECOND);
+    assert_log_time(&mut cluster, client, -YEAR_MS);
+    cluster.run_for(SECOND * 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+#[test]
+fn voter_that_boots_late_outvotes_a_clock_that_is_behind_without_the_delay() {
+    let (mut cluster, client) = start_replicas(5);
+    set_offsets(&mut cluster, &[A, B], -YEAR_MS);
+    cluster.iter_replicas().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for(SECOND * 5);
+    [A, B, C, D].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, -6_000);
+    cluster.restart_replica(E);
     cluster.run_for(SECOND);
     assert_log_time(&mut cluster, client, 0);
 }
 
 #[test]
-fn clocks_that_boot_behind_the_log_are_followed_as_soon_as_they_are_corrected() {
+fn jump_of_clocks_that_booted_behind_the_log_waits_for_the_delay() {
     let (mut cluster, client) = start_replicas(6);
     set_offsets(&mut cluster, &ALL, -20 * YEAR_MS);
     restart_all_replicas(&mut cluster);
     cluster.run_for(SECOND * 5);
     assert_log_time(&mut cluster, client, -5_000);
-    set_offsets(&mut cluster, &ALL, 0);
-    cluster.run_for(SECOND);
-    assert_log_time(&mut cluster, client, 0);
     set_offsets(&mut cluster, &ALL, YEAR_MS);
-    cluster.run_for(SECOND);
+    cluster.run_for(SECOND * 5);
+    assert_log_time(&mut cluster, client, -10_000);
+    set_offsets(&mut cluster, &ALL, 0);
+    cluster.run_for(SECOND * 6);
     assert_log_time(&mut cluster, client, 0);
+}
+
+/// No majority agrees at boot, because half of the clocks are ahead.
+#[test]
+fn jump_after_a_start_from_disagreeing_clocks_waits_for_the_delay() {
+    for (down, restarted) in [(None, &[][..]), (Some(F), &[]), (None, &ALL)] {
+        let (mut cluster, client) = start_replicas(6);
+        set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
+        ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        ALL.into_iter().filter(|&it| Some(it) != down).for_each(|it| cluster.restart_replica(it));
+        cluster.run_for(SECOND * 2);
+        assert_log_time(&mut cluster, client, 0);
+        set_offsets(&mut cluster, &ALL, YEAR_MS);
+        for &replica in restarted {
+            cluster.restart_replica(replica);
+            cluster.run_for(SECOND / 2);
+        }
+        cluster.run_for(JUMP_DELAY / 2);
+        assert_log_time(&mut cluster, client, 0);
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, YEAR_MS);
+    }
+}
+
+#[test]
+fn jump_before_the_first_view_waits_for_the_delay() {
+    let (mut cluster, client) = start_replicas(3);
+    cluster.partition_replicas(&[&[A], &[B], &[C]]);
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(SECOND);
+    set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
+    cluster.partition_replicas(&[&[A, B, C]]);
+    cluster.run_for(JUMP_DELAY / 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// The others are running, or as many are down as the cluster survives.
+#[test]
+fn fast_monotonic_clocks_do_not_advance_log_time_beyond_the_wall_clocks() {
+    for (replica_count, down_count) in [(1, 0), (2, 0), (3, 0), (3, 1), (6, 0), (6, 3)] {
+        let (mut cluster, client) = start_replicas(replica_count);
+        (1..=down_count).for_each(|it| cluster.crash_replica(ReplicaId(2 * it - 1)));
+        let old_op = cluster.commit_request(client).op;
+        cluster.iter_replicas().for_each(|replica| cluster.set_clock_rate(replica, 200));
+        for elapsed_s in [4, 8, 12, 16] {
+            cluster.run_for(SECOND * 4);
+            assert_log_time(&mut cluster, client, 0);
+            assert!(cluster.get_entry_age(old_op).as_secs() <= elapsed_s + 1);
+        }
+    }
 }
 
 #[test]
@@ -219,15 +287,21 @@ fn replica_that_restarted_with_a_clock_behind_does_not_pass_that_time_on() {
 fn short_jump_of_all_clocks_is_not_adopted_across_restarts_and_view_changes() {
     for offset_ms in [YEAR_MS, -YEAR_MS] {
         let (mut cluster, client) = start_replicas(6);
+        cluster.commit_request(client);
         set_offsets(&mut cluster, &ALL, offset_ms);
+        let jump_time = cluster.get_time();
         for replica in ALL {
             cluster.restart_replica(replica);
             cluster.run_for(SECOND / 2);
-            assert_log_time(&mut cluster, client, 0);
+            // Log time stands still while the wall clocks are behind it.
+            let elapsed_ms = (cluster.get_time() - jump_time).as_millis() as i64;
+            assert_log_time(&mut cluster, client, if offset_ms < 0 { -elapsed_ms } else { 0 });
         }
         assert!(cluster.count_started_views() > 2);
         assert_ne!(cluster.get_status(F).clock.pending_jump_ms, 0);
         set_offsets(&mut cluster, &ALL, 0);
+        cluster.run_for(SECOND);
+        assert_log_time(&mut cluster, client, 0);
         cluster.run_for(JUMP_DELAY * 2);
         assert_log_time(&mut cluster, client, 0);
         assert_eq!(ALL.map(|replica| find_warning(&cluster, replica)), [None; 6]);
