@@ -40,6 +40,7 @@ impl Ledger {
             let window_start_ms = self.history.get_window().get_expired_end_ms();
             let switch = FormatSwitch { write_op: self.counters.write_op, window_start_ms };
             Arc::make_mut(&mut self.edits).format_switch = Some(switch);
+            self.history.start_closed_ids();
         }
         let (op, timestamp_ns) = (context.op.0, self.get_timestamp_ns(context));
         let previous_timestamp_ns =

@@ -200,6 +200,8 @@ impl Ledger {
             max_record_count: self.limits.id_budget.saturating_sub(item_count as u64),
             max_resident_count: (context.history_budget_bytes)
                 .map_or(u64::MAX, |size| size / RESIDENT_BYTES_PER_ID),
+            excludes_closed_ids: context.history_budget_bytes.is_some()
+                || self.edits.has_deleted_future_ids(),
         }
     }
 
@@ -209,7 +211,7 @@ impl Ledger {
             write_op: self.counters.write_op,
             timestamp_ns: self.counters.timestamp_ns,
             window_start_ms: window.start_ms,
-            window_end_ms: window.end_ms,
+            window_end_ms: window.get_accepted_end_ms(),
         }
     }
 }

@@ -229,7 +229,8 @@ fn run_random_history(seed: u64, replica_seed: u64) -> Vec<ChunkId> {
         }
         let released_read_count = ledger.store.take_counters().released_read_count;
         assert!(
-            released_read_count == 0 || model.has_reset_time,
+            released_read_count == 0
+                || model.has_reset_time && ledger.history_budget_bytes.is_none(),
             "op {} needs the archive",
             ledger.op
         );

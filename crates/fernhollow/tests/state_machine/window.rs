@@ -130,6 +130,63 @@ fn reset_of_log_time_accepts_current_ids_and_executes_none_twice() {
     }
 }
 
+/// The ids of both stretches of log time are released before their time returns.
+#[test]
+fn reset_of_log_time_with_an_archive_refuses_released_ids_without_reading_them() {
+    for is_restored in [false, true] {
+        let mut ledger = TestLedger::new().with_id_cache_size(0);
+        ledger.history_budget_bytes = Some(1 << 30);
+        let (minute_ms, lead_ms) = (60_000, 1_000 * DAY_MS);
+        let [earlier, future, current, before_future, after_future] =
+            [0, lead_ms, minute_ms, lead_ms - minute_ms / 2, lead_ms + minute_ms]
+                .map(|offset_ms| build_transfer(START_MS + offset_ms, 0));
+        for (offset_ms, transfer, expected) in [
+            (0, earlier, Ok),
+            (lead_ms, future, Ok),
+            (minute_ms, earlier, IdOutOfWindow),
+            (minute_ms, current, Ok),
+            (minute_ms + 1, earlier, IdOutOfWindow),
+            (minute_ms + 2, current, Exists),
+            (lead_ms - minute_ms / 2, future, IdOutOfWindow),
+            (lead_ms - minute_ms / 2, before_future, Ok),
+            (lead_ms, future, IdOutOfWindow),
+            (lead_ms + minute_ms, after_future, Ok),
+            (lead_ms + minute_ms, after_future, Exists),
+            (lead_ms + minute_ms, future, IdOutOfWindow),
+        ] {
+            ledger.now_ms = START_MS + offset_ms;
+            assert_eq!(ledger.create_transfer(transfer), expected, "at {offset_ms} ms");
+            ledger.take_checkpoint();
+            if is_restored {
+                ledger.restore_checkpoint();
+            }
+            assert_eq!(ledger.store.take_counters().released_read_count, 0, "at {offset_ms} ms");
+        }
+        assert_eq!(ledger.get_totals(1), (50, 0));
+    }
+}
+
+/// The record is freed once its time has passed a second time.
+#[test]
+fn deleted_id_from_the_future_does_not_execute_again_after_a_further_reset() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let future_ms = START_MS + 1_000 * DAY_MS;
+    let execute_at = |ledger: &mut TestLedger, now_ms| {
+        ledger.now_ms = now_ms;
+        let result = ledger.create_transfer(build_transfer(now_ms, 0));
+        ledger.take_checkpoint();
+        result
+    };
+    assert_eq!([future_ms, START_MS].map(|now_ms| execute_at(&mut ledger, now_ms)), [Ok, Ok]);
+    ledger.delete_history(ledger.op.0 + 1, START_MS).unwrap();
+    for day in [2, 4, 6] {
+        assert_eq!(execute_at(&mut ledger, future_ms + day * DAY_MS), Ok);
+    }
+    let states = ledger.lookup_transfers(&[build_transfer(future_ms, 0).id]);
+    assert_eq!(states, [fernhollow::TransferState::Deleted]);
+    assert_eq!(execute_at(&mut ledger, future_ms), IdOutOfWindow);
+}
+
 /// Release 0.1.0 forgot the ids below the window, also when wrong clocks had moved that.
 #[test]
 fn reset_recovers_a_window_that_the_first_format_left_in_the_future() {

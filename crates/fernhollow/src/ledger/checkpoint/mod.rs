@@ -24,7 +24,7 @@ pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_
 pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
-use super::history::{IdWindow, RecordRange};
+use super::history::{ClosedIds, IdWindow, RecordRange};
 use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
 use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
 
@@ -43,6 +43,7 @@ struct Header {
 struct Value {
     header: Header,
     window: IdWindow,
+    closed_ids: Option<ClosedIds>,
     edits: HistoryEdits,
     journal: JournalState,
 }
@@ -117,7 +118,9 @@ impl LedgerSnapshot {
             checkpoint_count: header.mark.checkpoint_count,
         };
         journal.write_changes(writer, &changes)?;
-        let value = Value { header, window, edits: HistoryEdits::clone(&self.edits), journal };
+        let closed_ids = window.closed_ids.clone();
+        let value =
+            Value { header, window, closed_ids, edits: HistoryEdits::clone(&self.edits), journal };
         writer.write_value(&value)?;
         Ok(value.journal)
     }
@@ -141,7 +144,10 @@ fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
         let (header, window): (Header, IdWindow) = checkpoint.read_value()?;
         let journal =
             JournalState::from_first_format(FirstFormatIds::new(&header.counters, &window));
-        (Value { header, window, edits: HistoryEdits::default(), journal }, FIRST_FORMAT)
+        (
+            Value { header, window, closed_ids: None, edits: HistoryEdits::default(), journal },
+            FIRST_FORMAT,
+        )
     } else {
         (checkpoint.read_value()?, FORMAT_VERSION)
     };
@@ -191,7 +197,8 @@ impl Ledger {
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let Value { header, window, edits, journal } = read_value(checkpoint)?;
+        let Value { header, mut window, closed_ids, edits, journal } = read_value(checkpoint)?;
+        window.closed_ids = closed_ids;
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;

@@ -33,15 +33,18 @@ impl FetchedRecords {
         self.chunk_cache = ChunkCache::default();
     }
 
-    /// Reads the records of `ids`, which ascend and are in the window.
+    /// Reads the records of `ids`, which ascend and are in the window. If that `is_resident`, it does
+    /// not read the archive.
     fn read_records(
         &mut self,
         ids: &[u128],
+        is_resident: bool,
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<impl Iterator<Item = (u128, TransferRecord)> + use<>, CheckpointError> {
-        // Only a window that has moved back can contain released ids.
-        let history = match ids.iter().any(|&id| journal.may_be_released(get_id_time_ms(id))) {
+        // Only a window that has moved back, without an archive, can contain released ids.
+        let may_be_released = |&id: &u128| journal.may_be_released(get_id_time_ms(id));
+        let history = match !is_resident && ids.iter().any(may_be_released) {
             true => checkpoint.get_history(),
             false => checkpoint.get_resident_history(),
         };
@@ -90,7 +93,7 @@ impl IdHistory {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         self.follow_time(window_move.now_ms, hasher, journal.iter_id_times_ms());
-        let start_ms = self.window.predict_start_ms(window_move);
+        let (start_ms, max_time_ms) = self.window.predict_bounds_ms(window_move);
         let mut missing_ids = self.list_missing_ids(ids, start_ms, hasher);
         let fetched = &mut self.fetched;
         fetched.records.clear();
@@ -100,7 +103,8 @@ impl IdHistory {
             false
         });
         if !missing_ids.is_empty() {
-            let records = fetched.read_records(&missing_ids, journal, checkpoint)?;
+            let records =
+                fetched.read_records(&missing_ids, max_time_ms.is_some(), journal, checkpoint)?;
             fetched.records.extend(records);
         }
         Ok(())
@@ -114,8 +118,14 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
+        let ids = ids.filter(|&id| self.window.contains_id(id));
         let missing_ids = self.list_missing_ids(ids, self.window.start_ms, hasher);
-        let records = self.fetched.read_records(&missing_ids, journal, checkpoint)?;
+        let records = self.fetched.read_records(
+            &missing_ids,
+            self.window.is_resident(),
+            journal,
+            checkpoint,
+        )?;
         let warmed_records = &mut self.fetched.warmed_records;
         if warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
             warmed_records.clear();

@@ -9,6 +9,7 @@
 //! `fetch_records` loads those before the request that needs them. Where a record is differs between
 //! replicas, and affects only speed. `journal/ledger-apply.md` and `journal/late-ids.md` have the figures.
 
+mod closed_ids;
 mod fetch;
 mod recent;
 mod record;
@@ -22,13 +23,14 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 
+pub(super) use self::closed_ids::ClosedIds;
 use self::fetch::FetchedRecords;
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
     FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records, list_spans,
 };
 use self::segment::{Segment, SegmentPool};
-pub(super) use self::window::{IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
+pub(super) use self::window::{IdWindow, MAX_RESIDENT_LEAD_MS, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use crate::records::get_id_time_ms;
 use crate::table::{IdHash, IdHasher};
@@ -201,6 +203,10 @@ impl IdHistory {
     /// Shares the records with `numbers`, which are in memory, with another thread.
     pub(super) fn share_records(&mut self, numbers: Range<u64>) -> Vec<RecordRange> {
         self.records.share_records(numbers)
+    }
+
+    pub(super) fn start_closed_ids(&mut self) {
+        self.window.start_closed_ids();
     }
 
     /// The segments must follow the same time first.
@@ -429,6 +435,7 @@ mod tests {
                 floor_ms,
                 max_record_count,
                 max_resident_count,
+                excludes_closed_ids: false,
             });
             history.insert_records(records.clone(), |_| unreachable!("the records are valid"));
             history.capture_changes();

@@ -7,12 +7,16 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::ClosedIds;
 use crate::records::get_id_time_ms;
 
 /// How far an id's time may be behind log time.
 pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How far an id's time may be ahead of log time.
 pub(crate) const MAX_LEAD_MS: u64 = 60_000;
+/// Ids that are further above the window come from a wrong clock. Their time may never come, so they
+/// do not keep later ops resident.
+pub(in crate::ledger) const MAX_RESIDENT_LEAD_MS: u64 = 2 * WINDOW_MS;
 /// A disk budget never refuses an id that is at most this old.
 const MIN_WINDOW_MS: u64 = 10_000;
 pub(in crate::ledger) const PERIOD_MS: u64 = 4_096;
@@ -30,6 +34,8 @@ pub(in crate::ledger) struct WindowMove {
     pub(in crate::ledger) max_record_count: u64,
     /// The records that the local disk is meant to hold.
     pub(in crate::ledger) max_resident_count: u64,
+    /// Whether the records of closed times may be in an archive, or deleted.
+    pub(in crate::ledger) excludes_closed_ids: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,23 +47,47 @@ pub(in crate::ledger) struct IdWindow {
     pub(in crate::ledger) last_id_time_ms: u64,
     /// The number of records of the period in each ring slot.
     period_record_counts: Box<[u64]>,
+    /// It exists once the log has left the first format, whose checkpoints have no such field.
+    #[serde(skip)]
+    pub(in crate::ledger) closed_ids: Option<ClosedIds>,
 }
 
 fn get_ring_slot(period: u64) -> usize {
     (period % RING_SIZE as u64) as usize
 }
 
+fn get_period_times_ms(period: u64) -> Range<u64> {
+    period * PERIOD_MS..(period + 1) * PERIOD_MS
+}
+
 impl IdWindow {
     pub(super) fn new() -> Self {
         let period_record_counts = vec![0; RING_SIZE].into();
-        Self { start_ms: 0, end_ms: 0, record_count: 0, last_id_time_ms: 0, period_record_counts }
+        Self {
+            start_ms: 0,
+            end_ms: 0,
+            record_count: 0,
+            last_id_time_ms: 0,
+            period_record_counts,
+            closed_ids: None,
+        }
     }
 
-    /// Allocates nothing: the first touch of fresh memory can take longer than a batch.
+    /// Reuses the ring: the first touch of fresh memory can take longer than a batch.
     pub(super) fn copy_from(&mut self, other: &Self) {
         let mut period_record_counts = std::mem::take(&mut self.period_record_counts);
         period_record_counts.copy_from_slice(&other.period_record_counts);
-        *self = Self { period_record_counts, ..*other };
+        *self = Self { period_record_counts, closed_ids: other.closed_ids.clone(), ..*other };
+    }
+
+    /// Starts tracking the closed ids when the log leaves the first format. The window never returns
+    /// to the ids that have left it before.
+    pub(super) fn start_closed_ids(&mut self) {
+        let mut closed_ids = ClosedIds::default();
+        (self.get_first_period()..=self.end_ms / PERIOD_MS)
+            .filter(|&period| self.period_record_counts[get_ring_slot(period)] > 0)
+            .for_each(|period| closed_ids.add_decided_times(get_period_times_ms(period)));
+        self.closed_ids = Some(closed_ids);
     }
 
     /// Returns a time above every id that has left the window. It is below the start if wrong clocks have
@@ -70,28 +100,56 @@ impl IdWindow {
         self.start_ms / PERIOD_MS
     }
 
+    /// Returns the last id time of the window. It is below `end_ms` if closed times come first.
     #[inline]
-    pub(in crate::ledger) fn contains_id(&self, id: u128) -> bool {
-        (self.start_ms..=self.end_ms).contains(&get_id_time_ms(id))
+    pub(in crate::ledger) fn get_accepted_end_ms(&self) -> u64 {
+        self.end_ms.min(self.closed_ids.as_ref().and_then(|it| it.max_time_ms).unwrap_or(u64::MAX))
     }
 
-    /// Returns the start after `window_move`, unless a budget raises it further.
-    pub(super) fn predict_start_ms(&self, window_move: &WindowMove) -> u64 {
-        let start_ms = window_move.now_ms.saturating_sub(WINDOW_MS);
+    /// Returns whether the local disk holds every decided id of the window.
+    pub(super) fn is_resident(&self) -> bool {
+        self.closed_ids.as_ref().is_some_and(|it| it.max_time_ms.is_some())
+    }
+
+    #[inline]
+    pub(in crate::ledger) fn contains_id(&self, id: u128) -> bool {
+        (self.start_ms..=self.get_accepted_end_ms()).contains(&get_id_time_ms(id))
+    }
+
+    /// Returns the start after `window_move`, unless a budget raises it further, and the last id time
+    /// before the next closed one, if the move excludes those.
+    pub(super) fn predict_bounds_ms(&self, window_move: &WindowMove) -> (u64, Option<u64>) {
+        let mut start_ms = window_move.now_ms.saturating_sub(WINDOW_MS);
         if window_move.now_ms + MAX_LEAD_MS < self.end_ms {
-            self.start_ms.min(start_ms.max(window_move.floor_ms))
+            start_ms = self.start_ms.min(start_ms.max(window_move.floor_ms));
         } else {
-            self.start_ms.max(start_ms)
+            start_ms = self.start_ms.max(start_ms);
+        }
+        match &self.closed_ids {
+            Some(closed_ids) if window_move.excludes_closed_ids => {
+                let gap = closed_ids.find_gap(start_ms.max(window_move.now_ms));
+                (start_ms.max(gap.start), Some(gap.end - 1))
+            }
+            _ => (start_ms, None),
         }
     }
 
     /// Moves the window to the log time, and then shortens it until its records are within the budgets.
     pub(super) fn move_to(&mut self, window_move: &WindowMove) {
-        let &WindowMove { now_ms, max_record_count, max_resident_count, .. } = window_move;
-        let (start_ms, end_ms) = (self.predict_start_ms(window_move), now_ms + MAX_LEAD_MS);
+        let (start_ms, max_time_ms) = self.predict_bounds_ms(window_move);
+        let end_ms = window_move.now_ms + MAX_LEAD_MS;
         self.forget_counts(end_ms / PERIOD_MS + 1..self.end_ms / PERIOD_MS + 1);
         self.end_ms = end_ms;
         self.set_start(start_ms);
+        self.shorten_to_budgets(window_move);
+        if let Some(closed_ids) = &mut self.closed_ids {
+            closed_ids.max_time_ms = max_time_ms;
+            closed_ids.close_times_outside(self.start_ms..end_ms + MAX_RESIDENT_LEAD_MS + 1);
+        }
+    }
+
+    fn shorten_to_budgets(&mut self, window_move: &WindowMove) {
+        let &WindowMove { now_ms, max_record_count, max_resident_count, .. } = window_move;
         loop {
             let next_start_ms = (self.get_first_period() + 1) * PERIOD_MS;
             let can_shorten = next_start_ms + MIN_WINDOW_MS <= now_ms;
@@ -121,5 +179,8 @@ impl IdWindow {
         self.period_record_counts[get_ring_slot(id_time_ms / PERIOD_MS)] += record_count;
         self.record_count += record_count;
         self.last_id_time_ms = self.last_id_time_ms.max(id_time_ms);
+        if let Some(closed_ids) = &mut self.closed_ids {
+            closed_ids.add_decided_times(get_period_times_ms(id_time_ms / PERIOD_MS));
+        }
     }
 }

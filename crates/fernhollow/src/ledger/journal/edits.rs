@@ -41,8 +41,10 @@ pub(in crate::ledger) struct HistoryEdits {
     pub(in crate::ledger) time_resets: Vec<TimeReset>,
     /// Readers treat earlier ops as deleted at once. Their space is freed once their ids leave the window.
     pub(in crate::ledger) first_retained_op: u64,
-    /// No deleted transfer has a later timestamp.
+    /// No deleted transfer has a later timestamp, unless it was more than two days ahead at its deletion.
     pub(in crate::ledger) deleted_timestamp_ns: u64,
+    /// No deleted transfer has a later timestamp.
+    deleted_peak_ns: u64,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
     #[serde(skip)]
@@ -52,17 +54,26 @@ pub(in crate::ledger) struct HistoryEdits {
 impl HistoryEdits {
     /// Each deleted id has an earlier time.
     pub(in crate::ledger) fn get_deleted_id_end_ms(&self) -> u64 {
+        self.convert_to_id_end_ms(self.deleted_peak_ns)
+    }
+
+    fn convert_to_id_end_ms(&self, deleted_timestamp_ns: u64) -> u64 {
         match self.first_retained_op {
             0 => 0,
-            _ => self.deleted_timestamp_ns / 1_000_000 + MAX_LEAD_MS + 1,
+            _ => deleted_timestamp_ns / 1_000_000 + MAX_LEAD_MS + 1,
         }
+    }
+
+    /// Returns whether some deleted ids are above the floor of the window.
+    pub(in crate::ledger) fn has_deleted_future_ids(&self) -> bool {
+        self.deleted_peak_ns > self.deleted_timestamp_ns
     }
 
     /// Returns the id time below which records may be missing, and to which the window must not return.
     pub(in crate::ledger) fn get_window_floor_ms(&self, window: &IdWindow) -> u64 {
         let forgotten_end_ms =
             self.format_switch.map_or(window.get_expired_end_ms(), |it| it.window_start_ms);
-        forgotten_end_ms.max(self.get_deleted_id_end_ms())
+        forgotten_end_ms.max(self.convert_to_id_end_ms(self.deleted_timestamp_ns))
     }
 
     pub(in crate::ledger) fn delete_history(&mut self, cut: HistoryCut, now_ns: u64) {
@@ -77,6 +88,11 @@ impl HistoryEdits {
         let timestamp_ns = earlier_peaks.fold(cut.timestamp_ns.min(max_timestamp_ns), u64::max);
         self.first_retained_op = cut.op;
         self.deleted_timestamp_ns = self.deleted_timestamp_ns.max(timestamp_ns);
+        let peaks = self.time_resets.iter().map(|reset| match reset.op <= cut.op {
+            true => reset.previous_timestamp_ns,
+            false => reset.previous_timestamp_ns.min(cut.timestamp_ns),
+        });
+        self.deleted_peak_ns = peaks.fold(self.deleted_peak_ns.max(timestamp_ns), u64::max);
     }
 
     /// Keeps what the import at `write_op` has of the ops that no earlier one has covered.

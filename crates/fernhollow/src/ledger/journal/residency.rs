@@ -9,13 +9,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::transfer_chunks::ChunkSummary;
-use crate::ledger::history::{IdWindow, WINDOW_MS};
+use crate::ledger::history::{IdWindow, MAX_RESIDENT_LEAD_MS};
 
 /// The resident ops are divided into about this many intervals, which are released one at a time.
 const INTERVAL_COUNT: u64 = 256;
-/// Ids that are further above the window come from a wrong clock. Their time may never come, so they
-/// do not keep later ops resident.
-const MAX_RESIDENT_LEAD_MS: u64 = 2 * WINDOW_MS;
 
 /// Consecutive ops.
 #[derive(Clone, Serialize, Deserialize)]
