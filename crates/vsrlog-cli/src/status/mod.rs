@@ -1,13 +1,14 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
 mod history;
+mod log_time;
 mod redundancy;
 mod report;
 
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use tokio::time::sleep;
 use vsrlog::{Client, Config};
 
@@ -84,7 +85,7 @@ async fn print_cluster(
 ) -> anyhow::Result<()> {
     let timeout = Duration::from_secs(arguments.wait_s.unwrap_or(0).into());
     let (status, reason) = wait_until_ready(client, config, timeout).await;
-    let report = match (arguments.json, status.is_serving) {
+    let report = match (arguments.json, status.find_error().is_none()) {
         (true, _) => serde_json::to_string_pretty(&status)? + "\n",
         (false, true) => format!("{}{}\n", status.format_replicas(), status.explanation),
         (false, false) => status.format_replicas(),
@@ -93,7 +94,9 @@ async fn print_cluster(
     if let Some((wait_s, reason)) = arguments.wait_s.zip(reason) {
         bail!("after {wait_s} s, {reason}");
     }
-    ensure!(status.is_serving, status.explanation);
+    if let Some(error) = status.find_error() {
+        bail!("{error}");
+    }
     Ok(())
 }
 
@@ -105,7 +108,8 @@ async fn watch_cluster(client: &Client, config: &Config, is_json: bool) -> anyho
         if is_json {
             writeln!(output, "{}", serde_json::to_string(&status)?)?;
         } else {
-            writeln!(output, "{separator}{}{}", status.format_replicas(), status.explanation)?;
+            let summary = status.find_error().unwrap_or(&status.explanation);
+            writeln!(output, "{separator}{}{summary}", status.format_replicas())?;
         }
         sleep(WATCH_INTERVAL).await;
     }

@@ -10,6 +10,7 @@ use vsrlog::{
 };
 
 use super::history;
+use super::log_time::find_log_time_error;
 use super::redundancy::count_stoppable_voters;
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
@@ -20,6 +21,8 @@ pub(crate) struct ClusterStatus {
     cluster_id: String,
     pub(crate) is_serving: bool,
     pub(crate) explanation: String,
+    /// Why the timestamps of the primary are wrong. A serving cluster is then not healthy.
+    pub(crate) log_time_error: Option<String>,
     /// How many more voters can be stopped, whichever they are, without stopping the cluster.
     stoppable_voter_count: usize,
     /// The highest op that any replica knows to be committed.
@@ -67,6 +70,8 @@ impl ClusterStatus {
             Some(message) if statuses.is_empty() => (false, message.clone()),
             _ => explain_statuses(&statuses, results.len()),
         };
+        let log_time_error = find_primary(&statuses)
+            .and_then(|it| find_log_time_error(&it.clock, SystemTime::now()));
         let ready = statuses.iter().filter(|status| is_serving && status.is_ready());
         let ready: Vec<_> = ready.map(|status| (status.id, &status.linked_replicas[..])).collect();
         let stoppable_voter_count =
@@ -90,10 +95,16 @@ impl ClusterStatus {
             cluster_id,
             is_serving,
             explanation,
+            log_time_error,
             stoppable_voter_count,
             commit,
             replicas: replicas.collect(),
         }
+    }
+
+    /// Returns why the cluster is not healthy.
+    pub(crate) fn find_error(&self) -> Option<&String> {
+        if self.is_serving { self.log_time_error.as_ref() } else { Some(&self.explanation) }
     }
 
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
@@ -221,11 +232,14 @@ fn format_progress(total_bytes: u64, remaining_bytes: u64, remaining_ms: Option<
     format!("{stored} of {total} ({percentage}%), {remaining_time}")
 }
 
+fn find_primary<'a>(statuses: &[&'a ReplicaStatus]) -> Option<&'a ReplicaStatus> {
+    let primaries = statuses.iter().filter(|status| status.role == Role::Primary);
+    primaries.max_by_key(|status| status.view).copied()
+}
+
 /// Returns whether the cluster can commit, and a sentence that says so or says what it waits for.
 fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool, String) {
-    let primaries = statuses.iter().filter(|status| status.role == Role::Primary);
-    let primary = primaries.max_by_key(|status| status.view);
-    if let Some(primary) = primary.filter(|status| status.is_serving) {
+    if let Some(primary) = find_primary(statuses).filter(|status| status.is_serving) {
         let ready_count = statuses.iter().filter(|status| status.is_ready()).count();
         let explanation = format!(
             "the cluster is serving: replica {} is the primary of view {}, and {ready_count} of \

@@ -65,10 +65,12 @@ fn wrong_clocks_at_boot_delete_no_record_and_an_operator_resets_log_time() {
         &mut cluster.build_client_command("reset-time"),
         "differ from this machine's by +946",
     );
+    expect_error(&mut cluster.build_command("status"), "differs from this machine's clock by +946");
 
     clock.set_offset(0);
     let metric = ("vsrlog_log_time_lead_seconds ", 3 * YEAR_S);
     wait_for_warning(&cluster, &processes, "log time is 946", metric);
+    expect_error(&mut cluster.build_command("status"), "the cluster commits, but log time");
     let mut command = cluster.build_misconfigured_command("reset-time", |config| {
         config.operator_certificate = config.client_certificate.clone();
         config.operator_key = config.client_key.clone();
@@ -76,6 +78,7 @@ fn wrong_clocks_at_boot_delete_no_record_and_an_operator_resets_log_time() {
     expect_error(&mut command, "operator");
     assert!(cluster.run_client("reset-time").starts_with("Log time is 2"));
     assert_eq!(measure_lead_days(&cluster), 0);
+    assert!(cluster.get_status()["log_time_error"].is_null());
     drop(processes);
 
     let _processes = cluster.start_replicas();

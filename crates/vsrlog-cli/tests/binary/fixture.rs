@@ -181,7 +181,8 @@ impl TestCluster {
     pub(crate) fn get_status(&self) -> Value {
         let output = self.build_command("status --json --timeout-ms 1000").output().unwrap();
         let status: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert_eq!(status["is_serving"], output.status.success());
+        let is_healthy = status["is_serving"] == true && status["log_time_error"].is_null();
+        assert_eq!(is_healthy, output.status.success());
         status
     }
 

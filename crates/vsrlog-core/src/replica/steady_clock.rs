@@ -136,7 +136,8 @@ impl ClockSample {
     }
 
     fn clamp_to_start_times(&self, time_ns: u64) -> Option<u64> {
-        SortedTimes::new(self.iter_readings().map(|it| it.start_ns)).clamp_time(time_ns, self.majority)
+        SortedTimes::new(self.iter_readings().map(|it| it.start_ns))
+            .clamp_time(time_ns, self.majority)
     }
 
     fn count_agreeing_wall_clocks(&self, time_ns: u64) -> usize {
@@ -203,7 +204,9 @@ impl SteadyClock {
         else {
             return;
         };
-        if self.state == SteadyState::Unset || reached_ns > time_ns.saturating_add(sample.tolerance_ns) {
+        if self.state == SteadyState::Unset
+            || reached_ns > time_ns.saturating_add(sample.tolerance_ns)
+        {
             time_ns = time_ns.max(reached_ns);
             self.set_time(now, time_ns, SteadyState::Provisional);
         }
