@@ -112,6 +112,8 @@ pub(crate) struct ReplicaReport {
     pub(crate) is_fetching_checkpoint: bool,
     pub(crate) has_divergence: bool,
     pub(crate) voters: Vec<u8>,
+    /// The demoted voters.
+    pub(crate) demoted: Vec<u8>,
     pub(crate) linked_replicas: Vec<u8>,
 }
 

@@ -17,14 +17,8 @@ pub(crate) struct FirstFormatMembership {
 
 impl From<Membership> for FirstFormatMembership {
     fn from(membership: Membership) -> Self {
-        let MembershipRecord {
-            epoch,
-            version,
-            members,
-            previous_voters,
-            first_view,
-            rollback_tolerance: _,
-        } = membership.into();
+        let MembershipRecord { epoch, version, members, previous_voters, first_view, .. } =
+            membership.into();
         Self { epoch, version, members, previous_voters, first_view }
     }
 }
@@ -42,11 +36,16 @@ impl TryFrom<FirstFormatMembership> for Membership {
 }
 
 impl Membership {
-    /// Returns the encoding on disk and on the wire: the first format, and then the rollback tolerance
-    /// if there is one.
+    /// Returns the encoding on disk and on the wire: the first format, then the tie-breakers of this
+    /// epoch and the previous one unless both are empty, and then the rollback tolerance if there is one.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = postcard::to_stdvec(&FirstFormatMembership::from(self.clone()));
         let mut bytes = bytes.expect("a vector has no size limit");
+        let MembershipRecord { tie_breakers, previous_tie_breakers, .. } = self.clone().into();
+        if tie_breakers.0 | previous_tie_breakers.0 != 0 {
+            bytes = postcard::to_extend(&(tie_breakers, previous_tie_breakers), bytes)
+                .expect("a vector has no size limit");
+        }
         bytes.extend(self.find_rollback_tolerance());
         bytes
     }
@@ -55,13 +54,19 @@ impl Membership {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (first_format, remainder) =
             postcard::take_from_bytes::<FirstFormatMembership>(bytes).ok()?;
+        let ((tie_breakers, previous_tie_breakers), remainder) = match remainder {
+            [] | [_] => (Default::default(), remainder),
+            _ => postcard::take_from_bytes(remainder).ok()?,
+        };
         let rollback_tolerance = match *remainder {
             [] => None,
             [tolerance] => Some(tolerance),
             _ => return None,
         };
         let record = Self::try_from(first_format).ok()?.into();
-        MembershipRecord { rollback_tolerance, ..record }.try_into().ok()
+        MembershipRecord { rollback_tolerance, tie_breakers, previous_tie_breakers, ..record }
+            .try_into()
+            .ok()
     }
 }
 
@@ -77,6 +82,13 @@ mod tests {
 
         let record = MembershipRecord { rollback_tolerance: Some(2), ..membership.into() };
         let membership = Membership::try_from(record).unwrap();
-        assert_eq!(Membership::decode(&membership.encode()), Some(membership));
+        assert_eq!(Membership::decode(&membership.encode()), Some(membership.clone()));
+
+        for rollback_tolerance in [None, Some(0)] {
+            let (previous_tie_breakers, record) = (ReplicaSet(0x4100), membership.clone().into());
+            let record = MembershipRecord { rollback_tolerance, previous_tie_breakers, ..record };
+            let membership = Membership::try_from(record).unwrap();
+            assert_eq!(Membership::decode(&membership.encode()), Some(membership));
+        }
     }
 }

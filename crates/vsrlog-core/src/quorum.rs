@@ -1,4 +1,8 @@
 //! Membership and quorum arithmetic. Every quorum size of the protocol is computed here.
+//!
+//! Quorums are weights. Each voter has a weight of 1. An even number of voters may also have
+//! *tie-breakers*: the demoted voters, which together have a weight of 1. R and V stay the same, so
+//! three of four voters are a quorum, and so are two of them with both replicas of a demoted zone.
 
 use std::sync::Arc;
 
@@ -31,6 +35,8 @@ pub enum InvalidMembership {
     RemovedVoter(ReplicaId),
     #[error("the first primary, replica {0}, is not a voter")]
     FirstPrimary(ReplicaId),
+    #[error("the tie-breakers {0:?} are not the demoted voters, or would break a quorum")]
+    TieBreakers(ReplicaSet),
 }
 
 /// Whether a member counts in quorums.
@@ -101,17 +107,66 @@ pub struct MembershipRecord {
     /// The number of disks that may be silently rolled back at the same time, once it has been set.
     #[serde(default)]
     pub rollback_tolerance: Option<u8>,
+    /// Empty, or the result of [`select_tie_breakers`].
+    #[serde(default)]
+    pub tie_breakers: ReplicaSet,
+    /// The tie-breakers of the epoch before. They need not be members any more.
+    #[serde(default)]
+    pub previous_tie_breakers: ReplicaSet,
+}
+
+/// The replicas that have weight in one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Electorate {
+    voters: ReplicaSet,
+    tie_breakers: ReplicaSet,
+    replication_quorum: usize,
+}
+
+impl Electorate {
+    fn get_replicas(self) -> ReplicaSet {
+        ReplicaSet(self.voters.0 | self.tie_breakers.0)
+    }
+
+    fn compute_weight(self, replicas: ReplicaSet) -> usize {
+        let has_tie_breakers = self.tie_breakers.0 != 0 && self.tie_breakers.0 & !replicas.0 == 0;
+        ReplicaSet(replicas.0 & self.voters.0).count_replicas() + usize::from(has_tie_breakers)
+    }
+
+    fn get_total_weight(self) -> usize {
+        self.compute_weight(self.get_replicas())
+    }
+
+    /// Returns the most weight that `tolerance` rolled-back disks among `unverified` take away. The
+    /// tie-breakers acknowledge and vote together, so they forget only if all of them do.
+    fn compute_rollback_weight(self, unverified: ReplicaSet, tolerance: usize) -> usize {
+        let voter_count = ReplicaSet(unverified.0 & self.voters.0).count_replicas();
+        if voter_count + self.tie_breakers.count_replicas() <= tolerance {
+            self.compute_weight(unverified)
+        } else {
+            voter_count.min(tolerance)
+        }
+    }
+
+    fn compute_vote_quorum(self, rollback_weight: usize) -> usize {
+        let total_weight = self.get_total_weight();
+        let outside_weight = total_weight - self.get_confirmation_quorum();
+        (outside_weight + 1 + rollback_weight).max(total_weight / 2 + 1).min(total_weight)
+    }
+
+    fn get_confirmation_quorum(self) -> usize {
+        self.replication_quorum.min(self.get_total_weight() / 2 + 1)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Content {
     record: MembershipRecord,
     replicas: ReplicaSet,
-    voters: ReplicaSet,
+    current: Electorate,
+    previous: Electorate,
     primary_order: Vec<ReplicaId>,
     largest_zone_size: usize,
-    replication_quorum: usize,
-    previous_replication_quorum: usize,
 }
 
 /// The replicas of one epoch. Cloning copies a pointer.
@@ -181,6 +236,9 @@ impl TryFrom<MembershipRecord> for Membership {
         if let Some(id) = first_primary.filter(|&id| voters.iter().all(|it| it.id != id)) {
             return Err(InvalidMembership::FirstPrimary(id));
         }
+        if ![ReplicaSet(0), select_tie_breakers(&record.members)].contains(&record.tie_breakers) {
+            return Err(InvalidMembership::TieBreakers(record.tie_breakers));
+        }
 
         // Zones are interleaved, so that consecutive primaries do not fail together.
         let count_predecessors = |voter: &Member| {
@@ -194,11 +252,18 @@ impl TryFrom<MembershipRecord> for Membership {
             record.members.iter().filter(|it| record.previous_voters.contains(it.id)).collect();
         Ok(Self(Arc::new(Content {
             largest_zone_size: count_largest_zone(&voters),
-            replication_quorum: compute_replication_quorum(&voters),
-            previous_replication_quorum: compute_replication_quorum(&previous_voters),
+            current: Electorate {
+                voters: primary_order.iter().copied().collect(),
+                tie_breakers: record.tie_breakers,
+                replication_quorum: compute_replication_quorum(&voters),
+            },
+            previous: Electorate {
+                voters: record.previous_voters,
+                tie_breakers: record.previous_tie_breakers,
+                replication_quorum: compute_replication_quorum(&previous_voters),
+            },
             record,
             replicas,
-            voters: primary_order.iter().copied().collect(),
             primary_order,
         })))
     }
@@ -272,7 +337,7 @@ impl Membership {
 
     /// Returns the voters.
     pub fn get_voters(&self) -> ReplicaSet {
-        self.0.voters
+        self.0.current.voters
     }
 
     /// Returns n, the number of voters.
@@ -282,10 +347,10 @@ impl Membership {
 
     /// Returns whether `replica` is a voter.
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
-        self.0.voters.contains(replica)
+        self.get_voters().contains(replica)
     }
 
-    /// Returns whether `replica` is a demoted voter, which counts as down until it is promoted.
+    /// Returns whether `replica` is a demoted voter.
     pub fn is_demoted(&self, replica: ReplicaId) -> bool {
         self.find_member(replica).is_some_and(|member| member.role == MemberRole::Demoted)
     }
@@ -295,14 +360,40 @@ impl Membership {
         replicas.into_iter().filter(|&replica| self.is_voter(replica)).count()
     }
 
+    /// Returns the demoted voters if they have a joint weight of 1, and otherwise no replica.
+    pub fn get_tie_breakers(&self) -> ReplicaSet {
+        self.0.current.tie_breakers
+    }
+
+    /// Returns whether `replica` is a voter or a tie-breaker.
+    pub fn has_weight(&self, replica: ReplicaId) -> bool {
+        self.0.current.get_replicas().contains(replica)
+    }
+
+    /// Returns what `replicas` contribute to a quorum: 1 for each voter, and 1 for all tie-breakers.
+    pub fn compute_weight(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> usize {
+        self.0.current.compute_weight(replicas.into_iter().collect())
+    }
+
+    /// Returns the weight of all members.
+    pub fn get_total_weight(&self) -> usize {
+        self.0.current.get_total_weight()
+    }
+
     /// Returns the voters of the epoch before.
     pub fn get_previous_voters(&self) -> ReplicaSet {
         self.0.record.previous_voters
     }
 
-    /// Returns the replicas that take part in a view change: the voters and the previous voters.
+    /// Returns the members that had weight in the epoch before.
+    pub fn get_previous_electorate(&self) -> ReplicaSet {
+        ReplicaSet(self.0.previous.get_replicas().0 & self.0.replicas.0)
+    }
+
+    /// Returns the members that take part in a view change: those with weight in this epoch or in the
+    /// one before.
     pub fn get_electorate(&self) -> ReplicaSet {
-        ReplicaSet(self.0.voters.0 | self.0.record.previous_voters.0)
+        ReplicaSet(self.0.current.get_replicas().0 | self.get_previous_electorate().0)
     }
 
     /// Returns whether the voters of one zone are a view-change quorum.
@@ -343,7 +434,7 @@ impl Membership {
 
     /// Returns R, the number of synced copies that commit an entry.
     pub fn get_replication_quorum(&self) -> usize {
-        self.0.replication_quorum
+        self.0.current.replication_quorum
     }
 
     /// Returns V, the number of complaints that start a view change and of verified votes that
@@ -358,11 +449,10 @@ impl Membership {
     /// Any of those voters may have a disk that was silently rolled back, so the votes must share one
     /// more replica than that with every replication quorum and every view-change quorum.
     pub fn get_vote_quorum(&self, unverified_count: usize, rollback_tolerance: usize) -> usize {
-        let rollback_count = unverified_count.min(rollback_tolerance);
-        compute_vote_quorum(self.get_voter_count(), self.get_replication_quorum(), rollback_count)
+        self.0.current.compute_vote_quorum(unverified_count.min(rollback_tolerance))
     }
 
-    /// Returns how many of `votes` count, and how many complete a view change with such votes.
+    /// Returns the weight of `votes`, and the weight that completes a view change with such votes.
     ///
     /// Until a log ends in this epoch, the previous epoch may still commit. Its voters must then
     /// give a quorum too, and if they do not, the numbers are theirs.
@@ -374,20 +464,19 @@ impl Membership {
         let electorate = self.get_electorate();
         let votes = votes
             .filter(move |it| it.standing != Standing::Empty && electorate.contains(it.replica));
-        let count_among = |voters: ReplicaSet, replication_quorum| {
-            let votes = votes.clone().filter(|vote| voters.contains(vote.replica));
-            let unverified = votes.clone().filter(|vote| vote.standing == Standing::Unverified);
-            let rollback_count = unverified.count().min(rollback_tolerance);
-            let quorum =
-                compute_vote_quorum(voters.count_replicas(), replication_quorum, rollback_count);
-            (votes.count(), quorum)
+        let replicas: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
+        let unverified: ReplicaSet = (votes.clone())
+            .filter_map(|vote| (vote.standing == Standing::Unverified).then_some(vote.replica))
+            .collect();
+        let count_among = |electorate: Electorate| {
+            let rollback_weight =
+                electorate.compute_rollback_weight(unverified, rollback_tolerance);
+            (electorate.compute_weight(replicas), electorate.compute_vote_quorum(rollback_weight))
         };
         let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
-        match count_among(self.0.record.previous_voters, self.0.previous_replication_quorum) {
-            (vote_count, quorum) if vote_count < quorum && !has_epoch_started => {
-                (vote_count, quorum)
-            }
-            _ => count_among(self.0.voters, self.0.replication_quorum),
+        match count_among(self.0.previous) {
+            (weight, quorum) if weight < quorum && !has_epoch_started => (weight, quorum),
+            _ => count_among(self.0.current),
         }
     }
 
@@ -395,17 +484,26 @@ impl Membership {
     /// the holders of a commit, they intersect every view-change quorum. It is at most R, so the voters
     /// that commit a `Reconfigure` entry can always finish the change.
     pub fn get_confirmation_quorum(&self) -> usize {
-        compute_confirmation_quorum(self.get_voter_count(), self.get_replication_quorum())
+        self.0.current.get_confirmation_quorum()
     }
 
-    /// Returns how many of `replicas` are previous voters, and the confirmation quorum of those.
+    /// Returns the weight of `replicas` in the previous epoch, and that epoch's confirmation quorum.
     pub fn count_confirmations(&self, replicas: ReplicaSet) -> (usize, usize) {
-        let voters = self.get_previous_voters();
-        let quorum = compute_confirmation_quorum(
-            voters.count_replicas(),
-            self.0.previous_replication_quorum,
-        );
-        (replicas.iter().filter(|&replica| voters.contains(replica)).count(), quorum)
+        (self.0.previous.compute_weight(replicas), self.0.previous.get_confirmation_quorum())
+    }
+
+    /// Returns whether every group of voters and demoted voters that could start a view and commit
+    /// without the demotion can also do so with it, and whether a smaller one can too.
+    pub fn is_demotion_beneficial(&self) -> bool {
+        let members = self.get_members().iter().filter(|it| it.role != MemberRole::Standby);
+        let configured_count = members.count();
+        let configured_quorum =
+            self.get_configured_durability().copy_count.max(configured_count / 2 + 1);
+        // In the worst case, every replica outside such a group has a weight of 1.
+        let lowest_weight =
+            self.get_total_weight().saturating_sub(configured_count - configured_quorum);
+        let quorum = self.get_replication_quorum().max(self.get_view_change_quorum());
+        quorum <= lowest_weight && quorum < configured_quorum
     }
 
     /// Returns what a reply proves in this epoch.
@@ -425,25 +523,49 @@ impl Membership {
         Durability { copy_count: compute_replication_quorum(&voters), zone_count }
     }
 
-    /// Returns the number of other verified voters that a restarted replica must hear from.
+    /// Returns the weight of other verified replicas that a restarted replica must hear from.
     /// They intersect every view-change quorum in a replica other than the restarted one.
     pub fn get_recovery_quorum(&self) -> usize {
-        self.get_voter_count() - self.get_view_change_quorum() + 1
+        self.get_total_weight() - self.get_view_change_quorum() + 1
     }
 
-    /// Returns the highest value that at least R voters reach. Each replica has at most one value.
+    /// Returns the highest value that a weight of R reaches. Each replica has at most one value.
     pub fn find_replicated_value<T: Ord + Copy + Default>(
         &self,
         values: impl IntoIterator<Item = (ReplicaId, T)>,
     ) -> T {
+        let mut by_replica = [T::default(); MAX_REPLICA_COUNT];
+        for (replica, value) in values {
+            by_replica[replica.to_index()] = value;
+        }
+        let get_value = |replica: ReplicaId| by_replica[replica.to_index()];
+        let joint_value = self.get_tie_breakers().iter().map(get_value).min();
+        // Only an even number of voters has tie-breakers, so there is room for their value.
         let mut sorted = [T::default(); MAX_VOTER_COUNT];
-        let values = values.into_iter().filter(|&(replica, _)| self.is_voter(replica));
-        for (slot, (_, value)) in sorted.iter_mut().zip(values) {
+        let values = self.get_voters().iter().map(get_value).chain(joint_value);
+        for (slot, value) in sorted.iter_mut().zip(values) {
             *slot = value;
         }
         sorted.sort_unstable();
         sorted[MAX_VOTER_COUNT - self.get_replication_quorum()]
     }
+}
+
+/// Returns the demoted voters among `members` if they can have a joint weight of 1.
+///
+/// With an even number of voters, that leaves V as it is. R must be at least what it would be without
+/// the demotion, which makes it a majority of the total weight and more than any zone holds.
+pub fn select_tie_breakers(members: &[Member]) -> ReplicaSet {
+    let voters: Vec<&Member> = members.iter().filter(|it| it.role == MemberRole::Voter).collect();
+    let configured: Vec<&Member> =
+        members.iter().filter(|it| it.role != MemberRole::Standby).collect();
+    let is_allowed = voters.len().is_multiple_of(2)
+        && compute_replication_quorum(&voters) >= compute_replication_quorum(&configured);
+    let demoted = members.iter().filter(|it| it.role == MemberRole::Demoted);
+    demoted
+        .filter(|it| is_allowed && it.id.to_index() < MAX_REPLICA_COUNT)
+        .map(|it| it.id)
+        .collect()
 }
 
 fn count_largest_zone(voters: &[&Member]) -> usize {
@@ -456,18 +578,4 @@ fn compute_replication_quorum(voters: &[&Member]) -> usize {
     let spans_two_zones = if largest_zone < voters.len() { largest_zone + 1 } else { 0 };
     let has_two_copies = voters.len().min(2);
     voters.len().div_ceil(2).max(spans_two_zones).max(has_two_copies)
-}
-
-fn compute_confirmation_quorum(voter_count: usize, replication_quorum: usize) -> usize {
-    replication_quorum.min(voter_count / 2 + 1)
-}
-
-fn compute_vote_quorum(
-    voter_count: usize,
-    replication_quorum: usize,
-    rollback_count: usize,
-) -> usize {
-    let majority = voter_count / 2 + 1;
-    let outside_count = voter_count - replication_quorum.min(majority);
-    (outside_count + 1 + rollback_count).max(majority).min(voter_count)
 }

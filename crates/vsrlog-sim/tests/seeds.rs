@@ -20,6 +20,7 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "liveness: RanUnderLoss",
         "liveness: ImpairedIdleReplica",
         "liveness: DemotedWithHungDisk",
+        "liveness: HealedQuorumAfterDemotion",
         "liveness: AbandonedSessionExpired",
         "call: ReplyOfClone",
         "call: SessionConflict",

@@ -46,21 +46,29 @@ impl Availability {
 }
 
 /// Returns whether all but two of five or more voters are caught up, or all but one of four or
-/// more have their disks, and these are all linked to each other.
+/// more have their disks, and these are all linked to each other. That may hold with the demoted voters
+/// or without them, except that four voters beside demoted ones must be caught up.
 fn has_quorum(reports: &[ReplicaReport]) -> bool {
+    [false, true].into_iter().any(|includes_demoted| has_quorum_among(reports, includes_demoted))
+}
+
+fn has_quorum_among(reports: &[ReplicaReport], includes_demoted: bool) -> bool {
     (1u32..1 << reports.len()).any(|selection| {
         let group = || (0..reports.len()).filter(|i| selection >> i & 1 == 1).map(|i| &reports[i]);
         group().all(|member| {
-            let absent_count = member.voters.len().saturating_sub(selection.count_ones() as usize);
+            let demoted = if includes_demoted { &member.demoted[..] } else { &[] };
+            let voters = [&member.voters, demoted].concat();
+            let absent_count = voters.len().saturating_sub(selection.count_ones() as usize);
             let max_absent_count = match member.standing {
                 Standing::Empty => return false,
-                Standing::Verified if member.voters.len() >= 5 => 2,
-                Standing::Verified | Standing::Unverified | Standing::Trusted => 1,
+                Standing::Verified if voters.len() >= 5 => 2,
+                Standing::Unverified if voters.len() == 4 && !member.demoted.is_empty() => 0,
+                _ => 1,
             };
-            member.voters.len() >= 4
+            voters.len() >= 4
                 && absent_count <= max_absent_count
                 && !member.is_fetching_checkpoint
-                && member.voters.contains(&member.replica)
+                && voters.contains(&member.replica)
                 && group().all(|peer| {
                     peer.replica == member.replica || member.linked_replicas.contains(&peer.replica)
                 })

@@ -117,6 +117,9 @@ fn create_report(status: &ReplicaStatus) -> ReplicaReport {
         is_fetching_checkpoint: status.transfer.is_some(),
         has_divergence: status.divergence.is_some(),
         voters: voters.map(|id| id.0).collect(),
+        demoted: (status.membership.iter_replicas())
+            .filter_map(|id| status.membership.is_demoted(id).then_some(id.0))
+            .collect(),
         linked_replicas: status.linked_replicas.iter().map(|id| id.0).collect(),
     }
 }

@@ -98,7 +98,7 @@ impl Replica {
             }
         } else if self.continuation.resend_timer.poll_due(now, interval) {
             let (voters, confirmed) =
-                (self.membership.get_previous_voters(), self.continuation.confirmed);
+                (self.membership.get_previous_electorate(), self.continuation.confirmed);
             let is_awaited = |&it: &ReplicaId| voters.contains(it) && !confirmed.contains(it);
             for replica in self.iter_other_replicas().filter(is_awaited) {
                 self.send_to_replica(replica, Payload::ConfirmEpoch(NoFields {}));

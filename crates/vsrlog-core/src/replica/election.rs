@@ -185,11 +185,14 @@ impl Replica {
     }
 
     fn count_complaints(&self) -> usize {
-        let heartbeats = (self.peers.get_heard().iter())
-            .filter(|&replica| self.membership.is_voter(replica))
-            .filter_map(|replica| self.peers.find_heartbeat_in_view(replica, self.view));
-        heartbeats.filter(|heartbeat| heartbeat.is_complaining).count()
-            + usize::from(self.election.is_complaining())
+        let is_complaining = |&replica: &ReplicaId| {
+            self.peers
+                .find_heartbeat_in_view(replica, self.view)
+                .is_some_and(|it| it.is_complaining)
+        };
+        let own_id = self.election.is_complaining().then_some(self.id);
+        let peers = self.peers.get_heard().iter().filter(is_complaining);
+        self.membership.compute_weight(peers.chain(own_id))
     }
 
     /// Returns the number of linked voters, this one included, that acknowledge the view's entries
@@ -233,8 +236,9 @@ impl Replica {
         self.membership.count_votes(votes, self.get_rollback_tolerance())
     }
 
+    /// The tie-breakers count as one voter.
     pub(super) fn count_voters_with_self(&self, peers: impl Iterator<Item = ReplicaId>) -> usize {
-        self.membership.count_voters(peers.chain([self.id]))
+        self.membership.compute_weight(peers.chain([self.id]))
     }
 
     /// Returns whether this replica could start a view and commit in it.

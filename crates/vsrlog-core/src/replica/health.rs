@@ -163,7 +163,7 @@ impl Replica {
             .filter(|&(_, time)| self.is_within(time, self.get_max_delay()))
             .map(|(replica, _)| replica);
         (!self.is_within(self.health.quorum_at, self.get_max_delay()))
-            .then(|| self.membership.count_voters(replicas))
+            .then(|| self.membership.compute_weight(replicas))
     }
 
     /// Returns the heartbeat of this backup's primary, if they are linked.

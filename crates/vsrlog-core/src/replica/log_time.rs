@@ -170,6 +170,11 @@ impl Replica {
         for (reading, voter) in readings.iter_mut().zip(self.membership.get_voters().iter()) {
             *reading = read_clocks(voter);
         }
+        // The tie-breakers have one reading: the earliest, or none unless all are heard.
+        let joint_readings = self.membership.get_tie_breakers().iter().map(read_clocks);
+        if let Some(reading) = joint_readings.min_by_key(|it| it.map(|it| it.wall_ns)) {
+            readings[self.membership.get_voter_count()] = reading;
+        }
         let tolerance_ns = self.get_clock_tolerance_ns();
         // The log of any other replica may lack a reset.
         let is_log_current =

@@ -112,7 +112,8 @@ use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::state_machine::RequestValidator;
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
-    BootId, ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId, SessionId, View,
+    BootId, ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet,
+    SessionId, View,
 };
 
 /// The identity and settings of one boot of a replica.
@@ -485,12 +486,26 @@ impl Replica {
         self.membership.iter_replicas().filter(move |&replica| replica != own_id)
     }
 
+    /// Iterates over the other replicas that have weight and are not among `responders`.
+    fn iter_awaited_replicas(
+        &self,
+        responders: ReplicaSet,
+    ) -> impl Iterator<Item = ReplicaId> + use<> {
+        let is_awaited =
+            |&it: &ReplicaId| self.membership.has_weight(it) && !responders.contains(it);
+        self.iter_other_replicas().filter(is_awaited).collect::<ReplicaSet>().iter()
+    }
+
     fn is_in_own_zone(&self, replica: ReplicaId) -> bool {
         self.membership.find_zone(replica) == self.membership.find_zone(self.id)
     }
 
     fn is_voter(&self) -> bool {
         self.membership.is_voter(self.id)
+    }
+
+    fn has_weight(&self) -> bool {
+        self.membership.has_weight(self.id)
     }
 
     fn save_state(&mut self) {

@@ -179,7 +179,7 @@ impl Replica {
     /// Only a verified voter counts, only for what it has synced, and only in its current view:
     /// entering a view is a promise to acknowledge nothing more in earlier ones.
     pub(super) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.standing != Standing::Verified || !self.is_voter() {
+        if self.standing != Standing::Verified || !self.has_weight() {
             return OpNumber(0);
         }
         self.log.get_durable_op().min(self.get_matched_op())

@@ -118,7 +118,7 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
-        if self.standing == Standing::Verified && self.is_voter() {
+        if self.standing == Standing::Verified && self.has_weight() {
             let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
@@ -224,7 +224,8 @@ impl Replica {
 
     fn finish_confirmed_round(&mut self) {
         if let (Phase::Primary(_), Some(round)) = (&self.phase, &self.reads.round)
-            && round.confirmed.count_replicas() >= self.membership.get_replication_quorum()
+            && self.membership.compute_weight(round.confirmed.iter())
+                >= self.membership.get_replication_quorum()
         {
             self.reads.finish_round(round.op);
         }
@@ -238,8 +239,7 @@ impl Replica {
         }
         let (confirmed, round) = (*confirmed, self.reads.round_number);
         if self.get_primary() == self.id {
-            for replica in self.membership.get_voters().iter().filter(|&it| !confirmed.contains(it))
-            {
+            for replica in self.iter_awaited_replicas(confirmed) {
                 let question = ViewConfirmation { round, held_op: OpNumber(0) };
                 self.send_to_replica(replica, Payload::ConfirmView(question));
             }

@@ -6,6 +6,7 @@
 //! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
 //! when they have synced the log again, and activates a state machine version that every replica
 //! supports. A demotion keeps R, so the voters that commit it can also confirm it and commit after it.
+//! It also keeps every quorum that could start a view before it (see [`crate::quorum`]).
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::operator::OperatorResult;
 use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
 use crate::quorum::{
     FirstView, MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord,
+    select_tie_breakers,
 };
 use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
@@ -99,6 +101,8 @@ impl Replica {
         let record = MembershipRecord {
             epoch,
             version,
+            tie_breakers: select_tie_breakers(&members),
+            previous_tie_breakers: current.get_tie_breakers(),
             members,
             previous_voters,
             first_view: FirstView::Next,
@@ -130,7 +134,8 @@ impl Replica {
             (current, writable, ending_quorum),
             (&next, writable, next.get_view_change_quorum().max(next.get_replication_quorum())),
         ] {
-            let live_count = voters.count_voters(replicas.iter());
+            // A removed tie-breaker takes no part in the change.
+            let live_count = voters.compute_weight(replicas.iter().filter(|&it| next.contains(it)));
             if live_count < required_count {
                 let voters = voters.get_voters().iter().collect();
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
@@ -201,7 +206,9 @@ impl Replica {
             // A promotion only returns to the voters that an operator chose.
             let (version, is_promotion) =
                 (self.membership.get_version(), role == MemberRole::Voter);
-            if let Ok(next) = self.check_change(members, version, is_promotion) {
+            if let Ok(next) = self.check_change(members, version, is_promotion)
+                && (is_promotion || next.is_demotion_beneficial())
+            {
                 return Some(next);
             }
             replicas.pop();

@@ -19,7 +19,7 @@ use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 /// view moves this replica into that view.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RecoveryProgress {
-    pub(super) responders: ReplicaSet,
+    responders: ReplicaSet,
     /// The highest op that the primary had assigned when it first answered.
     pub(super) primary_head_op: Option<OpNumber>,
     resend_timer: ResendTimer,
@@ -35,7 +35,7 @@ pub(super) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Stand
 
 impl Replica {
     pub(super) fn handle_recovery(&mut self, sender: ReplicaId, recovery: Recovery) {
-        if self.standing == Standing::Verified && self.is_voter() && !self.is_epoch_pending() {
+        if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
@@ -59,6 +59,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn count_recovery_answers(&self) -> usize {
+        self.membership.compute_weight(self.recovery.responders.iter())
+    }
+
     /// Returns the op up to which this replica must sync its view's log to become verified, and the
     /// reason, if it knows one yet.
     pub(super) fn find_verification_op(&self) -> Option<(OpNumber, TraceEvent)> {
@@ -67,8 +71,7 @@ impl Replica {
         {
             return Some((start.view_start_op, TraceEvent::VerifiedByViewChange));
         }
-        let has_quorum =
-            self.recovery.responders.count_replicas() >= self.membership.get_recovery_quorum();
+        let has_quorum = self.count_recovery_answers() >= self.membership.get_recovery_quorum();
         self.recovery
             .primary_head_op
             .filter(|_| has_quorum)
@@ -109,11 +112,7 @@ impl Replica {
         if matches!(self.phase, Phase::Backup(_))
             && self.recovery.resend_timer.poll_due(now, interval)
         {
-            let (responders, voters) = (self.recovery.responders, self.membership.get_voters());
-            for replica in self
-                .iter_other_replicas()
-                .filter(|&it| voters.contains(it) && !responders.contains(it))
-            {
+            for replica in self.iter_awaited_replicas(self.recovery.responders) {
                 self.send_to_replica(
                     replica,
                     Payload::Recovery(Recovery { boot_id: self.boot_id }),

@@ -340,7 +340,7 @@ impl Replica {
         Some(match self.find_verification_op() {
             Some((op, _)) => WaitReason::CatchUp { op },
             None => WaitReason::RecoveryAnswers {
-                answer_count: self.recovery.responders.count_replicas(),
+                answer_count: self.count_recovery_answers(),
                 required_count: self.membership.get_recovery_quorum(),
             },
         })

@@ -10,6 +10,8 @@ use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Quorums {
     pub(crate) voters: ReplicaSet,
+    /// Together they count as one more voter.
+    tie_breakers: ReplicaSet,
     /// Larger than every zone, so that its replicas are in at least two.
     pub(crate) replication_quorum: usize,
 }
@@ -21,23 +23,41 @@ impl Quorums {
         let count = voters().count();
         let largest_zone = zone_sizes.filter(|&size| size < count).max().unwrap_or(0);
         let replication_quorum = count.div_ceil(2).max(count.min(2)).max(largest_zone + 1);
-        Self { voters: voters().map(|voter| voter.id).collect(), replication_quorum }
+        let (voters, tie_breakers) =
+            (voters().map(|it| it.id).collect(), membership.get_tie_breakers());
+        Self { voters, tie_breakers, replication_quorum }
     }
 
-    pub(crate) fn count_voters(self, replicas: ReplicaSet) -> usize {
-        ReplicaSet(replicas.0 & self.voters.0).count_replicas()
+    pub(crate) fn has_weight(self, replica: ReplicaId) -> bool {
+        self.voters.contains(replica) || self.tie_breakers.contains(replica)
+    }
+
+    pub(crate) fn get_total_weight(self) -> usize {
+        self.compute_weight(ReplicaSet(u32::MAX))
+    }
+
+    pub(crate) fn compute_weight(self, replicas: ReplicaSet) -> usize {
+        let joint_weight =
+            self.tie_breakers.iter().map(|id| usize::from(replicas.contains(id))).min();
+        ReplicaSet(replicas.0 & self.voters.0).count_replicas() + joint_weight.unwrap_or(0)
     }
 
     pub(crate) fn is_replication_quorum(self, replicas: ReplicaSet) -> bool {
-        self.count_voters(replicas) >= self.replication_quorum
+        self.compute_weight(replicas) >= self.replication_quorum
     }
 
-    fn is_vote_quorum(self, votes: &[CastVote], rollback_tolerance: usize) -> bool {
-        let votes = || votes.iter().filter(|vote| self.voters.contains(vote.replica));
-        let count_votes = |standing| votes().filter(|vote| vote.standing == standing).count();
-        let count = self.voters.count_replicas();
-        let vote_count = votes().count() - count_votes(Standing::Empty);
-        let rollback_count = count_votes(Standing::Unverified).min(rollback_tolerance);
+    pub(super) fn is_vote_quorum(self, votes: &[CastVote], rollback_tolerance: usize) -> bool {
+        let select_voters = |predicate: fn(Standing) -> bool| -> ReplicaSet {
+            votes.iter().filter(|it| predicate(it.standing)).map(|it| it.replica).collect()
+        };
+        let count = self.get_total_weight();
+        let vote_count = self.compute_weight(select_voters(|it| it != Standing::Empty));
+        let unverified = select_voters(|it| it == Standing::Unverified).0;
+        let rollback_sets =
+            std::iter::successors(Some(unverified), |it| Some(it.checked_sub(1)? & unverified));
+        let rollback_count = (rollback_sets.map(ReplicaSet))
+            .filter(|it| it.count_replicas() <= rollback_tolerance)
+            .fold(0, |weight, it| weight.max(self.compute_weight(it)));
         // The votes share an intact replica with every earlier quorum of either kind.
         let is_intersecting = |size: &usize| vote_count + size > count + rollback_count;
         vote_count == count
@@ -100,10 +120,10 @@ impl EpochChecker {
         self.epochs.iter().map(|&(_, quorums)| quorums)
     }
 
-    /// Returns whether `replica` is a voter of `epoch` or of the one before.
+    /// Returns whether `replica` has weight in `epoch` or in the one before.
     pub(super) fn is_in_electorate(&self, epoch: Epoch, replica: ReplicaId) -> bool {
         (epoch.0.saturating_sub(1)..=epoch.0)
-            .any(|epoch| self.get_quorums(Epoch(epoch)).voters.contains(replica))
+            .any(|epoch| self.get_quorums(Epoch(epoch)).has_weight(replica))
     }
 
     /// Returns the epochs whose voters must be among `votes` to start a view in `epoch`.

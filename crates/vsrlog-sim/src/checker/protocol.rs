@@ -365,14 +365,14 @@ impl ProtocolChecker {
     }
 
     fn require_voter(&self, message: &Message, subject: &str) {
-        let is_voter = self.log.epochs.get_quorums(message.epoch).voters.contains(message.sender);
+        let is_voter = self.log.epochs.get_quorums(message.epoch).has_weight(message.sender);
         assert!(is_voter, "{} answers {subject} as a standby", Node::from(message.sender));
     }
 
     fn check_acknowledgement(&mut self, status: &ReplicaStatus, message: &Message, op: OpNumber) {
         let Message { epoch, view, .. } = *message;
         require_verified(status, "a Prepare");
-        let is_voter = self.log.epochs.get_quorums(epoch).voters.contains(status.id);
+        let is_voter = self.log.epochs.get_quorums(epoch).has_weight(status.id);
         assert!(is_voter, "{} acknowledges as a standby of epoch {epoch}", Node::from(status.id));
         let record = &self.replicas[status.id.to_index()];
         assert!(

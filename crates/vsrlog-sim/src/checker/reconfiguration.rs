@@ -9,7 +9,7 @@ use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
 
-use super::epochs::{EpochChecker, Quorums};
+use super::epochs::{CastVote, EpochChecker, Quorums};
 use crate::network::Node;
 
 /// Automatic demotion leaves at least this many voters.
@@ -42,6 +42,7 @@ struct ViewRecord {
 
 pub(crate) struct ReconfigurationChecker {
     is_demotion_enabled: bool,
+    rollback_tolerance: usize,
     replicas: [ReplicaRecord; MAX_REPLICA_COUNT],
     views: BTreeMap<View, ViewRecord>,
     /// The replicas that have confirmed each continued epoch.
@@ -55,6 +56,7 @@ impl ReconfigurationChecker {
         let (replicas, views, confirmations, waived_epochs) = Default::default();
         Self {
             is_demotion_enabled: config.demotion_timeout_ms > 0,
+            rollback_tolerance: config.rollback_tolerance,
             replicas,
             views,
             confirmations,
@@ -197,7 +199,7 @@ impl ReconfigurationChecker {
         }
         let previous = epochs.get_quorums(Epoch(epoch.0 - 1));
         assert!(
-            2 * previous.count_voters(confirmed) > previous.voters.count_replicas()
+            2 * previous.compute_weight(confirmed) > previous.get_total_weight()
                 || previous.is_replication_quorum(confirmed),
             "epoch {epoch} starts with only the confirmations {confirmed:?}"
         );
@@ -229,7 +231,10 @@ impl ReconfigurationChecker {
     ) {
         self.check_durability(current, next);
         let epoch = next.get_epoch();
-        let electorate = next.get_voters().iter().chain(current.get_voters().iter()).collect();
+        check_demotion(current, next, self.rollback_tolerance);
+        let has_weight =
+            |&id: &ReplicaId| [current, next].iter().any(|it| Quorums::new(it).has_weight(id));
+        let electorate = next.iter_replicas().filter(has_weight).collect();
         assert!(next.get_electorate() == electorate, "epoch {epoch} has wrong previous voters");
         for member in next.get_members() {
             let (name, record) = (Node::from(member.id), &self.replicas[member.id.to_index()]);
@@ -259,6 +264,36 @@ impl ReconfigurationChecker {
                     || record.max_supported_version >= next.get_version(),
                 "epoch {epoch} activates version {}, which {name} has never had",
                 next.get_version()
+            );
+        }
+    }
+}
+
+/// Checks that a demotion stops no group of replicas that could start a view and commit if no voter were
+/// demoted, whether they are all verified or all unverified.
+fn check_demotion(current: &Membership, next: &Membership, rollback_tolerance: usize) {
+    if !current.get_voters().iter().any(|id| next.is_demoted(id)) {
+        return;
+    }
+    let mut members = next.get_members().to_vec();
+    members.retain(|member| member.role != MemberRole::Standby);
+    members.iter_mut().for_each(|member| member.role = MemberRole::Voter);
+    // An operator may have added so many voters that the demoted ones cannot all return.
+    let Ok(fixed) = Membership::from_members(Epoch(0), members) else { return };
+    let (before, after, all) = (Quorums::new(&fixed), Quorums::new(next), fixed.get_voters().0);
+    for group in std::iter::successors(Some(all), |it| Some(it.checked_sub(1)? & all)) {
+        for standing in [Standing::Verified, Standing::Unverified] {
+            let create_vote = |replica| CastVote { replica, standing, head_epoch: Epoch(0) };
+            let votes: Vec<_> = ReplicaSet(group).iter().map(create_vote).collect();
+            let can_continue = |quorums: Quorums| {
+                quorums.is_replication_quorum(ReplicaSet(group))
+                    && quorums.is_vote_quorum(&votes, rollback_tolerance)
+            };
+            assert!(
+                can_continue(after) || !can_continue(before),
+                "epoch {} stops the {standing:?} replicas {:?}, which would continue without a demotion",
+                next.get_epoch(),
+                ReplicaSet(group)
             );
         }
     }

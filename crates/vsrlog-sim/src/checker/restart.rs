@@ -123,11 +123,11 @@ impl RestartChecker {
         let has_voted = quorum.is_some_and(|start| start.voter_boot_ids.contains(&status.boot_id));
         let quorums = epochs.get_quorums(status.membership.get_epoch());
         let answer_count =
-            self.responders.get(&status.boot_id).map_or(0, |&set| quorums.count_voters(set));
+            self.responders.get(&status.boot_id).map_or(0, |&set| quorums.compute_weight(set));
         assert!(
             status.primary == status.id
                 || has_voted
-                || 2 * answer_count >= quorums.voters.count_replicas(),
+                || 2 * answer_count >= quorums.get_total_weight(),
             "{} is verified after only {answer_count} answers to its probe",
             Node::from(status.id)
         );

@@ -80,6 +80,13 @@ impl Driver {
         let is_demotion_enabled = self.cluster.get_options().protocol.demotion_timeout_ms > 0;
         if expectation == Expectation::Progress && is_demotion_enabled {
             self.require_commits_through_demotion(client);
+            if self.cluster.get_membership().get_tie_breakers().count_replicas() > 0 {
+                self.record_mark("liveness: HealedQuorumAfterDemotion");
+                let group = self.heal_quorum();
+                self.await_progress(&group, &[client]);
+                self.cluster.heal_links();
+                all.iter().for_each(|&replica| self.cluster.resume_replica(replica));
+            }
             expectation = self.await_progress(&all, &[client]);
         }
         if expectation == Expectation::Progress && self.rng.draw_chance(0.1) {
@@ -134,6 +141,11 @@ impl Driver {
             self.cluster.iter_replicas().partition(|&replica| membership.is_voter(replica));
         self.rng.shuffle(&mut group);
         group.truncate(quorum + self.rng.draw_element(&[0, 0, 1]));
+        let tie_breakers = membership.get_tie_breakers();
+        if tie_breakers.count_replicas() > 0 && self.rng.bool() {
+            group.pop();
+            group.extend(others.extract_if(.., |replica| tie_breakers.contains(*replica)));
+        }
         others.retain(|_| self.rng.bool());
         group.extend(others);
         self.cluster.trace("driver", format_args!("heals {group:?}"));

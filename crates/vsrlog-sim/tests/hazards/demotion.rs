@@ -221,3 +221,103 @@ fn promotion_waits_until_the_log_is_synced() {
 
     assert!(cluster.get_status(F).synced_op >= commit);
 }
+
+/// Demotes as many of the last `absent_count` backups as possible. Then only they and as few others as
+/// a fixed membership needs are running, without the primary. Returns whether any was demoted.
+fn run_exchange_of_failures(zones: &[u8], absent_count: usize, is_restarted: bool) -> bool {
+    let (mut cluster, client) = start_with_zones(zones, SHORT_DEMOTION_TIMEOUT_MS);
+    let fixed = cluster.get_membership().clone();
+    let quorum = fixed.get_replication_quorum().max(fixed.get_view_change_quorum());
+    let mut replicas: Vec<_> = cluster.iter_replicas().collect();
+    replicas.sort_by_key(|&id| Some(id) != cluster.find_primary());
+    let (failed, absent) =
+        (&replicas[..zones.len() - quorum], &replicas[zones.len() - absent_count..]);
+    cluster.isolate_replicas(absent);
+    cluster.run_for(Duration::from_millis(SHORT_DEMOTION_TIMEOUT_MS * 3 / 2));
+    let answer = cluster.commit_request(client);
+    let is_demoted = cluster.get_membership().get_voter_count() < zones.len();
+    let has_joint_weight = cluster.get_membership().get_tie_breakers().count_replicas() > 1;
+
+    failed.iter().for_each(|&replica| cluster.crash_replica(replica));
+    if is_restarted && has_joint_weight && absent_count == 2 {
+        absent.iter().for_each(|&replica| cluster.restart_replica(replica));
+    }
+    cluster.heal_links();
+
+    assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1, "{zones:?}");
+    assert_durable_commit(
+        &mut cluster,
+        client,
+        fixed.get_replication_quorum(),
+        fixed.get_durability().zone_count,
+    );
+    is_demoted
+}
+
+#[test]
+fn quorum_of_the_configured_voters_continues_after_a_demotion_in_every_layout() {
+    let mut demoting_layouts = BTreeSet::new();
+    for zones in (1..=MAX_VOTER_COUNT).flat_map(|count| list_layouts(count, count)) {
+        let fixed = Membership::new(Epoch(0), zones.clone()).unwrap();
+        let quorum = fixed.get_replication_quorum().max(fixed.get_view_change_quorum());
+        for absent_count in 1..=zones.len() - quorum {
+            for is_restarted in [false, true] {
+                if run_exchange_of_failures(&zones, absent_count, is_restarted) {
+                    demoting_layouts.insert(zones.clone());
+                }
+            }
+        }
+    }
+    for zones in [&[0, 0, 1, 1, 2, 2][..], &[0; 6], &[0, 0, 0, 1, 1, 1, 2, 2]] {
+        assert!(demoting_layouts.contains(zones), "{zones:?}");
+    }
+}
+
+#[test]
+fn demoted_zone_replaces_any_two_voters_and_is_then_promoted() {
+    for failed in [[A, B], [A, C], [A, D], [B, C], [B, D], [C, D]] {
+        let (mut cluster, client) = start_with_demoted_zone();
+        let answer = cluster.commit_request(client);
+        failed.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        let call = cluster.submit_request(client);
+        cluster.restart_replica(E);
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(cluster.get_result(call), None, "one tie-breaker has no weight");
+
+        cluster.restart_replica(F);
+
+        assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 2);
+        cluster
+            .wait_until(|cluster| [E, F].iter().all(|&id| cluster.get_membership().is_voter(id)));
+    }
+}
+
+/// Only A, B and the tie-breakers hold the request. B is rolled back, and votes with C and D.
+#[test]
+fn rolled_back_voter_does_not_erase_a_commit_of_the_tie_breakers() {
+    let protocol = ProtocolConfig {
+        demotion_timeout_ms: SHORT_DEMOTION_TIMEOUT_MS,
+        promotion_delay_ms: 60_000,
+        ..ProtocolConfig::default()
+    };
+    let (mut cluster, client) = start_with_protocol(protocol);
+    cluster.isolate_replicas(&[E, F]);
+    run_load(&mut cluster, client, Duration::from_secs(1));
+    cluster.heal_links();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_membership().get_tie_breakers(), [E, F].into_iter().collect());
+    let image = cluster.copy_disk(B);
+    cluster.isolate_replicas(&[C, D]);
+    let answer = cluster.commit_request(client);
+
+    [A, E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.restore_disk(B, &image);
+    cluster.restart_replica(B);
+    cluster.heal_links();
+    let view_count = cluster.count_started_views();
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.count_started_views(), view_count);
+
+    [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1);
+}

@@ -111,14 +111,14 @@ impl Survivors {
         // They include one replica of every commit, and one that entered any later epoch.
         let quorum =
             self.membership.get_replication_quorum().min(self.membership.get_view_change_quorum());
-        self.membership.get_voter_count() - quorum + 1
+        self.membership.get_total_weight() - quorum + 1
     }
 
     /// Returns whether fewer directories than that are complete, or none has an entry of the last
     /// epoch, whose previous voters may then hold more.
     pub fn may_lose_requests(&self) -> bool {
         let complete = self.survivors.iter().filter(|it| it.is_complete).map(|it| it.replica);
-        self.membership.count_voters(complete) < self.get_required_count()
+        self.membership.compute_weight(complete) < self.get_required_count()
             || self.get_selected().1.epoch < self.membership.get_epoch()
     }
 

@@ -46,6 +46,7 @@ pub(super) fn create_reports(replicas: &[u8], standing: Standing) -> Vec<Replica
         is_fetching_checkpoint: false,
         has_divergence: false,
         voters: (0..6).collect(),
+        demoted: Vec::new(),
         linked_replicas: replicas.iter().copied().filter(|peer| *peer != replica).collect(),
     };
     replicas.iter().map(create_report).collect()

@@ -373,6 +373,15 @@ fn gap_despite_a_quorum_is_rejected() {
 }
 
 #[test]
+fn gap_despite_a_quorum_with_demoted_voters_is_rejected() {
+    for replicas in [&[2, 3, 4, 5][..], &[1, 2, 3]] {
+        let mut reports = create_reports(replicas, Standing::Verified);
+        reports.iter_mut().for_each(|report| report.demoted = report.voters.split_off(4));
+        assert_rejected(Check::Availability, |history| add_late_sample(history, reports));
+    }
+}
+
+#[test]
 fn gap_without_a_quorum_is_accepted() {
     let changes: [fn(&mut ReplicaReport); 5] = [
         |report| report.standing = Standing::Unverified,

@@ -31,19 +31,21 @@ impl EpochModel {
         let (replica, epoch) = (&state.replicas[index], state.get_primary_epoch(view));
         let is_verified = replica.standing == Standing::Verified;
         (is_verified || !self.has_rule(EpochRule::VerifiedConfirmation))
-            && self.get_voters(epoch - 1) >> index & 1 == 1
+            && self.get_electorate(epoch - 1) >> index & 1 == 1
             && replica.view <= view
             && replica.epoch <= epoch
             && replica.confirmations[view] == 0
     }
 
     fn is_confirmed(&self, state: &State, view: u8) -> bool {
-        let previous = self.get_quorums(state.get_primary_epoch(view) - 1);
+        let epoch = state.get_primary_epoch(view) - 1;
+        let previous = self.get_quorums(epoch);
         let quorum = match self.has_rule(EpochRule::ConfirmationQuorum) {
             true => previous.get_confirmation_quorum(),
             false => previous.get_confirmation_quorum() - 1,
         };
-        state.select_replicas(|it| it.confirmations[view] != 0).count_ones() as usize >= quorum
+        self.compute_weight(epoch, state.select_replicas(|it| it.confirmations[view] != 0))
+            >= quorum
     }
 }
 

@@ -18,8 +18,11 @@ use std::time::Duration;
 
 pub use options::{EpochOptions, EpochRule, VoterSet};
 use stateright::{Model, Property};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::Epoch;
+use vsrlog_core::message;
+use vsrlog_core::quorum::{
+    Member, MemberRole, Membership, MembershipRecord, VoteSummary, select_tie_breakers,
+};
+use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 use zerocopy::IntoBytes;
 
 use self::state::{ReplicaState, Standing, State};
@@ -53,17 +56,29 @@ struct EpochModel {
 
 impl EpochModel {
     fn new(options: &EpochOptions) -> Self {
-        let masks = || options.voter_sets.iter().map(|voters| voters.0);
-        let create_membership = |mask: ReplicaMask| {
-            let zones = iter_mask(mask).map(|index| index as u8 % options.zone_count);
-            Membership::new(Epoch(0), zones.collect()).expect("1 to 9 voters")
+        let masks = || options.voter_sets.iter().flat_map(|it| [it.voters, it.demoted]);
+        let create_membership = |&VoterSet { voters, demoted }: &VoterSet| {
+            let create_member = |index: usize| Member {
+                id: ReplicaId(index as u8),
+                zone: index as u8 % options.zone_count,
+                role: if voters >> index & 1 == 1 {
+                    MemberRole::Voter
+                } else {
+                    MemberRole::Demoted
+                },
+                address: None,
+            };
+            let members: Vec<Member> = iter_mask(voters | demoted).map(create_member).collect();
+            let tie_breakers = select_tie_breakers(&members);
+            let record = MembershipRecord { members, tie_breakers, ..Default::default() };
+            Membership::try_from(record).expect("1 to 9 voters")
         };
         let replica_count = masks().flat_map(iter_mask).max().map_or(0, |index| index + 1);
         let is_like_previous =
             |&index: &usize| masks().all(|mask| (mask ^ mask << 1) >> index & 1 == 0);
         Self {
             options: options.clone(),
-            quorums: masks().map(create_membership).collect(),
+            quorums: options.voter_sets.iter().map(create_membership).collect(),
             replica_count,
             interchangeable_indexes: (1..replica_count).filter(is_like_previous).collect(),
         }
@@ -73,13 +88,29 @@ impl EpochModel {
         self.options.removed_rule != Some(rule)
     }
 
-    fn get_voters(&self, epoch: u8) -> ReplicaMask {
-        self.options.voter_sets[usize::from(epoch)].0
+    /// Returns the voters and tie-breakers of `epoch`.
+    fn get_electorate(&self, epoch: u8) -> ReplicaMask {
+        self.get_quorums(epoch).get_electorate().0 as ReplicaMask
     }
 
-    /// Returns the voters of `epoch`, or all replicas if `rule` is removed.
-    fn get_counted_replicas(&self, epoch: u8, rule: EpochRule) -> ReplicaMask {
-        if self.has_rule(rule) { self.get_voters(epoch) } else { ReplicaMask::MAX }
+    /// Returns `replicas` with every tie-breaker of `epoch` if it has one and that is to suffice.
+    fn extend_to_tie_breakers(&self, epoch: u8, replicas: ReplicaMask) -> ReplicaSet {
+        let (replicas, all) = (u32::from(replicas), self.get_quorums(epoch).get_tie_breakers().0);
+        let is_extended = !self.has_rule(EpochRule::JointWeight) && replicas & all != 0;
+        ReplicaSet(if is_extended { replicas | all } else { replicas })
+    }
+
+    fn compute_weight(&self, epoch: u8, replicas: ReplicaMask) -> usize {
+        self.get_quorums(epoch).compute_weight(self.extend_to_tie_breakers(epoch, replicas).iter())
+    }
+
+    /// Returns the weight of `replicas`, or their number if `rule` is removed.
+    fn compute_weight_by(&self, rule: EpochRule, epoch: u8, replicas: ReplicaMask) -> usize {
+        if self.has_rule(rule) {
+            self.compute_weight(epoch, replicas)
+        } else {
+            replicas.count_ones() as usize
+        }
     }
 
     fn get_quorums(&self, epoch: u8) -> &Membership {
@@ -99,10 +130,21 @@ impl EpochModel {
     fn is_vote_quorum(&self, state: &State, epoch: u8, votes: ReplicaMask) -> bool {
         let unverified = state.select_replicas(|replica| replica.standing == Standing::RolledBack);
         let is_quorum_of = |epoch: u8, rollback_tolerance: usize| {
-            let votes = votes & self.get_voters(epoch);
-            let unverified_count = (votes & unverified).count_ones() as usize;
-            votes.count_ones() as usize
-                >= self.get_quorums(epoch).get_vote_quorum(unverified_count, rollback_tolerance)
+            let summarize_vote = |replica: ReplicaId| VoteSummary {
+                replica,
+                standing: match unverified >> replica.0 & 1 {
+                    1 => message::Standing::Unverified,
+                    _ => message::Standing::Verified,
+                },
+                head_epoch: Epoch(0),
+            };
+            let (membership, voters) =
+                (self.get_quorums(epoch), self.extend_to_tie_breakers(epoch, votes));
+            let (weight, quorum) =
+                membership.count_votes(voters.iter().map(summarize_vote), rollback_tolerance);
+            weight >= quorum
+                || !self.has_rule(EpochRule::TotalWeight)
+                    && membership.count_voters(voters.iter()) >= membership.get_view_change_quorum()
         };
         let has_head_in_epoch = match self.has_rule(EpochRule::HeadInEpoch) {
             true => state.select_replicas(|it| state.get_epoch(it.log) == epoch) & votes != 0,
@@ -167,8 +209,8 @@ impl EpochModel {
         let commit_view = state.tree.iter_commits().last().map_or(0, |(view, _)| view);
         (1..commit_view).filter(|&view| !state.is_epoch_pending(view)).all(|view| {
             let epoch = state.get_primary_epoch(view);
-            let voters = state.select_servers(view, epoch) & self.get_voters(epoch);
-            (voters.count_ones() as usize) < self.get_quorums(epoch).get_replication_quorum()
+            self.compute_weight(epoch, state.select_servers(view, epoch))
+                < self.get_quorums(epoch).get_replication_quorum()
         })
     }
 }

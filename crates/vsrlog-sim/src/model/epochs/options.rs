@@ -36,29 +36,44 @@ pub enum EpochRule {
     PrimaryLeavesFirst,
     /// The primary answers probes of an epoch that is not confirmed.
     ProbesWaitForEpoch,
+    /// One tie-breaker has the weight of all of them.
+    JointWeight,
+    /// Votes need a quorum only of the voters, although tie-breakers acknowledge and vote.
+    TotalWeight,
     /// Not a rule but an assumption: two disks may be rolled back at the same time.
     RollbackLimit,
 }
 
-/// The voters of one epoch.
+/// The voters of one epoch, and its demoted voters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VoterSet(pub(super) ReplicaMask);
+pub struct VoterSet {
+    pub(super) voters: ReplicaMask,
+    pub(super) demoted: ReplicaMask,
+}
 
 impl FromStr for VoterSet {
     type Err = String;
 
     fn from_str(names: &str) -> Result<Self, String> {
-        if names.is_empty() || !names.bytes().all(|name| (b'A'..=b'I').contains(&name)) {
-            return Err(format!("the voters are {names:?}, expected letters from A to I"));
+        let select_names = |first: u8| {
+            let indexes = names.bytes().map(|name| name.wrapping_sub(first)).filter(|&it| it < 9);
+            indexes.fold(0, |mask: ReplicaMask, index| mask | 1 << index)
+        };
+        let (voters, demoted) = (select_names(b'A'), select_names(b'a'));
+        if voters == 0 || (voters | demoted).count_ones() as usize != names.len() {
+            return Err(format!(
+                "the voters are {names:?}, expected distinct letters from A to I, not all in lower case"
+            ));
         }
-        Ok(Self(names.bytes().fold(0, |mask, name| mask | 1 << (name - b'A'))))
+        Ok(Self { voters, demoted })
     }
 }
 
 /// What one check of epochs explores. Faults are unlimited.
 #[derive(Args, Clone, Debug, PartialEq, Eq)]
 pub struct EpochOptions {
-    /// The voters of each epoch, such as `ABC,ABD`. The other replicas are standbys.
+    /// The voters of each epoch, such as `ABC,ABD`. A lower-case letter is a demoted voter, and the other
+    /// replicas are standbys.
     #[arg(long = "voters", required = true, value_delimiter = ',')]
     pub voter_sets: Vec<VoterSet>,
     /// The number of zones, over which the replicas are spread in turn.

@@ -94,7 +94,8 @@ impl EpochModel {
         }
         for epoch in state.get_started_epoch()..=self.find_last_epoch(state) {
             let available = state.select_replicas(|replica| replica.can_vote(epoch));
-            let electorate = self.get_voters(epoch) | self.get_voters(epoch.saturating_sub(1));
+            let electorate =
+                self.get_electorate(epoch) | self.get_electorate(epoch.saturating_sub(1));
             let quorums = (1..=electorate).filter(|&voters| {
                 voters & !(available & electorate) == 0 && self.is_vote_quorum(state, epoch, voters)
             });
@@ -107,7 +108,8 @@ impl EpochModel {
         let others = state.select_replicas(|other| other.standing == Standing::RolledBack);
         let max_count = 1 + u32::from(!self.has_rule(EpochRule::RollbackLimit));
         (others & !(1 << index)).count_ones() < max_count
-            && (0..=self.find_last_epoch(state)).all(|epoch| self.get_voters(epoch) != 1 << index)
+            && (0..=self.find_last_epoch(state))
+                .all(|epoch| self.get_electorate(epoch) != 1 << index)
     }
 
     pub(super) fn apply_step(&self, state: &State, step: Step) -> State {
@@ -159,11 +161,10 @@ impl EpochModel {
                 true => state.get_primary_epoch(view),
                 false => state.get_epoch(head),
             };
-            let responders = state.select_servers(view, epoch)
-                & self.get_counted_replicas(epoch, EpochRule::VotersAnswerProbes)
-                & !(1 << index);
+            let responders = state.select_servers(view, epoch) & !(1 << index);
             let has_quorum =
-                responders.count_ones() as usize >= self.get_quorums(epoch).get_recovery_quorum();
+                self.compute_weight_by(EpochRule::VotersAnswerProbes, epoch, responders)
+                    >= self.get_quorums(epoch).get_recovery_quorum();
             let must_wait =
                 epoch > state.get_epoch(head) && self.has_rule(EpochRule::ProbesWaitForEpoch);
             if is_last || has_quorum && !must_wait {
@@ -181,16 +182,16 @@ impl EpochModel {
         if is_verified_by(replica, view, log) {
             (replica.standing, replica.recovery_log, replica.awaited_epochs) = Default::default();
         }
-        let is_counted =
-            self.get_counted_replicas(epoch, EpochRule::VotersAcknowledge) >> index & 1;
-        if replica.standing != Standing::Verified || log.view != view || is_counted == 0 {
+        let is_counted = !self.has_rule(EpochRule::VotersAcknowledge)
+            || self.get_electorate(epoch) >> index & 1 == 1;
+        if replica.standing != Standing::Verified || log.view != view || !is_counted {
             return;
         }
         replica.acknowledged_ops[view] = replica.acknowledged_ops[view].max(log.op);
         let holders = state.select_replicas(|replica| replica.acknowledged_ops[view] >= log.op);
         let quorum = self.get_quorums(epoch).get_replication_quorum();
         let commit_op = &mut state.tree[view].commit_op;
-        if holders.count_ones() as usize >= quorum {
+        if self.compute_weight_by(EpochRule::VotersAcknowledge, epoch, holders) >= quorum {
             *commit_op = log.op.max(*commit_op);
         }
         for replica in &mut state.replicas {
