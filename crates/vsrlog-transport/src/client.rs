@@ -59,7 +59,6 @@ impl ClientTransportConfig {
     }
 
     fn validate(&self) -> Result<(), TransportError> {
-        self.network.validate()?;
         validate_addresses(&self.replica_addresses, 0)?;
         match self.credentials.get_identity() {
             actual @ Identity::Replica(_) => Err(TransportError::WrongCertificate {

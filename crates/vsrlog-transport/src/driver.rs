@@ -13,7 +13,7 @@ use aws_lc_rs::{hkdf, hmac};
 use foldhash::HashMap;
 use quinn_proto::{
     ClientConfig, ConnectionHandle, ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig,
-    Incoming, ServerConfig, Side, TransportConfig,
+    Incoming, ServerConfig, Side,
 };
 use vsrlog_core::message::Message;
 
@@ -25,10 +25,9 @@ use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
+use crate::path_mtu::{MAX_PACKET_SIZE, MIN_PACKET_SIZE};
 use crate::probe_limiter::ProbeLimiter;
-use crate::profile::{
-    DENSE_ACK_DELAY, MAX_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile,
-};
+use crate::profile::{DENSE_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile};
 use crate::random::draw_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
@@ -51,8 +50,6 @@ const MAX_TURN_PACKET_COUNT: usize = 256;
 /// A large request is forwarded once per turn, so this is the size of its parts.
 const MAX_TURN_PACKET_BYTES: usize = 60 << 10;
 const MAX_TURN_RECEIVE_COUNT: usize = 16;
-/// The lowest valid `udp_payload_size`.
-const MIN_FULL_PACKET_BYTES: usize = 1200;
 
 /// Assigns a link to an authenticated peer, given the number of the driver's connected links.
 pub(crate) type AdmitPeer =
@@ -108,10 +105,9 @@ pub(crate) struct Driver {
     mailbox: Arc<Mailbox>,
     acceptor: Option<Acceptor>,
     dialer: Dialer,
-    quic_config: Arc<TransportConfig>,
-    /// These replace the usual configurations while [`Self::is_dense`] holds.
-    dense_quic_config: Arc<TransportConfig>,
-    dense_server_config: Option<Arc<ServerConfig>>,
+    options: NetworkOptions,
+    /// Each accepted connection gets a copy with a transport configuration of its own.
+    server_config: Option<Arc<ServerConfig>>,
     route: u8,
     /// Indexed by connection handle, which quinn keeps dense.
     slots: Vec<Option<Box<Slot>>>,
@@ -139,17 +135,14 @@ impl Driver {
     pub(crate) fn new(socket: PacketSocket, config: DriverConfig) -> Self {
         let DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool } =
             config;
-        let side = if acceptor.is_some() { Side::Server } else { Side::Client };
-        let [quic_config, dense_quic_config] = [MAX_ACK_DELAY, DENSE_ACK_DELAY]
-            .map(|ack_delay| profile.build_quic_config(side, options, ack_delay));
         let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &draw_bytes::<32>());
         let mut endpoint_config = EndpointConfig::new(Arc::new(reset_key));
         endpoint_config
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
             // After a restart every peer needs a reset. One is smaller than the packet it answers.
             .min_reset_interval(Duration::ZERO)
-            .max_udp_payload_size(options.udp_payload_size)
-            .expect("the options were validated");
+            .max_udp_payload_size(MAX_PACKET_SIZE)
+            .expect("it is within QUIC's limits");
         let server_config = acceptor.as_ref().map(|acceptor| {
             let credentials = &acceptor.owner.credentials;
             endpoint_config.reset_key(credentials.reset_key.clone());
@@ -157,15 +150,10 @@ impl Driver {
             let mut server_config =
                 ServerConfig::new(credentials.acceptor_tls.clone(), Arc::new(token_key));
             server_config
-                .transport_config(quic_config.clone())
                 .migration(false)
                 .max_incoming(MAX_HANDSHAKE_COUNT)
                 .incoming_buffer_size(16 << 10);
             Arc::new(server_config)
-        });
-        let dense_server_config = server_config.as_deref().cloned().map(|mut config| {
-            config.transport_config(dense_quic_config.clone());
-            Arc::new(config)
         });
         let create_budget = |client_limit| {
             let limit = if profile == Profile::ClientAcceptor { client_limit } else { usize::MAX };
@@ -173,7 +161,7 @@ impl Driver {
         };
         Self {
             socket,
-            endpoint: Endpoint::new(Arc::new(endpoint_config), server_config, false, None),
+            endpoint: Endpoint::new(Arc::new(endpoint_config), server_config.clone(), true, None),
             context: Context {
                 profile,
                 counters,
@@ -186,9 +174,8 @@ impl Driver {
             mailbox,
             acceptor,
             dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),
-            quic_config,
-            dense_quic_config,
-            dense_server_config,
+            options,
+            server_config,
             route,
             slots: Vec::new(),
             links: HashMap::default(),
@@ -232,7 +219,7 @@ impl Driver {
             if let Some(packet) = self.packets.pop_front() {
                 packet_count += 1;
                 packet_bytes += packet.bytes.len();
-                self.small_packet_count += usize::from(packet.bytes.len() < MIN_FULL_PACKET_BYTES);
+                self.small_packet_count += usize::from(packet.bytes.len() < MIN_PACKET_SIZE.into());
                 self.handle_packet(now, packet);
             } else if may_have_packets && receive_count < MAX_TURN_RECEIVE_COUNT {
                 may_have_packets = self.socket.receive_packets(&mut self.packets);
@@ -391,10 +378,15 @@ impl Driver {
         }
         let Some(incoming) = self.incoming.pop_front() else { return false };
         self.send_buffer.clear();
-        let config = self.dense_server_config.clone().filter(|_| self.is_dense());
+        let (profile, peer) = (self.context.profile, incoming.remote_address());
+        let config = self.server_config.as_deref().cloned().map(|mut config| {
+            config.transport =
+                profile.build_quic_config(Side::Server, self.options, self.is_dense(), peer);
+            Arc::new(config)
+        });
         match self.endpoint.accept(incoming, now, &mut self.send_buffer, config) {
             Ok((handle, quic)) => {
-                let (owner, profile) = (acceptor.owner.clone(), self.context.profile);
+                let owner = acceptor.owner.clone();
                 self.insert_slot(handle, Connection::new(quic, owner, None, profile, now));
             }
             Err(error) => {
@@ -418,14 +410,14 @@ impl Driver {
     fn dial_target(&mut self, now: Instant, target: DialTarget) {
         let route = self.route;
         let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
-        let quic_config = if self.is_dense() { &self.dense_quic_config } else { &self.quic_config };
+        let (profile, is_dense) = (self.context.profile, self.is_dense());
         config
-            .transport_config(quic_config.clone())
+            .transport_config(profile.build_quic_config(Side::Client, self.options, is_dense, target.address))
             .initial_dst_cid_provider(Arc::new(move || RoutedIdGenerator(route).generate_cid()));
         let address = convert_address_family(target.address, self.socket.get_local_address());
         match self.endpoint.connect(now, config, address, ANY_REPLICA_NAME) {
             Ok((handle, quic)) => {
-                let (owner, profile) = (target.owner.clone(), self.context.profile);
+                let owner = target.owner.clone();
                 self.insert_slot(handle, Connection::new(quic, owner, Some(target), profile, now));
             }
             Err(error) => {

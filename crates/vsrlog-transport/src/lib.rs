@@ -22,6 +22,7 @@ mod error;
 mod link;
 mod mailbox;
 mod moderation;
+mod path_mtu;
 mod probe_limiter;
 mod profile;
 mod random;

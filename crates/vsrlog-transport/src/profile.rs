@@ -1,5 +1,6 @@
 //! The kinds of connections, and every limit and timing that differs between them.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
 use vsrlog_core::message::Lane;
 
 use crate::congestion::{CongestionConfig, CongestionControl, DelayConfig};
-use crate::error::TransportError;
+use crate::path_mtu::{MIN_PACKET_SIZE, build_discovery_config};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -24,7 +25,7 @@ pub(crate) const MIN_CLIENT_WINDOW_BYTES: usize = 32 * KIB;
 
 /// On a client connection an ACK waits this long for a reply or a request to carry it, unless more
 /// than [`MAX_UNACKNOWLEDGED_PACKET_COUNT`] packets or a gap make it due at once.
-pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
+const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
 const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 3;
 /// A driver with this many connections lets the peers of further ones wait longer, as long as quinn
 /// allows. More ACKs then need no packet, and a short stall does not make every connection probe.
@@ -35,10 +36,6 @@ pub(crate) const DENSE_ACK_DELAY: Duration = Duration::from_millis(25);
 /// Properties of the network and of the hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NetworkOptions {
-    /// The size of a UDP payload, 1,200 to 8,952 bytes; a connection uses the lower value of its
-    /// two ends. The default of 1,452 fits a 1,500-byte MTU. There is no path MTU discovery,
-    /// because random loss would be mistaken for a smaller MTU.
-    pub udp_payload_size: u16,
     /// The size requested for each socket's send and receive buffer. The default is 4 MiB.
     pub socket_buffer_size: usize,
     /// The algorithm that limits what this end sends.
@@ -51,21 +48,9 @@ pub struct NetworkOptions {
 impl Default for NetworkOptions {
     fn default() -> Self {
         Self {
-            udp_payload_size: 1452,
             socket_buffer_size: 4 * MIB,
             congestion_control: CongestionControl::Delay,
             forwards_requests: false,
-        }
-    }
-}
-
-impl NetworkOptions {
-    pub(crate) fn validate(&self) -> Result<(), TransportError> {
-        match self.udp_payload_size {
-            1200..=8952 => Ok(()),
-            size => Err(TransportError::InvalidConfig(format!(
-                "udp_payload_size is {size}, expected 1200 to 8952"
-            ))),
         }
     }
 }
@@ -134,8 +119,10 @@ impl Profile {
         self,
         side: Side,
         options: NetworkOptions,
-        ack_delay: Duration,
+        is_dense: bool,
+        peer: SocketAddr,
     ) -> Arc<TransportConfig> {
+        let ack_delay = if is_dense { DENSE_ACK_DELAY } else { MAX_ACK_DELAY };
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
         let congestion = CongestionConfig { algorithm: options.congestion_control, delay };
@@ -151,9 +138,9 @@ impl Profile {
             .datagram_receive_buffer_size((self == Self::Replica).then_some(64 * KIB))
             .datagram_send_buffer_size(4 * KIB)
             .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))
-            .initial_mtu(options.udp_payload_size)
-            .min_mtu(options.udp_payload_size)
-            .mtu_discovery_config(None)
+            .initial_mtu(MIN_PACKET_SIZE)
+            .min_mtu(MIN_PACKET_SIZE)
+            .mtu_discovery_config(Some(build_discovery_config(self, is_dense, peer)))
             // Jitter reorders a burst by hundreds of packets, so only time indicates a loss.
             .packet_threshold(u32::MAX)
             .time_threshold(1.25)
@@ -177,7 +164,7 @@ impl Profile {
         Arc::new(config)
     }
 
-    fn is_between_replicas(self) -> bool {
+    pub(crate) fn is_between_replicas(self) -> bool {
         matches!(self, Self::Replica | Self::Bulk)
     }
 }

@@ -85,7 +85,6 @@ impl ReplicaTransportConfig {
     }
 
     fn validate(&self) -> Result<(), TransportError> {
-        self.network.validate()?;
         let (replica, replica_count) = (self.replica_id, self.replica_addresses.len());
         if replica.to_index() >= replica_count {
             return Err(TransportError::InvalidConfig(format!(

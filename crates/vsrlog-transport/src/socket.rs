@@ -30,7 +30,6 @@ pub(crate) struct PacketSocket {
     socket: UdpSocket,
     state: UdpSocketState,
     local_address: SocketAddr,
-    udp_payload_size: usize,
     receive_buffer: Vec<u8>,
     /// The batch for which the send buffer had no room.
     blocked_batch: Option<(Transmit, Vec<u8>)>,
@@ -57,7 +56,6 @@ impl PacketSocket {
                 state: UdpSocketState::new((&socket).into())?,
                 local_address: socket.local_addr()?,
                 socket,
-                udp_payload_size: options.udp_payload_size.into(),
                 receive_buffer: vec![0; RECEIVE_BATCH_COUNT << 16],
                 blocked_batch: None,
                 coalescer: Coalescer::default(),
@@ -77,8 +75,8 @@ impl PacketSocket {
         self.local_address
     }
 
-    pub(crate) fn get_max_segment_count(&self) -> usize {
-        self.state.max_gso_segments().min(MAX_BATCH_BYTES / self.udp_payload_size)
+    pub(crate) fn get_max_segment_count(&self, packet_size: usize) -> usize {
+        self.state.max_gso_segments().min(MAX_BATCH_BYTES / packet_size)
     }
 
     /// Appends received packets to `packets`. Returns whether more may be waiting.
@@ -110,7 +108,7 @@ impl PacketSocket {
     /// Holds a single packet until [`Self::flush_packets`] at the latest, so that it can share a
     /// system call with those of other connections. Queued packets may be reordered.
     pub(crate) fn queue_packet(&mut self, transmit: &Transmit, buffer: &[u8]) {
-        let max_segment_count = self.get_max_segment_count();
+        let max_segment_count = self.get_max_segment_count(transmit.size);
         if self.coalescer.push_packet(transmit, &buffer[..transmit.size], max_segment_count) {
             self.flush_packets();
         }
@@ -156,11 +154,24 @@ impl PacketSocket {
                     )
                 });
             }
-            Err(error) if error.raw_os_error() == Some(libc::EMSGSIZE) => {
-                warn_of_small_mtu(segment_size.unwrap_or(size), destination);
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) && segment_size.is_some() => {
+                self.restore_offload(&batch);
             }
-            // To QUIC, an unreachable network is packet loss.
-            Err(error) => tracing::debug!(%error, "cannot send to {destination}"),
+            // To QUIC, an unreachable network and a packet above the interface's MTU are packet loss.
+            Err(error) => tracing::debug!(%error, "cannot send {size} bytes to {destination}"),
+        }
+    }
+
+    /// Older versions of Linux reject a batch whose segments exceed the interface's MTU with `EINVAL`,
+    /// upon which quinn-udp stops using segmentation offload. A single packet gets `EMSGSIZE`.
+    fn restore_offload(&mut self, batch: &quinn_udp::Transmit<'_>) {
+        let contents = &batch.contents[..batch.segment_size.unwrap_or(batch.contents.len())];
+        let packet = quinn_udp::Transmit { contents, segment_size: None, ..*batch };
+        if let Err(error) = self.state.try_send((&self.socket).into(), &packet)
+            && error.raw_os_error() == Some(libc::EMSGSIZE)
+            && let Ok(state) = UdpSocketState::new((&self.socket).into())
+        {
+            self.state = state;
         }
     }
 
@@ -206,17 +217,6 @@ pub(crate) fn convert_address_family(destination: SocketAddr, local: SocketAddr)
     }
 }
 
-/// quinn-udp forbids fragmentation, so every packet of this size will fail in the same way.
-fn warn_of_small_mtu(payload_size: usize, destination: SocketAddr) {
-    static WARNING: Once = Once::new();
-    WARNING.call_once(|| {
-        tracing::warn!(
-            "cannot send a UDP payload of {payload_size} bytes to {destination}, because it exceeds \
-             the MTU of the interface; set network.udp_payload_bytes to at most that MTU minus 48"
-        );
-    });
-}
-
 fn set_buffer_sizes(socket: &Socket, requested_size: usize) -> io::Result<()> {
     let requested_size = requested_size.min(1 << 29);
     socket.set_recv_buffer_size(requested_size)?;
@@ -235,31 +235,4 @@ fn set_buffer_sizes(socket: &Socket, requested_size: usize) -> io::Result<()> {
         });
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{Read, Seek};
-
-    use super::*;
-
-    /// Only root can lower an MTU. A payload above the limit of UDP gets the same error code.
-    #[test]
-    fn payload_above_the_mtu_is_logged_once_with_the_remedy() {
-        let address = (Ipv4Addr::LOCALHOST, 0).into();
-        let mut socket = PacketSocket::bind(address, Default::default(), |_| Ok(())).unwrap();
-        let (destination, size) = (socket.get_local_address(), MAX_BATCH_BYTES + 1);
-        let transmit = Transmit { destination, ecn: None, size, segment_size: None, src_ip: None };
-        let mut log_file = tempfile::tempfile().unwrap();
-        let subscriber = tracing_subscriber::fmt().with_writer(log_file.try_clone().unwrap());
-
-        tracing::subscriber::with_default(subscriber.finish(), || {
-            (0..2).for_each(|_| socket.send_batch(&transmit, &vec![0; size]));
-        });
-
-        let mut log = String::new();
-        log_file.rewind().and_then(|()| log_file.read_to_string(&mut log)).unwrap();
-        assert_eq!(log.lines().count(), 1, "{log}");
-        assert!(log.contains("65508 bytes") && log.contains("udp_payload_bytes"), "{log}");
-    }
 }

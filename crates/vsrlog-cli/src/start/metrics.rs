@@ -101,6 +101,7 @@ fn register_transport(registry: &mut Registry, totals: &TransportStatistics) {
         ("refused_connections", "The connections refused for a certificate, id, version or limit", totals.refused_connection_count),
         ("slow_clients", "The clients that it disconnected for not reading", totals.slow_client_count),
         ("lost_packets", "The packets that it sent and that were lost", totals.lost_packet_count),
+        ("mtu_fallbacks", "The falls to the minimum packet size", totals.mtu_fallback_count),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

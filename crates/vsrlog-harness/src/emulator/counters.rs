@@ -32,6 +32,10 @@ define_packet_counters! {
     delivered,
     /// The payload bytes of the delivered packets.
     delivered_bytes,
+    /// Delivered packets of at least 1,200 bytes. Their mean size is near the senders' packet size.
+    delivered_large,
+    /// The payload bytes of those packets.
+    delivered_large_bytes,
     /// Packets dropped by a cut.
     dropped_by_cut,
     /// Packets dropped by random or bursty loss.

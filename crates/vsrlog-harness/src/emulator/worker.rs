@@ -315,6 +315,12 @@ impl Worker {
                 if is_sent {
                     counters.packets.delivered += delivery.packet_count;
                     counters.packets.delivered_bytes += delivery.bytes.len() as u64;
+                    for packet in delivery.bytes.chunks(delivery.segment_size.max(1)) {
+                        if packet.len() >= 1200 {
+                            counters.packets.delivered_large += 1;
+                            counters.packets.delivered_large_bytes += packet.len() as u64;
+                        }
+                    }
                     let lateness_us = (now_ns - delivery.due_ns) / 1000;
                     counters.lateness_us.saturating_record_n(lateness_us, delivery.packet_count);
                 } else {

@@ -32,6 +32,7 @@ use crate::certificates::Identity;
 use crate::congestion::get_path_signals;
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
+use crate::path_mtu::PathMtu;
 use crate::profile::Profile;
 use crate::socket::PacketSocket;
 use crate::statistics::Counters;
@@ -104,6 +105,7 @@ pub(crate) struct Connection {
     writers: Vec<StreamWriter>,
     receiver: Receiver,
     prober: Prober,
+    path_mtu: PathMtu,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
     is_next_packet_urgent: bool,
     /// Whether the last quantum of sending did not suffice.
@@ -124,6 +126,7 @@ impl Connection {
         let ping_at = now + profile.get_max_probe_interval();
         Self {
             prober: Prober::new(get_path_signals(&quic), profile, now),
+            path_mtu: PathMtu::default(),
             quic,
             owner,
             target,
@@ -268,15 +271,18 @@ impl Connection {
                 break;
             }
             let is_urgent = mem::take(&mut self.is_next_packet_urgent);
-            let segment_count = if is_urgent { 1 } else { socket.get_max_segment_count() };
+            let packet_size = self.quic.current_mtu().into();
+            let segment_count = if is_urgent { 1 } else { socket.get_max_segment_count(packet_size) };
             buffer.clear();
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
             let Some(transmit) = transmit else { return false };
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
-            let copy_count = self.prober.handle_sent(now, &transmit, &self.quic.stats());
-            let copy_count = copy_count.max(1 + usize::from(is_dialing));
+            let statistics = self.quic.stats();
+            let copy_count = (self.prober.handle_sent(now, &transmit, &statistics))
+                .max(self.path_mtu.handle_sent(transmit.size, &statistics))
+                .max(1 + usize::from(is_dialing));
             if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
                 (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
             } else {
@@ -373,8 +379,13 @@ impl Connection {
                 if lost_count > 0 {
                     context.counters.lost_packet_count.add(lost_count);
                 }
+                self.path_mtu.observe_size(&self.quic, &context.counters);
                 match self.prober.poll_action(now, self.quic.rtt()) {
-                    Some(ProbeAction::SendPing { bypasses_window }) => {
+                    Some(ProbeAction::SendPing { bypasses_window, silence }) => {
+                        if bypasses_window {
+                            let quic = &mut self.quic;
+                            self.path_mtu.request_small_probes(quic, now, silence, self.received_at);
+                        }
                         self.send_ping(bypasses_window);
                     }
                     Some(ProbeAction::GiveUp) => return Err(no_response),

@@ -6,6 +6,7 @@ mod damage;
 mod delivery;
 mod forwarding;
 mod limits;
+mod path_mtu;
 mod raw_client;
 mod recovery;
 mod relay;

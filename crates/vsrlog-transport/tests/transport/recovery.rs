@@ -199,19 +199,15 @@ fn every_congestion_controller_delivers_on_a_shared_narrow_link() {
 }
 
 #[test]
-fn stock_socket_buffers_and_a_small_mtu_deliver_everything() {
+fn stock_socket_buffers_deliver_everything() {
     let cluster = Cluster::new();
-    let start_replica = |id, addresses: &[_], udp_payload_size| {
+    let start_replica = |id, addresses: &[_]| {
         let mut config = cluster.configure_replica(id, addresses);
-        config.network = vsrlog_transport::NetworkOptions {
-            udp_payload_size,
-            socket_buffer_size: 208 << 10,
-            ..Default::default()
-        };
+        config.network.socket_buffer_size = 208 << 10;
         Replica::start(config)
     };
-    let acceptor = start_replica(1, &[], 1200);
-    let dialer = start_replica(0, &[acceptor.get_address()], 1452);
+    let acceptor = start_replica(1, &[]);
+    let dialer = start_replica(0, &[acceptor.get_address()]);
     dialer.wait_for_connections(2);
     assert_delivery_on_both_connections(&dialer, &acceptor, 200);
 }

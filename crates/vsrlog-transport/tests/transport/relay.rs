@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use vsrlog_harness::emulator::{BandwidthLimit, Emulator, EmulatorConfig, Node, Rules};
+use vsrlog_harness::emulator::{BandwidthLimit, BurstLoss, Emulator, EmulatorConfig, Node, PacketCounters, Rules};
 
 const SOURCE: Node = Node::Clients(0);
 const MAX_DESTINATION_COUNT: usize = 4;
@@ -63,6 +63,16 @@ impl Relay {
         });
     }
 
+    pub(crate) fn set_mtu(&self, mtu: usize) {
+        self.change_rules(|rules| rules.mtu = mtu);
+    }
+
+    pub(crate) fn set_burst_loss(&self, loss: BurstLoss) {
+        self.change_rules(|rules| {
+            rules.iter_links_mut().for_each(|(_, _, link)| link.burst_loss = Some(loss));
+        });
+    }
+
     pub(crate) fn set_destination(&self, destination: SocketAddr) {
         self.change_rules(|rules| rules.move_replica(0, destination));
     }
@@ -78,8 +88,12 @@ impl Relay {
     /// Returns the bytes that were received, and those that overflowed a queue, in both directions
     /// since the previous call.
     pub(crate) fn take_byte_counts(&self) -> (u64, u64) {
-        let counters = self.state.lock().unwrap().0.take_counters().unwrap().packets;
+        let counters = self.take_counters();
         (counters.received_bytes, counters.dropped_by_bandwidth_bytes)
+    }
+
+    pub(crate) fn take_counters(&self) -> PacketCounters {
+        self.state.lock().unwrap().0.take_counters().unwrap().packets
     }
 
     fn change_rules(&self, change: impl FnOnce(&mut Rules)) {

@@ -32,6 +32,11 @@ fn paths_are_relative_to_the_file_and_have_defaults() {
 }
 
 #[test]
+fn packet_size_of_an_older_file_is_accepted() {
+    load_bytes(format!("{VALID_FILE}[network]\nudp_payload_bytes = 1350")).unwrap();
+}
+
+#[test]
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());
@@ -106,7 +111,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         (append("[archive]\nurl = '/a'\nlocal_budget_mib = 0"), "archive.local_budget_mib is 0"),
         (append("[archive]\nurl = 'a'\nlocal_budget_mib = 1"), "a URL or an absolute path"),
         (append("[archive]\nurl = 's4://a'\nlocal_budget_mib = 1"), "archive.url: the URL has"),
-        (append("[network]\nudp_payload_bytes = 576"), "network.udp_payload_bytes is 576"),
+        (append("[network]\nsocket_buffer_bytes = 576"), "network.socket_buffer_bytes is 576"),
         (replace("data/first", "~/data"), r#"line 6 (`data_directory = "~/data"`): `~` and"#),
         (replace("data/first", ""), "the path is empty"),
         (replace("zone = 1", "zone =\u{a0}1"), r"line 10 (`zone =\u{a0}1`)"),

@@ -95,8 +95,9 @@ impl StorageConfig {
 #[serde(default, deny_unknown_fields)]
 #[non_exhaustive]
 pub struct NetworkConfig {
-    /// The size of a UDP payload. It must fit the path's MTU, which is not discovered.
-    pub udp_payload_bytes: u16,
+    /// Accepted so that older files load, and ignored: each connection discovers its path's MTU.
+    #[serde(rename = "udp_payload_bytes", skip_serializing)]
+    _udp_payload_bytes: Option<u16>,
     /// The size that is requested for each socket's send buffer and receive buffer.
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
@@ -109,7 +110,7 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         let options = NetworkOptions::default();
         Self {
-            udp_payload_bytes: options.udp_payload_size,
+            _udp_payload_bytes: None,
             socket_buffer_bytes: options.socket_buffer_size,
             client_thread_count: None,
             congestion_control: options.congestion_control,
@@ -119,13 +120,11 @@ impl Default for NetworkConfig {
 
 impl NetworkConfig {
     pub(super) fn check_values(&self) -> Result<(), String> {
-        check_range("network.udp_payload_bytes", self.udp_payload_bytes, 1200..=8952)?;
         check_range("network.socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 30)?;
         check_range("network.client_thread_count", self.client_thread_count.unwrap_or(1), 1..=16)
     }
 
     pub(crate) fn apply_to(&self, options: &mut NetworkOptions) {
-        options.udp_payload_size = self.udp_payload_bytes;
         options.socket_buffer_size = self.socket_buffer_bytes;
         options.congestion_control = self.congestion_control;
     }
