@@ -4,6 +4,7 @@
 //! `cargo run --release -p vsrlog-transport --example network_bench -- latency shared`
 
 mod common;
+#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/transport/relay.rs"]
 mod relay;
 

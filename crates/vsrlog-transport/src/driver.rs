@@ -25,7 +25,7 @@ use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
-use crate::path_mtu::{MAX_PACKET_SIZE, MIN_PACKET_SIZE};
+use crate::path_mtu::{MAX_PACKET_SIZE, MIN_PACKET_SIZE, PathTable, QuicConfig};
 use crate::probe_limiter::ProbeLimiter;
 use crate::profile::{DENSE_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile};
 use crate::random::draw_bytes;
@@ -109,6 +109,7 @@ pub(crate) struct Driver {
     /// Each accepted connection gets a copy with a transport configuration of its own.
     server_config: Option<Arc<ServerConfig>>,
     route: u8,
+    paths: PathTable,
     /// Indexed by connection handle, which quinn keeps dense.
     slots: Vec<Option<Box<Slot>>>,
     links: HashMap<LinkId, ConnectionHandle>,
@@ -161,7 +162,7 @@ impl Driver {
         };
         Self {
             socket,
-            endpoint: Endpoint::new(Arc::new(endpoint_config), server_config.clone(), true, None),
+            endpoint: Endpoint::new(Arc::new(endpoint_config), server_config.clone(), false, None),
             context: Context {
                 profile,
                 counters,
@@ -177,6 +178,7 @@ impl Driver {
             options,
             server_config,
             route,
+            paths: PathTable::new(route),
             slots: Vec::new(),
             links: HashMap::default(),
             active: VecDeque::new(),
@@ -290,6 +292,9 @@ impl Driver {
             acceptor.mailboxes[index].push_command(Command::Receive(packet));
             return;
         }
+        if self.paths.handle_packet(now, &packet, &mut self.socket, &self.context.counters) {
+            return;
+        }
         let Packet { source, local_ip, bytes } = packet;
         self.send_buffer.clear();
         match self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer) {
@@ -378,16 +383,17 @@ impl Driver {
         }
         let Some(incoming) = self.incoming.pop_front() else { return false };
         self.send_buffer.clear();
-        let (profile, peer) = (self.context.profile, incoming.remote_address());
-        let config = self.server_config.as_deref().cloned().map(|mut config| {
-            config.transport =
-                profile.build_quic_config(Side::Server, self.options, self.is_dense(), peer);
-            Arc::new(config)
+        let profile = self.context.profile;
+        let config = profile.build_quic_config(Side::Server, self.options, self.is_dense());
+        let (config, result) = QuicConfig::create_connection(config, |transport| {
+            let mut config = self.server_config.as_deref().expect("an acceptor has it").clone();
+            config.transport_config(transport);
+            self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(Arc::new(config)))
         });
-        match self.endpoint.accept(incoming, now, &mut self.send_buffer, config) {
+        match result {
             Ok((handle, quic)) => {
                 let owner = acceptor.owner.clone();
-                self.insert_slot(handle, Connection::new(quic, owner, None, profile, now));
+                self.insert_slot(handle, Connection::new(quic, config, owner, None, profile, now));
             }
             Err(error) => {
                 if let Some(response) = error.response {
@@ -408,17 +414,21 @@ impl Driver {
     }
 
     fn dial_target(&mut self, now: Instant, target: DialTarget) {
-        let route = self.route;
-        let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
-        let (profile, is_dense) = (self.context.profile, self.is_dense());
-        config
-            .transport_config(profile.build_quic_config(Side::Client, self.options, is_dense, target.address))
-            .initial_dst_cid_provider(Arc::new(move || RoutedIdGenerator(route).generate_cid()));
+        let (route, profile) = (self.route, self.context.profile);
         let address = convert_address_family(target.address, self.socket.get_local_address());
-        match self.endpoint.connect(now, config, address, ANY_REPLICA_NAME) {
+        let config = profile.build_quic_config(Side::Client, self.options, self.is_dense());
+        let (config, result) = QuicConfig::create_connection(config, |transport| {
+            let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
+            config.transport_config(transport).initial_dst_cid_provider(Arc::new(move || {
+                RoutedIdGenerator(route).generate_cid()
+            }));
+            self.endpoint.connect(now, config, address, ANY_REPLICA_NAME)
+        });
+        match result {
             Ok((handle, quic)) => {
                 let owner = target.owner.clone();
-                self.insert_slot(handle, Connection::new(quic, owner, Some(target), profile, now));
+                let connection = Connection::new(quic, config, owner, Some(target), profile, now);
+                self.insert_slot(handle, connection);
             }
             Err(error) => {
                 let error = ConnectionError::Protocol(error.to_string());
@@ -537,6 +547,7 @@ impl Driver {
         self.context.counters.established_connection_count.add(1);
         let connection = &mut get_slot(&mut self.slots, handle).connection;
         connection.establish(link, peer, self.context.profile.get_receive_window(self.links.len()));
+        connection.packet_sizer.join_path(now, &connection.quic, &mut self.paths);
         let state_machine = connection.peer_process.map(|it| it.state_machine).unwrap_or_default();
         (connection.owner.sink)(link, LinkEvent::Connected(peer, state_machine));
     }

@@ -1,6 +1,5 @@
 //! The kinds of connections, and every limit and timing that differs between them.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
 use vsrlog_core::message::Lane;
 
 use crate::congestion::{CongestionConfig, CongestionControl, DelayConfig};
-use crate::path_mtu::{MIN_PACKET_SIZE, build_discovery_config};
+use crate::path_mtu::MIN_PACKET_SIZE;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -120,8 +119,7 @@ impl Profile {
         side: Side,
         options: NetworkOptions,
         is_dense: bool,
-        peer: SocketAddr,
-    ) -> Arc<TransportConfig> {
+    ) -> TransportConfig {
         let ack_delay = if is_dense { DENSE_ACK_DELAY } else { MAX_ACK_DELAY };
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
@@ -140,7 +138,7 @@ impl Profile {
             .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))
             .initial_mtu(MIN_PACKET_SIZE)
             .min_mtu(MIN_PACKET_SIZE)
-            .mtu_discovery_config(Some(build_discovery_config(self, is_dense, peer)))
+            .mtu_discovery_config(None)
             // Jitter reorders a burst by hundreds of packets, so only time indicates a loss.
             .packet_threshold(u32::MAX)
             .time_threshold(1.25)
@@ -161,10 +159,10 @@ impl Profile {
                 .max_ack_delay(Some(ack_delay));
             config.ack_frequency_config(Some(acknowledgements));
         }
-        Arc::new(config)
+        config
     }
 
-    pub(crate) fn is_between_replicas(self) -> bool {
+    fn is_between_replicas(self) -> bool {
         matches!(self, Self::Replica | Self::Bulk)
     }
 }

@@ -44,7 +44,7 @@ define_counters! {
     slow_client_count,
     /// Packets that QUIC declared lost.
     lost_packet_count,
-    /// Times that a connection fell back to the minimum packet size because larger packets vanished.
+    /// Times that a path fell back to the minimum packet size because larger packets vanished.
     mtu_fallback_count,
     /// Packets that the kernel delivered to the wrong thread, which passed them on.
     forwarded_packet_count,

@@ -24,6 +24,7 @@ use quinn_proto::RttEstimator;
 use quinn_proto::congestion::Controller;
 
 use super::{PathSignals, UNLIMITED_WINDOW};
+use crate::path_mtu::MIN_PACKET_SIZE;
 use crate::profile::STREAM_WINDOW_BYTES;
 
 const MIN_WINDOW: u64 = 16 << 10;
@@ -42,7 +43,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The loss ratio is judged once per window, and at most once per this many bytes.
 const MIN_LOSS_SAMPLE_BYTES: u64 = 64 << 10;
-const PACKET_BYTES: f64 = 1452.0;
 /// The loss above the background that is tolerated, beside three standard deviations of a sample.
 const LOSS_MARGIN: f64 = 0.02;
 /// An overflowing queue is never empty, so a sample without a lower delay does not show random loss.
@@ -99,6 +99,7 @@ enum Experiment {
 pub(super) struct DelayController {
     config: DelayConfig,
     signals: Arc<PathSignals>,
+    packet_size: u16,
     window: u64,
     /// The window after the last change other than growth.
     growth_origin: u64,
@@ -127,6 +128,7 @@ impl DelayController {
         Self {
             config,
             signals,
+            packet_size: MIN_PACKET_SIZE,
             window: config.initial_window,
             growth_origin: 0,
             in_flight_bytes: 0,
@@ -238,7 +240,8 @@ impl DelayController {
         }
         self.sample = LossSample::default();
         let (loss, background) = (lost_bytes as f64 / total_bytes, self.background_loss);
-        let deviation = (background * (1.0 - background) * PACKET_BYTES / total_bytes).sqrt();
+        let packet_count = total_bytes / f64::from(self.packet_size);
+        let deviation = (background * (1.0 - background) / packet_count).sqrt();
         // One sample may be a burst of losses, or the losses of a stall without its deliveries.
         let sustained_loss = loss.min(mem::replace(&mut self.previous_loss, loss));
         let is_excessive = sustained_loss > background + LOSS_MARGIN + 3.0 * deviation;
@@ -304,7 +307,12 @@ impl Controller for DelayController {
         }
     }
 
-    fn on_mtu_update(&mut self, _new_mtu: u16) {}
+    fn on_mtu_update(&mut self, packet_size: u16) {
+        // Packets that were too large for the path say nothing about its load.
+        if packet_size < mem::replace(&mut self.packet_size, packet_size) {
+            self.set_window(Instant::now(), self.window, self.signals.is_congested.load(Relaxed));
+        }
+    }
 
     fn window(&self) -> u64 {
         // quinn paces by the smoothed RTT, which one scheduling delay inflates for many round trips.

@@ -61,6 +61,8 @@ pub(crate) struct PathSignals {
     pub(crate) is_congested: AtomicBool,
     pub(crate) last_sent_packet: AtomicU64,
     pub(crate) largest_acknowledged_packet: AtomicU64,
+    /// The bytes of the largest packet that was acknowledged since the connection last reset this.
+    pub(crate) max_acknowledged_size: AtomicU64,
 }
 
 pub(crate) fn get_path_signals(connection: &quinn_proto::Connection) -> Arc<PathSignals> {
@@ -87,6 +89,9 @@ impl Controller for SignalingController {
         is_idle: bool,
         rtt: &RttEstimator,
     ) {
+        if bytes > self.signals.max_acknowledged_size.load(Relaxed) {
+            self.signals.max_acknowledged_size.store(bytes, Relaxed);
+        }
         self.inner.on_ack(now, sent, bytes, is_idle, rtt);
     }
 

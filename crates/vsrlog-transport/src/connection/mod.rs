@@ -32,7 +32,7 @@ use crate::certificates::Identity;
 use crate::congestion::get_path_signals;
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
-use crate::path_mtu::PathMtu;
+use crate::path_mtu::{PacketSizer, QuicConfig};
 use crate::profile::Profile;
 use crate::socket::PacketSocket;
 use crate::statistics::Counters;
@@ -105,7 +105,7 @@ pub(crate) struct Connection {
     writers: Vec<StreamWriter>,
     receiver: Receiver,
     prober: Prober,
-    path_mtu: PathMtu,
+    pub(crate) packet_sizer: PacketSizer,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
     is_next_packet_urgent: bool,
     /// Whether the last quantum of sending did not suffice.
@@ -118,6 +118,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub(crate) fn new(
         quic: quinn_proto::Connection,
+        config: QuicConfig,
         owner: Arc<LinkOwner>,
         target: Option<DialTarget>,
         profile: Profile,
@@ -126,7 +127,7 @@ impl Connection {
         let ping_at = now + profile.get_max_probe_interval();
         Self {
             prober: Prober::new(get_path_signals(&quic), profile, now),
-            path_mtu: PathMtu::default(),
+            packet_sizer: PacketSizer::new(config, &quic),
             quic,
             owner,
             target,
@@ -266,28 +267,28 @@ impl Connection {
         for writer in &mut self.writers {
             writer.write_queue(&mut self.quic);
         }
+        let packet_size = self.packet_sizer.update_size(now, &mut self.quic);
         for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {
             if socket.is_send_blocked() {
                 break;
             }
             let is_urgent = mem::take(&mut self.is_next_packet_urgent);
-            let packet_size = self.quic.current_mtu().into();
-            let segment_count = if is_urgent { 1 } else { socket.get_max_segment_count(packet_size) };
+            let segment_count =
+                if is_urgent { 1 } else { socket.get_max_segment_count(packet_size) };
             buffer.clear();
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
             let Some(transmit) = transmit else { return false };
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
-            let statistics = self.quic.stats();
-            let copy_count = (self.prober.handle_sent(now, &transmit, &statistics))
-                .max(self.path_mtu.handle_sent(transmit.size, &statistics))
-                .max(1 + usize::from(is_dialing));
+            let copy_count = self.prober.handle_sent(now, &transmit, &self.quic.stats());
+            let copy_count = copy_count.max(1 + usize::from(is_dialing));
             if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
                 (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
             } else {
                 socket.send_copies(&transmit, buffer, copy_count);
             }
+            self.packet_sizer.handle_sent(now, &self.quic, &transmit, socket);
         }
         true
     }
@@ -379,13 +380,8 @@ impl Connection {
                 if lost_count > 0 {
                     context.counters.lost_packet_count.add(lost_count);
                 }
-                self.path_mtu.observe_size(&self.quic, &context.counters);
                 match self.prober.poll_action(now, self.quic.rtt()) {
-                    Some(ProbeAction::SendPing { bypasses_window, silence }) => {
-                        if bypasses_window {
-                            let quic = &mut self.quic;
-                            self.path_mtu.request_small_probes(quic, now, silence, self.received_at);
-                        }
+                    Some(ProbeAction::SendPing { bypasses_window }) => {
                         self.send_ping(bypasses_window);
                     }
                     Some(ProbeAction::GiveUp) => return Err(no_response),

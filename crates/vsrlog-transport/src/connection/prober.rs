@@ -79,7 +79,7 @@ pub(super) struct Prober {
 }
 
 pub(super) enum ProbeAction {
-    SendPing { bypasses_window: bool, silence: Duration },
+    SendPing { bypasses_window: bool },
     GiveUp,
 }
 
@@ -214,7 +214,7 @@ impl Prober {
         self.unanswered_probe_count += 1;
         self.last_sent_at = now;
         let ack_timeout = compute_ack_timeout(rtt).min(self.max_interval);
-        Some(ProbeAction::SendPing { bypasses_window: silence >= ack_timeout, silence })
+        Some(ProbeAction::SendPing { bypasses_window: silence >= ack_timeout })
     }
 
     /// Redundancy would worsen loss that congestion causes.

@@ -66,13 +66,13 @@ impl Path {
     }
 }
 
-/// Waits until the full packets of `exchange_messages` are on average within 3% of what `mtu` allows.
+/// Waits until the full packets of `exchange_messages` are on average within 2% of what `mtu` allows.
 fn wait_for_mtu(relay: &Relay, mtu: usize, exchange_messages: impl Fn()) {
     wait_until(|| {
         relay.take_counters();
         exchange_messages();
         let counters = relay.take_counters();
-        counters.delivered_large_bytes * 100 > counters.delivered_large * (mtu as u64 - 28) * 97
+        counters.delivered_large_bytes * 100 > counters.delivered_large * (mtu as u64 - 28) * 98
     });
 }
 
@@ -150,10 +150,8 @@ fn lossy_path_finds_its_mtu_keeps_it_and_follows_a_drop() {
                 }
             });
             path.wait_for_mtu(mtu);
-            let fallback_count = path.count_fallbacks();
-            let start = std::time::Instant::now();
-            (0..100).for_each(|_| path.exchange_messages(1));
-            eprintln!("{mtu} {mean_packet_count:?} {fallback_count} {} {:?}", path.count_fallbacks(), start.elapsed());
+            (0..20).for_each(|_| path.exchange_messages(1));
+            assert_eq!(path.count_fallbacks(), 0, "MTU {mtu}, bursts of {mean_packet_count:?}");
             path.relay.set_mtu(1400);
             path.wait_for_mtu(1400);
             path.assert_no_reconnection();

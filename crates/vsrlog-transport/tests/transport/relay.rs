@@ -4,7 +4,9 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use vsrlog_harness::emulator::{BandwidthLimit, BurstLoss, Emulator, EmulatorConfig, Node, PacketCounters, Rules};
+use vsrlog_harness::emulator::{
+    BandwidthLimit, BurstLoss, Emulator, EmulatorConfig, Node, PacketCounters, Rules,
+};
 
 const SOURCE: Node = Node::Clients(0);
 const MAX_DESTINATION_COUNT: usize = 4;

@@ -1,0 +1,153 @@
+//! The size of packets, which follows the MTU of each path in each direction.
+//!
+//! A *path* is a driver's socket and one remote address. All connections on it share its size and its
+//! probes. quinn's own discovery is off, because it takes random loss for a smaller MTU
+//! (`journal/path-mtu.md`). Probes are not QUIC packets, so their loss causes no retransmission and
+//! no congestion signal. There are no timers: a path probes only while it carries large packets.
+
+mod discovery;
+mod probe;
+mod quic_config;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Instant;
+
+use foldhash::HashMap;
+use quinn_proto::{Connection, Transmit};
+
+use self::discovery::Discovery;
+use self::probe::{Probe, ProbeKind};
+pub(crate) use self::quic_config::QuicConfig;
+use crate::congestion::{PathSignals, get_path_signals};
+use crate::socket::{Packet, PacketSocket};
+use crate::statistics::Counters;
+
+/// The UDP payload that QUIC requires every path to carry.
+pub(crate) const MIN_PACKET_SIZE: u16 = 1200;
+/// The UDP payload of a jumbo frame of 9,000 bytes under IPv6.
+pub(crate) const MAX_PACKET_SIZE: u16 = 8952;
+
+struct Path {
+    peer: SocketAddr,
+    local_ip: Option<IpAddr>,
+    route: u8,
+    discovery: Discovery,
+}
+
+impl Path {
+    fn send_probes(&mut self, socket: &mut PacketSocket) {
+        while let Some((size, token)) = self.discovery.poll_probe() {
+            let probe = Probe { kind: ProbeKind::Request, route: self.route, size, token };
+            probe.send(socket, self.peer, self.local_ip);
+        }
+    }
+}
+
+/// Only its driver uses a path, so the lock is never contended.
+fn lock_path(path: &Mutex<Path>) -> MutexGuard<'_, Path> {
+    path.lock().expect("a driver does not run after a panic")
+}
+
+/// The paths of a driver's established connections.
+pub(crate) struct PathTable {
+    route: u8,
+    paths: HashMap<SocketAddr, Weak<Mutex<Path>>>,
+    /// Paths without a connection are removed when the table exceeds this length.
+    max_length: usize,
+}
+
+impl PathTable {
+    pub(crate) fn new(route: u8) -> Self {
+        Self { route, paths: HashMap::default(), max_length: 0 }
+    }
+
+    /// Returns whether `packet` is a probe or the echo of one, and handles it if so.
+    pub(crate) fn handle_packet(
+        &self,
+        now: Instant,
+        packet: &Packet,
+        socket: &mut PacketSocket,
+        counters: &Counters,
+    ) -> bool {
+        let Some(probe) = Probe::decode(&packet.bytes) else { return false };
+        if probe.kind == ProbeKind::Request {
+            Probe { kind: ProbeKind::Echo, ..probe }.send(socket, packet.source, packet.local_ip);
+        } else if let Some(path) = self.paths.get(&packet.source).and_then(Weak::upgrade) {
+            let mut path = lock_path(&path);
+            let (peer, previous_size) = (path.peer, path.discovery.get_packet_size());
+            path.discovery.handle_echo(now, probe.size, probe.token);
+            path.send_probes(socket);
+            let size = path.discovery.get_packet_size();
+            if size < previous_size {
+                counters.mtu_fallback_count.add(1);
+                tracing::info!("packets of {previous_size} bytes no longer reach {peer}");
+            } else if size > previous_size {
+                tracing::debug!("packets of {size} bytes reach {peer}");
+            }
+        }
+        true
+    }
+
+    fn join_path(&mut self, now: Instant, quic: &Connection) -> Arc<Mutex<Path>> {
+        let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
+        if let Some(path) = self.paths.get(&peer).and_then(Weak::upgrade) {
+            return path;
+        }
+        if self.paths.len() > self.max_length {
+            self.paths.retain(|_, path| path.strong_count() > 0);
+            self.max_length = 2 * self.paths.len();
+        }
+        let path = Path { peer, local_ip, route: self.route, discovery: Discovery::new(now) };
+        let path = Arc::new(Mutex::new(path));
+        self.paths.insert(peer, Arc::downgrade(&path));
+        path
+    }
+}
+
+/// Keeps one connection at the packet size of its path, and reports its packets to that path.
+pub(crate) struct PacketSizer {
+    config: QuicConfig,
+    signals: Arc<PathSignals>,
+    /// Absent until the peer is authenticated.
+    path: Option<Arc<Mutex<Path>>>,
+}
+
+impl PacketSizer {
+    /// `quic` was created from `config`.
+    pub(crate) fn new(config: QuicConfig, quic: &Connection) -> Self {
+        Self { config, signals: get_path_signals(quic), path: None }
+    }
+
+    pub(crate) fn join_path(&mut self, now: Instant, quic: &Connection, table: &mut PathTable) {
+        self.path = Some(table.join_path(now, quic));
+    }
+
+    /// Returns the size of the next packets. Call it before each quantum of sending.
+    pub(crate) fn update_size(&mut self, now: Instant, quic: &mut Connection) -> usize {
+        if let Some(path) = &self.path {
+            let discovery = &mut lock_path(path).discovery;
+            discovery.handle_delivered(self.signals.max_acknowledged_size.swap(0, Relaxed));
+            if discovery.get_packet_size() != quic.current_mtu() {
+                self.config.set_packet_size(now, quic, discovery.get_packet_size());
+            }
+        }
+        quic.current_mtu().into()
+    }
+
+    /// Takes note of a batch that was just sent, and sends the probes that are due after it.
+    pub(crate) fn handle_sent(
+        &self,
+        now: Instant,
+        quic: &Connection,
+        batch: &Transmit,
+        socket: &mut PacketSocket,
+    ) {
+        let Some(path) = &self.path else { return };
+        let mut path = lock_path(path);
+        let size = batch.segment_size.unwrap_or(batch.size) as u16;
+        path.discovery.handle_sent(now, size, quic.rtt());
+        path.send_probes(socket);
+    }
+}
