@@ -262,11 +262,22 @@ fn answers_survive_a_burst_of_load_on_capped_links() {
     run_scaled_scenario("link_overload", 4, 1);
 }
 
+/// Returns the mean size of the delivered packets of at least 1,200 bytes.
+fn get_mean_packet_size(report: &Value) -> u64 {
+    get_count(report, "/emulator/packets/delivered_large_bytes")
+        / get_count(report, "/emulator/packets/delivered_large")
+}
+
+#[test]
+fn answers_survive_a_small_mtu() {
+    assert!(get_mean_packet_size(&run_scaled_scenario("small_mtu", 4, 0)) > 1200);
+}
+
 #[test]
 fn answers_survive_a_drop_of_the_mtu() {
-    assert!(
-        get_count(&run_scaled_scenario("mtu_drop", 4, 1), "/emulator/packets/dropped_by_mtu") > 0
-    );
+    let report = run_scaled_scenario("mtu_drop", 4, 1);
+    assert!(get_count(&report, "/emulator/packets/dropped_by_mtu") > 0);
+    assert!(get_mean_packet_size(&report) > 1500, "jumbo frames were not used");
 }
 
 #[test]
