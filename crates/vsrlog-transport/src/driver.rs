@@ -388,7 +388,8 @@ impl Driver {
         let (config, result) = QuicConfig::create_connection(config, |transport| {
             let mut config = self.server_config.as_deref().expect("an acceptor has it").clone();
             config.transport_config(transport);
-            self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(Arc::new(config)))
+            let config = Some(Arc::new(config));
+            self.endpoint.accept(incoming, now, &mut self.send_buffer, config).map_err(Box::new)
         });
         match result {
             Ok((handle, quic)) => {
