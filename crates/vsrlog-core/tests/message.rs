@@ -61,6 +61,7 @@ fn create_samples() -> Vec<Message> {
         head_op: op,
         commit: OpNumber(5),
         acknowledged_op: OpNumber(6),
+        streamed_op: OpNumber(10),
         processed_op: OpNumber(7),
         trimmed_op: OpNumber(1),
         checkpoint: CheckpointDescriptor {
@@ -123,6 +124,8 @@ fn create_samples() -> Vec<Message> {
         Payload::RecoveryResponse(RecoveryResponse { boot_id, head_op: op }),
         Payload::RequestRange(RequestRange { transfer_id: 2, first_op: op, last_op: op + 1 }),
         Payload::RangeUnavailable(RangeUnavailable { transfer_id: 2, op }),
+        Payload::ReplicationFence(Fence { transfer_id: 0, op }),
+        Payload::BulkFence(Fence { transfer_id: 2, op }),
         Payload::ConfirmView(ViewConfirmation { round: 1, held_op: op }),
         Payload::ConfirmViewOk(ViewConfirmation { round: 1, held_op: op }),
         Payload::RequestReadIndex(read_index_request),

@@ -381,6 +381,8 @@ fn late_collection_does_not_report_damage_of_a_superseded_checkpoint() {
     cluster.wait_until(|cluster| cluster.get_status(C).applied_op >= old_op);
     cluster.isolate_replicas(&[C]);
     let new_op = [(); 3].map(|()| cluster.commit_checkpoint(client, &[A, B]))[2];
+    // C must not fetch the trimmed entries from a cache, on the word of an old heartbeat.
+    cluster.run_for(cluster.get_suspicion_timeout() * 8);
     cluster.heal_links();
 
     // The end of its own checkpoint lets C queue a collection behind the last step of its transfer.

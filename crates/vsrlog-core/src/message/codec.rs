@@ -243,6 +243,8 @@ define_commands! {
         RecoveryResponse = 9,
         RequestRange = 10,
         RangeUnavailable = 11,
+        ReplicationFence = 30,
+        BulkFence = 31,
         ConfirmView = 12,
         ConfirmViewOk = 13,
         RequestReadIndex = 14,

@@ -55,6 +55,8 @@ pub enum Payload {
     RecoveryResponse(RecoveryResponse),
     RequestRange(RequestRange),
     RangeUnavailable(RangeUnavailable),
+    ReplicationFence(Fence),
+    BulkFence(Fence),
     ConfirmView(ViewConfirmation),
     ConfirmViewOk(ViewConfirmation),
     RequestReadIndex(RequestReadIndex),
@@ -124,7 +126,8 @@ impl Payload {
             Self::Relay(..) | Self::RequestPart(..) | Self::ForwardedPrepare(..) => {
                 Lane::Replication
             }
-            Self::Prepare(..) | Self::Chunk(..) => Lane::Bulk,
+            Self::ReplicationFence(_) => Lane::Replication,
+            Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
             Self::PrepareOk(_)
             | Self::DoViewChange(..)
             | Self::ConfirmVote(_)

@@ -160,6 +160,9 @@ define_wire_struct! {
         commit: OpNumber,
         /// The highest op that the sender acknowledges in its view, or zero.
         acknowledged_op: OpNumber,
+        /// The last op of the primary's new entries or fences that has reached the sender in its view, after
+        /// whatever gaps. Zero while the sender has no room for entries after a gap.
+        streamed_op: OpNumber,
         /// The highest op that the sender has both synced and applied.
         processed_op: OpNumber,
         /// The sender's log holds the ops after this one.
@@ -352,6 +355,17 @@ define_wire_struct! {
         /// The transfer.
         transfer_id: u64,
         /// The entry.
+        op: OpNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Follows entries on their lane, as `ReplicationFence` or `BulkFence`. Those that the receiver still
+    /// lacks when it arrives were lost or never sent, and are not merely queued.
+    Fence {
+        /// The [`Prepare::transfer_id`] of the entries.
+        transfer_id: u64,
+        /// For new entries, the primary's head. For a transfer, the op that its receiver awaits.
         op: OpNumber,
     }
 }

@@ -159,6 +159,8 @@ define_trace_events! {
     AcceptedEntriesBeforeHistory,
     /// Entries that arrived out of order were dropped because their queue was full.
     DroppedEarlyEntries,
+    /// The primary stopped sending new entries to a backup that trails the quorum.
+    SkippedLaggingBackup,
     /// A transfer of entries failed or timed out.
     AbandonedTransfer,
     /// A read found damaged entries.

@@ -33,9 +33,6 @@ use crate::types::{
     ClientAddress, ClientRole, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
 
-/// What may accumulate between two admissions while the pipeline has room.
-const MAX_UNDELAYED_QUEUE_BYTES: usize = 1 << 20;
-
 /// A client message that may become an entry.
 #[derive(Clone, Debug)]
 enum Submission {
@@ -91,9 +88,8 @@ impl Admission {
         !self.queue.is_empty()
     }
 
-    /// Returns whether a request that arrives now would wait behind others.
-    pub(super) fn is_backlogged(&self) -> bool {
-        self.queue.get_bytes() > MAX_UNDELAYED_QUEUE_BYTES
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.queue.get_bytes()
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
@@ -253,6 +249,7 @@ impl Replica {
             && batch.head.op < last_allowed_op
             && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
+            && batch.bytes < self.get_send_room_bytes()
             && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
             let op = batch.head.op + 1;

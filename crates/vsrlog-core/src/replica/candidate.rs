@@ -285,6 +285,7 @@ impl Replica {
             start,
             started_at: self.get_now(),
             admission: Default::default(),
+            flow_control: Default::default(),
         }));
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries);

@@ -81,7 +81,9 @@ impl Replica {
             self.election.progress_at.is_none() && self.find_view_start().is_none(),
         );
         let better_count = self.count_better_candidates(self.election.attempt_count);
-        let delay = self.peers.get_timeout() / 3 * (better_count + u32::from(is_boot_view));
+        // The evidence must reach a distant candidate, and its proposal must return.
+        let turn = (self.peers.get_timeout() / 3).max(self.peers.get_resend_interval());
+        let delay = turn * (better_count + u32::from(is_boot_view));
         if now >= *self.election.evidence_since.get_or_insert(now) + delay {
             self.propose_view();
         }

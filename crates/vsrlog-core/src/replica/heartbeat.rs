@@ -45,6 +45,7 @@ impl Replica {
             head_op: head.op,
             commit: self.log.get_commit(),
             acknowledged_op: self.get_acknowledged_op(),
+            streamed_op: self.get_streamed_op(),
             processed_op: self.get_processed_op(),
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),

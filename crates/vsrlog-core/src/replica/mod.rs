@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
 //! | `admission`, `sessions`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
+//! | `flow_control`, `drain_window` | How fast the primary sends new entries, and to which backups |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
@@ -34,9 +35,11 @@ mod chunks;
 mod clock;
 mod continuation;
 mod determinism;
+mod drain_window;
 mod election;
 mod epoch;
 mod fair_queue;
+mod flow_control;
 mod handover;
 mod health;
 mod heartbeat;
@@ -305,7 +308,8 @@ impl Replica {
             return;
         }
         if receiver != self.id {
-            let is_prepare = matches!(message.payload, Payload::Prepare(..));
+            let is_prepare =
+                matches!(message.payload, Payload::Prepare(..) | Payload::ReplicationFence(_));
             if self.membership.contains(receiver)
                 && (is_prepare || message.payload.get_lane() == Lane::Control)
             {
@@ -330,7 +334,10 @@ impl Replica {
             }
             Payload::Recovery(recovery) => self.handle_recovery(sender, recovery),
             Payload::RequestRange(request) => self.handle_request_range(sender, request),
-            Payload::RangeUnavailable(failure) => self.handle_range_unavailable(failure),
+            Payload::RangeUnavailable(failure) => self.handle_range_unavailable(sender, failure),
+            Payload::ReplicationFence(fence) | Payload::BulkFence(fence) => {
+                self.handle_fence(sender, view, fence)
+            }
             Payload::RequestChunk(request) => self.handle_request_chunk(sender, request.id),
             Payload::Chunk(request, body) => self.handle_chunk(sender, request.id, &body),
             Payload::ChunkUnavailable(request) => self.handle_chunk_unavailable(sender, request.id),
@@ -448,6 +455,7 @@ impl Replica {
             self.advance_apply_feed();
             self.advance_reconfiguration();
             self.advance_continuation();
+            self.advance_flow_control();
             self.advance_admission();
             self.advance_reads();
             self.advance_local_reads();

@@ -1,8 +1,8 @@
 //! Normal operation (section 4.1 of the 2012 paper), pipelined and with ranges of entries.
 //!
 //! The primary sends new entries to the backups while it writes them, once, and keeps no state for
-//! retransmission: a backup that finds a gap fetches it (see `repair`). Backups acknowledge
-//! cumulatively what they have synced.
+//! retransmission: a backup that finds a gap fetches it (see `repair` and `flow_control`). Backups
+//! acknowledge cumulatively what they have synced.
 //!
 //! After a large request, and under a light load, acknowledgements also go to the backups in other
 //! zones than the primary's, and each applies the commit rule by itself.
@@ -11,6 +11,7 @@
 
 use super::action::Action;
 use super::admission::Admission;
+use super::flow_control::FlowControl;
 use super::target::{TargetLog, find_authentic_prefix};
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::{Body, EntryRange};
@@ -24,6 +25,7 @@ pub(super) struct Primary {
     pub(super) start: StartView,
     pub(super) started_at: Instant,
     pub(super) admission: Admission,
+    pub(super) flow_control: FlowControl,
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +41,12 @@ pub(super) struct Backup {
 pub(super) struct Acknowledgements {
     ops: [OpNumber; MAX_REPLICA_COUNT],
     resend_timer: ResendTimer,
+}
+
+impl Acknowledgements {
+    pub(super) fn get_op(&self, replica: ReplicaId) -> OpNumber {
+        self.ops[replica.to_index()]
+    }
 }
 
 impl Phase {
@@ -65,18 +73,24 @@ impl Replica {
     /// Sends the primary's new `entries` to the backups.
     pub(super) fn send_prepare(&mut self, entries: &EntryRange) {
         let prepare = Prepare { commit: self.log.get_commit(), transfer_id: 0 };
-        for (next_hop, receiver) in self.list_prepare_routes() {
-            let message = self.create_message(receiver, Payload::Prepare(prepare, entries.clone()));
-            self.actions.push_back(Action::SendToReplica(next_hop, message));
+        for route in self.list_prepare_routes() {
+            self.send_on_route(route, Payload::Prepare(prepare, entries.clone()));
         }
+        self.record_entries_sent(entries);
+    }
+
+    pub(super) fn send_on_route(&mut self, route: (ReplicaId, ReplicaId), payload: Payload) {
+        let (next_hop, receiver) = route;
+        let message = self.create_message(receiver, payload);
+        self.actions.push_back(Action::SendToReplica(next_hop, message));
     }
 
     /// Returns each backup to which the primary sends new entries, and the one that it passes them to,
     /// or itself.
-    fn list_prepare_routes(&self) -> Vec<(ReplicaId, ReplicaId)> {
+    pub(super) fn list_prepare_routes(&self) -> Vec<(ReplicaId, ReplicaId)> {
         let find_zone = |replica| self.membership.find_zone(replica);
         let mut routes: Vec<(ReplicaId, ReplicaId)> = Vec::new();
-        for backup in self.peers.get_heard().iter() {
+        for backup in self.iter_streamed_backups() {
             let can_relay = |relay| {
                 find_zone(relay) == find_zone(backup)
                     && !self.is_in_own_zone(relay)
@@ -94,7 +108,7 @@ impl Replica {
 
     /// Sends the backups a part of a request that is still arriving, unless the request will wait.
     pub(super) fn forward_request_part(&mut self, part: RequestPart, body: Body) {
-        if matches!(&self.phase, Phase::Primary(primary) if !primary.admission.is_backlogged()) {
+        if self.admit_request_part(part) {
             for (backup, _) in self.list_prepare_routes() {
                 self.send_to_replica(backup, Payload::RequestPart(part, body.clone()));
             }
@@ -110,9 +124,9 @@ impl Replica {
     ) {
         self.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
-            self.repair.record_range(prepare.transfer_id);
+            self.repair.record_range(sender, prepare.transfer_id);
         } else if view == self.view {
-            self.record_primary_heard(sender);
+            self.record_stream_arrival(sender, entries.get_last_op());
         }
         if self.log.find_missing_after(OpNumber(0)).is_some()
             && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)

@@ -1,5 +1,7 @@
 //! Serves ranges of the log to peers (see `repair`). Every replica serves, whatever its standing
 //! and view, because the receiver decides which entries it accepts.
+//!
+//! A transfer sends each entry once. A request that reports no progress gets a fence instead.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +10,17 @@ use super::log::{Load, Reader};
 use super::repair::TRANSFER_SLOT_COUNT;
 use super::window::ByteWindow;
 use crate::entry::EntryRange;
-use crate::message::{Payload, Prepare, RangeUnavailable, RequestRange};
+use crate::message::{Fence, Lane, Payload, Prepare, RangeUnavailable, RequestRange};
 use crate::types::{OpNumber, ReplicaId};
 
 #[derive(Clone, Debug, Default)]
 struct Transfer {
     id: u64,
+    /// The first op that the receiver has reported to lack.
+    awaited_op: OpNumber,
     next_op: OpNumber,
     last_op: OpNumber,
-    in_flight: ByteWindow,
+    in_flight: ByteWindow<Lane>,
 }
 
 /// The latest transfer of each peer and slot. A finished one stays, so that a late progress report
@@ -37,8 +41,17 @@ impl Replica {
         if transfer.id != id {
             *transfer = Transfer { id, last_op, ..Transfer::default() };
         }
-        transfer.next_op = transfer.next_op.max(first_op);
-        transfer.in_flight.release_through(first_op - 1);
+        if first_op > transfer.awaited_op {
+            (transfer.awaited_op, transfer.next_op) = (first_op, transfer.next_op.max(first_op));
+            transfer.in_flight.release_through(first_op - 1);
+        } else if first_op == transfer.awaited_op {
+            let fence = Fence { transfer_id: id, op: first_op };
+            let payload = match transfer.in_flight.find_first_range() {
+                Some((.., Lane::Bulk)) => Payload::BulkFence(fence),
+                _ => Payload::ReplicationFence(fence),
+            };
+            self.send_to_replica(sender, payload);
+        }
     }
 
     pub(super) fn advance_range_server(&mut self) {
@@ -81,10 +94,12 @@ impl Replica {
             && entries.get_first_op() <= transfer.next_op
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
-            transfer.next_op = entries.get_last_op() + 1;
-            transfer.in_flight.push_range(entries.get_last_op(), entries.compute_encoded_size());
+            let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
             let prepare = Prepare { commit: self.log.get_commit(), transfer_id: transfer.id };
-            self.send_to_replica(replica, Payload::Prepare(prepare, entries));
+            let payload = Payload::Prepare(prepare, entries);
+            transfer.next_op = last_op + 1;
+            transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_lane());
+            self.send_to_replica(replica, payload);
         }
     }
 }

@@ -88,6 +88,10 @@ impl TargetLog {
         self.matched_op = self.matched_op.max(op);
     }
 
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     pub(super) fn get_first_queued_op(&self) -> Option<OpNumber> {
         self.queued_ranges.keys().next().copied()
     }

@@ -4,27 +4,48 @@ use std::collections::VecDeque;
 
 use crate::types::OpNumber;
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct ByteWindow {
-    /// The last op and the size of each range in the window.
-    ranges: VecDeque<(OpNumber, usize)>,
+/// Each range has a tag of type `T`.
+#[derive(Clone, Debug)]
+pub(super) struct ByteWindow<T = ()> {
+    /// The last op, the size and the tag of each range in the window.
+    ranges: VecDeque<(OpNumber, usize, T)>,
     total_bytes: usize,
 }
 
+impl<T> Default for ByteWindow<T> {
+    fn default() -> Self {
+        Self { ranges: VecDeque::new(), total_bytes: 0 }
+    }
+}
+
 impl ByteWindow {
+    pub(super) fn push_range(&mut self, last_op: OpNumber, bytes: usize) {
+        self.push_tagged_range(last_op, bytes, ());
+    }
+}
+
+impl<T: Copy> ByteWindow<T> {
     pub(super) fn get_bytes(&self) -> usize {
         self.total_bytes
     }
 
-    pub(super) fn push_range(&mut self, last_op: OpNumber, bytes: usize) {
-        self.ranges.push_back((last_op, bytes));
+    pub(super) fn push_tagged_range(&mut self, last_op: OpNumber, bytes: usize, tag: T) {
+        self.ranges.push_back((last_op, bytes, tag));
         self.total_bytes += bytes;
     }
 
-    /// Removes the ranges that end at or before `op`.
-    pub(super) fn release_through(&mut self, op: OpNumber) {
-        while let Some((_, bytes)) = self.ranges.pop_front_if(|(last_op, _)| *last_op <= op) {
+    /// Returns the last op, the size and the tag of the oldest range.
+    pub(super) fn find_first_range(&self) -> Option<(OpNumber, usize, T)> {
+        self.ranges.front().copied()
+    }
+
+    /// Removes the ranges that end at or before `op`, and returns the tag of the last one.
+    pub(super) fn release_through(&mut self, op: OpNumber) -> Option<T> {
+        let mut last_tag = None;
+        while let Some((_, bytes, tag)) = self.ranges.pop_front_if(|(last_op, ..)| *last_op <= op) {
             self.total_bytes -= bytes;
+            last_tag = Some(tag);
         }
+        last_tag
     }
 }

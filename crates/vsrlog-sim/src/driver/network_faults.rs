@@ -25,7 +25,10 @@ fn get_command_class(payload: &Payload) -> u32 {
         Payload::ConfirmVoteOk(_) => 5,
         Payload::StartView(..) => 6,
         Payload::Recovery(_) | Payload::RecoveryResponse(_) => 7,
-        Payload::RequestRange(_) | Payload::RangeUnavailable(_) => 8,
+        Payload::RequestRange(_)
+        | Payload::RangeUnavailable(_)
+        | Payload::ReplicationFence(_)
+        | Payload::BulkFence(_) => 8,
         Payload::ConfirmView(_)
         | Payload::ConfirmViewOk(_)
         | Payload::RequestReadIndex(_)

@@ -72,7 +72,7 @@ fn run_view_change(op_count: usize, request_size: usize, protocol: ProtocolConfi
         let call = cluster.inject_request(client, A, request, request_size);
         // The primary's queue holds less than a large backlog.
         if request_size > MIN_PAYLOAD_SIZE {
-            cluster.run_for(Duration::from_micros(20));
+            cluster.wait_until(|cluster| cluster.get_status(A).head.op > commit + index as u64);
         }
         call
     };

@@ -21,23 +21,27 @@ fn end_outage(cluster: &mut Cluster) {
 }
 
 /// Delivers the bulk messages to F in order, one per `timeout_count` suspicion timeouts, until F has
-/// caught up. Returns how many messages were sent, and how many of them were distinct.
+/// caught up. Returns how many messages were sent, and how many of them were distinct. Fences have no
+/// body, so they take no time and are not counted.
 fn catch_up_over_slow_link(cluster: &mut Cluster, timeout_count: u32) -> (usize, usize) {
     let rule = cluster.drop_packets(|packet| is_bulk_to(packet, F));
     end_outage(cluster);
+    let is_fence = match_packets!(Payload::BulkFence(_));
     let mut delivered_count = 0;
     for _ in 0..1000 {
         cluster.run_for_timeouts(timeout_count);
-        let packet = cluster.get_matched_packets(rule).get(delivered_count).cloned();
-        delivered_count += usize::from(packet.is_some());
-        cluster.inject_packets(packet);
+        let queued = &cluster.get_matched_packets(rule)[delivered_count..];
+        let packets =
+            queued.split_inclusive(|it| !is_fence(it)).next().unwrap_or_default().to_vec();
+        delivered_count += packets.len();
+        cluster.inject_packets(packets);
         if cluster.has_converged(&ALL) {
             break;
         }
     }
     assert!(cluster.has_converged(&ALL), "{cluster}");
     let mut contents = Vec::new();
-    for packet in cluster.get_matched_packets(rule) {
+    for packet in cluster.get_matched_packets(rule).iter().filter(|it| !is_fence(it)) {
         contents.push(match &packet.message.payload {
             Payload::Prepare(_, entries) => entries.get_head().checksum,
             Payload::Chunk(_, body) => body.get_checksum(),
