@@ -68,7 +68,8 @@ toward the wall clocks would keep log time running through a backward jump, but 
 So a majority of the wall clocks now caps log time, and it stands still while they are behind, as at `a1dde4d`.
 
 The checker had excused both cases. It now excuses a fast monotonic clock only beside a wall clock that is ahead, and a start only
-from clocks that were ahead at boot.
+from clocks that were ahead at boot. Two planted bugs survived 2,500 seeds at first. Fast monotonic clocks needed a drift that is long and leaves
+the wall clocks alone (seed 1,831). A trusted monotonic jump is now hidden by the cap, until the wall clocks jump too (seed 676).
 
 **A reset returned archived ids to the ledger's window.** The random history test read released chunks in its first seeds once it
 stopped excusing resets.

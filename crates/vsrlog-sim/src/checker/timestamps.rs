@@ -48,6 +48,8 @@ struct Faults {
     monotonic_fast: ReplicaSet,
     monotonic_slow: ReplicaSet,
     monotonic_jump: ReplicaSet,
+    /// Those whose wall clock gained time between the same two readings as such a jump.
+    confirmed_jump: ReplicaSet,
     /// When `wall_ahead` became a majority.
     majority_ahead_at: Option<Instant>,
     /// Whether a replica could take its time from the wall clocks alone, after a majority had booted ahead.
@@ -61,6 +63,8 @@ pub(crate) struct TimestampChecker {
     config: ProtocolConfig,
     faults: Faults,
     is_reset_requested: bool,
+    /// The offset of each replica's last wall clock reading, and whether its monotonic clock has jumped since.
+    last_readings: [(i128, bool); MAX_REPLICA_COUNT],
     /// What each replica announced last.
     steady_states: [(BootId, SteadyState); MAX_REPLICA_COUNT],
     /// The true time at which each request's entry was created.
@@ -77,6 +81,7 @@ impl TimestampChecker {
             config: config.clone(),
             faults: Faults::default(),
             is_reset_requested: false,
+            last_readings: Default::default(),
             steady_states: Default::default(),
             creation_times: BTreeMap::new(),
             executions: Vec::new(),
@@ -92,6 +97,12 @@ impl TimestampChecker {
     /// Records that `replica` has read `wall` at the true time `now`.
     pub(crate) fn record_wall_clock(&mut self, now: Instant, replica: ReplicaId, wall: Timestamp) {
         let true_time = get_true_wall_time(now);
+        let offset_ns = i128::from(wall.0) - i128::from(true_time.0);
+        let (last_offset_ns, has_jumped) =
+            std::mem::replace(&mut self.last_readings[replica.to_index()], (offset_ns, false));
+        if has_jumped && offset_ns > last_offset_ns {
+            self.faults.confirmed_jump.insert(replica);
+        }
         if wall.0.abs_diff(true_time.0) > self.config.max_clock_offset_ms * 1_000_000 {
             let Faults { wall_ahead, wall_behind, .. } = &mut self.faults;
             (if wall > true_time { wall_ahead } else { wall_behind }).insert(replica);
@@ -113,7 +124,10 @@ impl TimestampChecker {
         match fault {
             MonotonicFault::Fast => self.faults.monotonic_fast.insert(replica),
             MonotonicFault::Slow => self.faults.monotonic_slow.insert(replica),
-            MonotonicFault::Jump => self.faults.monotonic_jump.insert(replica),
+            MonotonicFault::Jump => {
+                self.faults.monotonic_jump.insert(replica);
+                self.last_readings[replica.to_index()].1 = true;
+            }
         }
     }
 
@@ -168,7 +182,7 @@ impl TimestampChecker {
     fn may_be_ahead(&self, now: Instant) -> bool {
         let faults = &self.faults;
         let wrong_wall = faults.wall_ahead.0 | faults.wall_behind.0;
-        let fast = faults.monotonic_fast.0 | faults.monotonic_jump.0 & wrong_wall;
+        let fast = faults.monotonic_fast.0 | faults.confirmed_jump.0;
         let quorum = self.replication_quorum.min(self.voter_count / 2 + 1);
         let delay = Duration::from_millis(self.config.clock_jump_delay_ms);
         fast != 0 && faults.wall_ahead.0 != 0 && (fast | wrong_wall).count_ones() as usize >= quorum

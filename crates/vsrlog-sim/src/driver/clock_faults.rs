@@ -79,6 +79,10 @@ impl Driver {
         }
         if kind >= 2 {
             self.schedule_end(FaultEnd::ResetClockRate(group));
+        } else if kind == 0 && self.rng.bool() {
+            // A later jump of the wall clocks to the same time must not count as a confirmation.
+            let (delay, offset_ms) = (self.draw_timeouts(0.5, 2.0), duration.as_millis() as i64);
+            self.schedule_end_after(delay, FaultEnd::AdvanceWallClocks(group, offset_ms));
         }
     }
 

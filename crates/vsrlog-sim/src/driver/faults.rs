@@ -47,7 +47,7 @@ define_faults! {
     WallClockJump = 2,
     WallClockDrift = 1,
     MonotonicClockError = 1,
-    /// Both clocks of a machine run at the same wrong rate, so neither contradicts the other.
+    /// A monotonic clock runs at a wrong rate for long. The wall clock may too, and then does not contradict it.
     OscillatorDrift = 1,
     /// An operator, whose clock may be as wrong as the replica's, resets log time.
     TimeReset = 1,
@@ -109,6 +109,8 @@ pub(super) enum FaultEnd {
     /// Like `ResumeStage`, but the stall does not count as an active fault.
     ResumeReads(ReplicaId),
     ResetClockRate(Vec<ReplicaId>),
+    /// Sets the wall clocks this many milliseconds ahead.
+    AdvanceWallClocks(Vec<ReplicaId>, i64),
     CorrectWallClocks(Vec<ReplicaId>),
     ResetOscillators(Vec<ReplicaId>),
     RestoreDeterminism(ReplicaId),
@@ -255,6 +257,11 @@ impl Driver {
             FaultEnd::Resume(replica) => self.cluster.resume_replica(replica),
             FaultEnd::ResumeStage(replica, stage) => self.cluster.resume_stage(replica, stage),
             FaultEnd::ResumeReads(replica) => self.cluster.resume_stage(replica, Stage::Read),
+            FaultEnd::AdvanceWallClocks(replicas, offset_ms) => {
+                replicas
+                    .into_iter()
+                    .for_each(|it| self.cluster.set_wall_clock_offset(it, offset_ms));
+            }
             FaultEnd::ResetClockRate(replicas) => {
                 replicas.into_iter().for_each(|replica| self.cluster.set_clock_rate(replica, 100));
             }
