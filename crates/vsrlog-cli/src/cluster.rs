@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom, Write};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use vsrlog::{Config, ReplicaId};
 
 use crate::arguments::{ConfigArguments, create_connector, format_command};
-use crate::process::{install_logger, run_async, watch_stop_signals};
+use crate::line_queue::LineQueue;
+use crate::process::{install_server_logger, run_async, watch_stop_signals};
 use crate::status::wait_until_ready;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,13 +41,15 @@ struct ReplicaProcess {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    install_logger("off");
+    install_server_logger("off")?;
+    // A closed or blocked standard output must neither stop the cluster nor keep it running.
+    let output = &LineQueue::start_for_stream(std::io::stdout())?;
     let config = arguments.config.load_config()?;
     run_async(async {
         let stop_signal = watch_stop_signals()?;
         let mut processes = Vec::new();
         let result = tokio::select! {
-            Err(error) = supervise_replicas(&arguments.config, &config, &mut processes) => Err(error),
+            Err(error) = supervise_replicas(&arguments.config, &config, output, &mut processes) => Err(error),
             () = stop_signal => Ok(()),
         };
         processes.iter_mut().for_each(|process| process.child.stdin = None);
@@ -56,6 +59,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 child.kill().await?;
             }
         }
+        output.flush_lines();
         result
     })
 }
@@ -63,35 +67,36 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn supervise_replicas(
     arguments: &ConfigArguments,
     config: &Config,
+    output: &LineQueue,
     processes: &mut Vec<ReplicaProcess>,
 ) -> anyhow::Result<Infallible> {
     for id in config.iter_replica_ids() {
-        processes.push(ReplicaProcess::spawn_process(&arguments.get_file_path(), id)?);
+        processes.push(ReplicaProcess::spawn_process(&arguments.get_file_path(), id, output)?);
     }
     tokio::select! {
         (id, log_line) = wait_for_exit(processes) => bail!("replica {id} did not start: {log_line}"),
-        result = wait_until_serving(config) => result?,
+        result = wait_until_serving(config, output) => result?,
     }
-    print_line("Press Ctrl-C to stop the cluster.");
+    output.push_line("Press Ctrl-C to stop the cluster.\n");
     loop {
         let (id, log_line) = wait_for_exit(processes).await;
         if processes.is_empty() {
             bail!("all replicas have exited; replica {id}: {log_line}");
         }
         let command = format_command(&format!("start --replica {id}"), &arguments.path);
-        print_line(&format!(
-            "Replica {id} exited. Its last output: {log_line}\nRestart it with: {command}"
+        output.push_line(format!(
+            "Replica {id} exited. Its last output: {log_line}\nRestart it with: {command}\n"
         ));
     }
 }
 
-async fn wait_until_serving(config: &Config) -> anyhow::Result<()> {
+async fn wait_until_serving(config: &Config, output: &LineQueue) -> anyhow::Result<()> {
     let client = create_connector(config, STATUS_TIMEOUT)?.connect_in_background()?;
     loop {
         match wait_until_ready(&client, config, PROGRESS_INTERVAL).await {
-            (_, Some(reason)) => print_line(&format!("Starting: {reason}")),
+            (_, Some(reason)) => output.push_line(format!("Starting: {reason}\n")),
             (status, None) => {
-                print_line(&(status.format_replicas() + &status.explanation));
+                output.push_line(status.format_replicas() + &status.explanation + "\n");
                 client.close().await;
                 return Ok(());
             }
@@ -114,7 +119,11 @@ async fn wait_for_exit(processes: &mut Vec<ReplicaProcess>) -> (ReplicaId, Strin
 }
 
 impl ReplicaProcess {
-    fn spawn_process(config_path: &Path, id: ReplicaId) -> anyhow::Result<Self> {
+    fn spawn_process(
+        config_path: &Path,
+        id: ReplicaId,
+        output: &LineQueue,
+    ) -> anyhow::Result<Self> {
         let log_path = config_path.with_file_name(format!("replica-{id}.log"));
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
@@ -130,7 +139,10 @@ impl ReplicaProcess {
             .spawn()
             .with_context(|| format!("cannot run {}", executable.display()))?;
         let process_id = child.id().unwrap_or_default();
-        print_line(&format!("Replica {id} is process {process_id}, log {}", log_path.display()));
+        output.push_line(format!(
+            "Replica {id} is process {process_id}, log {}\n",
+            log_path.display()
+        ));
         Ok(Self { id, child, log_path })
     }
 }
@@ -142,9 +154,4 @@ fn read_last_line(path: &Path) -> std::io::Result<String> {
     let text = String::from_utf8_lossy(&bytes);
     let line = text.lines().next_back().unwrap_or("(none)");
     Ok(line.strip_prefix("error: ").unwrap_or(line).to_owned())
-}
-
-/// A closed standard output is no reason to stop the cluster.
-fn print_line(line: &str) {
-    let _ = writeln!(std::io::stdout(), "{line}");
 }

@@ -43,6 +43,7 @@ mod cluster;
 mod handover;
 mod init;
 mod inspect;
+mod line_queue;
 mod lost_quorum;
 mod member;
 mod output;

@@ -3,14 +3,21 @@
 use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use anyhow::Context;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::EitherWriter;
 use vsrlog::{CallError, ClientError};
 
+use crate::line_queue::{FLUSH_TIMEOUT, LineQueue};
+
 const CLOSED_PIPE_EXIT_CODE: u8 = 141;
+
+/// Standard error, once the process has become a server.
+static SERVER_LOG: OnceLock<LineQueue> = OnceLock::new();
 
 /// SIGINT or SIGTERM ended a command before it was complete.
 #[derive(Debug)]
@@ -33,7 +40,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let mut messages: Vec<_> = error.chain().map(ToString::to_string).collect();
     // Many errors quote their source themselves.
     messages.dedup_by(|source, previous| previous.ends_with(source.as_str()));
-    let _ = writeln!(io::stderr(), "error: {}", messages.join(": "));
+    let line = format!("error: {}\n", messages.join(": "));
+    let _ = open_error_output().write_all(line.as_bytes());
+    SERVER_LOG.get().inspect(|log| log.flush_lines());
     if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
 }
 
@@ -62,16 +71,48 @@ pub fn report_outage(error: &ClientError) -> bool {
 
 /// Sends log events to standard error, filtered by `RUST_LOG` or else by `default_filter`. It does
 /// nothing if the program has installed its own `tracing` subscriber.
+///
+/// A thread that logs waits while standard error is blocked, until the process starts to run a replica
+/// through this crate.
 pub fn install_logger(default_filter: &str) {
     let filter =
         EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(default_filter));
     let _ = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
+        .with_writer(open_error_output)
         // Reporting a closed standard error to standard error would panic.
         .log_internal_errors(false)
         .try_init();
+}
+
+fn open_error_output() -> impl Write {
+    SERVER_LOG.get().map_or_else(|| EitherWriter::A(io::stderr()), EitherWriter::B)
+}
+
+/// Like [`install_logger`], but no thread waits for standard error, in a panic or in [`report_error`]
+/// either. Flush the result before the process ends.
+pub(crate) fn install_server_logger(default_filter: &str) -> anyhow::Result<&'static LineQueue> {
+    let log = LineQueue::start_for_stream(io::stderr()).context("cannot start the logger")?;
+    let log = SERVER_LOG.get_or_init(|| log);
+    install_logger(default_filter);
+    // A thread that is stuck in the hook would never stop its replica.
+    let previous_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match wait_until_error_output_has_room() {
+        true => previous_hook(panic),
+        false => log.push_line(format!("{panic}\n")),
+    }));
+    Ok(log)
+}
+
+pub(crate) fn get_dropped_log_line_count() -> u64 {
+    SERVER_LOG.get().map_or(0, LineQueue::get_dropped_count)
+}
+
+/// Returns false after [`FLUSH_TIMEOUT`].
+fn wait_until_error_output_has_room() -> bool {
+    let (output, timeout) = (io::stderr(), Timespec::try_from(FLUSH_TIMEOUT).unwrap_or_default());
+    poll(&mut [PollFd::new(&output, PollFlags::OUT)], Some(&timeout)).is_ok_and(|count| count > 0)
 }
 
 /// Returns the name under which the program was run.

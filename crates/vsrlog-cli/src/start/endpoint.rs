@@ -4,6 +4,7 @@
 //! a machine have distinct endpoints without further configuration. It is not authenticated, and
 //! therefore listens on loopback.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
@@ -16,12 +17,13 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use vsrlog::{Config, Replica, ReplicaId};
 
 use super::metrics::{METRICS_CONTENT_TYPE, format_metrics};
 
+/// A further connection ends the oldest, so that idle ones cannot make a health check wait.
 const MAX_CONNECTION_COUNT: usize = 64;
 /// The lifetime of a connection, which serves one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -98,14 +100,18 @@ fn derive_default_address(udp_address: &str) -> String {
 }
 
 async fn accept_connections(listener: TcpListener, state: Arc<State>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+    let mut tasks = VecDeque::<JoinHandle<()>>::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
         let state = Arc::clone(&state);
-        tokio::spawn(async move {
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == MAX_CONNECTION_COUNT {
+            tasks.pop_front().inspect(JoinHandle::abort);
+        }
+        tasks.push_back(tokio::spawn(async move {
             let service = service_fn(|request| {
                 std::future::ready(Ok::<_, Infallible>(state.answer_request(&request)))
             });
@@ -113,8 +119,9 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
                 .keep_alive(false)
                 .serve_connection(TokioIo::new(stream), service);
             let _ = timeout(CONNECTION_TIMEOUT, connection).await;
-            drop(permit);
-        });
+        }));
+        // A request that has arrived is answered before a burst of connections can end its own.
+        tokio::task::yield_now().await;
     }
 }
 

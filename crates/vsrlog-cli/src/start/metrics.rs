@@ -10,6 +10,8 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use vsrlog::{Replica, ReplicaStatus, Role, Standing, TransportStatistics};
 
+use crate::process::get_dropped_log_line_count;
+
 pub(super) const METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -19,6 +21,8 @@ pub(super) fn format_metrics(replica: Option<&Replica>) -> String {
     let is_ready = status.as_ref().is_some_and(ReplicaStatus::is_ready);
     let mut registry = Registry::with_prefix("vsrlog");
     registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
+    let help = "The log lines that it dropped because standard error was blocked";
+    registry.register("dropped_log_lines", help, ConstCounter::new(get_dropped_log_line_count()));
     if let Some((replica, status)) = replica.zip(status) {
         register_status(&mut registry, &status);
         register_transport(&mut registry, &replica.get_transport_statistics());

@@ -10,7 +10,7 @@ use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
 use self::endpoint::{Endpoint, EndpointArguments};
 use crate::arguments::ConfigArguments;
-use crate::process::{install_logger, run_async, watch_stop_signals};
+use crate::process::{install_server_logger, run_async, watch_stop_signals};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,8 +65,8 @@ fn run_process(
     state_machine: impl StateMachine + Send + 'static,
     arguments: &ProcessArguments,
 ) -> anyhow::Result<()> {
-    install_logger("info,quinn=error");
-    run_async(async {
+    let log = install_server_logger("info,quinn=error")?;
+    let result = run_async(async {
         // A signal that arrives while the log is being opened takes effect afterwards.
         let stop_signal = watch_stop_signals()?;
         // Opening a large log takes seconds, during which health checks must succeed.
@@ -80,7 +80,9 @@ fn run_process(
             () = wait_for_end_of_input(), if arguments.stop_at_end_of_input => replica.shutdown()?,
         }
         Ok(())
-    })
+    });
+    log.flush_lines();
+    result
 }
 
 async fn wait_for_end_of_input() {

@@ -6,6 +6,7 @@ mod archive_status;
 mod backup;
 mod backup_history;
 mod backup_store;
+mod blocked_output;
 mod certificates;
 mod clock_fixture;
 mod clocks;

@@ -101,6 +101,27 @@ fn occupied_http_port_stops_a_replica_only_if_it_was_requested() {
 }
 
 #[test]
+fn health_check_is_answered_before_the_idle_connections_that_preceded_it_time_out() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let address = &cluster.config.replicas[0].address;
+    let idle: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
+
+    assert_eq!(fetch_path(address, "/health").unwrap().0, 200);
+
+    // The endpoint has room for 64. It has ended as many as it had to, and not all of the first 64.
+    let count_open = |streams: &[TcpStream]| {
+        let is_open = |stream: &&TcpStream| {
+            stream.set_nonblocking(true).unwrap();
+            stream.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+        };
+        streams.iter().filter(is_open).count()
+    };
+    assert!(count_open(&idle[..64]) > 0);
+    assert_eq!(count_open(&idle[..30]), 0);
+}
+
+#[test]
 fn limited_socket_buffers_cause_one_warning() {
     let mut cluster = TestCluster::create(1);
     cluster.edit_config(|config| config.network.socket_buffer_bytes = 1 << 29);
