@@ -147,7 +147,7 @@ impl Cluster<'_> {
             if self.isolated.is_none_or(|it| it != next_hop && it != message.sender)
                 && let Some(message) = self.transmit_message(message)
                 // The transport refuses a command that belongs to another kind of connection.
-                && [Lane::FromClient, Lane::ToClient].iter().all(|&it| (lane == it) == (message.payload.get_lane() == it))
+                && [Lane::FromClient, Lane::Answers, Lane::ToClient].iter().all(|&it| (lane == it) == (message.payload.get_lane() == it))
             {
                 self.deliver_message(next_hop, message);
             }

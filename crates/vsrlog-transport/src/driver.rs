@@ -19,7 +19,7 @@ use vsrlog_core::message::Message;
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
-use crate::connection::{Budget, Connection, Context, Transition};
+use crate::connection::{ANSWER_BYTES_PER_TURN, Budget, Connection, Context, Transition};
 use crate::dialer::{DialAction, Dialer};
 use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
@@ -96,6 +96,8 @@ struct Slot {
     is_awaiting_ack: bool,
     is_active: bool,
     is_blocked: bool,
+    /// Whether this slot is in `Driver::answering`.
+    is_answering: bool,
 }
 
 pub(crate) struct Driver {
@@ -117,6 +119,8 @@ pub(crate) struct Driver {
     active: VecDeque<ConnectionHandle>,
     /// The connections that wait for inbound credit. Whichever gets some moves to the back.
     blocked: Vec<ConnectionHandle>,
+    /// The links that have queued answers, in the order of their turns.
+    answering: VecDeque<LinkId>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     probe_limiter: ProbeLimiter,
     incoming: VecDeque<Incoming>,
@@ -183,6 +187,7 @@ impl Driver {
             links: HashMap::default(),
             active: VecDeque::new(),
             blocked: Vec::new(),
+            answering: VecDeque::new(),
             timers: BTreeSet::new(),
             probe_limiter: ProbeLimiter::default(),
             incoming: VecDeque::new(),
@@ -253,6 +258,7 @@ impl Driver {
             self.timers.pop_first();
             self.fire_timer(now, handle);
         }
+        self.write_answers();
         for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
             let handle = self.active.pop_front().expect("counted above");
             self.run_connection(handle);
@@ -262,12 +268,36 @@ impl Driver {
         let has_accepted = self.accept_connection(now);
         self.run_dialer(now);
 
-        let can_send = !self.active.is_empty() && !self.socket.is_send_blocked();
+        let has_work = !self.active.is_empty() || !self.answering.is_empty();
+        let can_send = has_work && !self.socket.is_send_blocked();
         if may_have_packets || has_accepted || can_send || !self.mailbox.try_park() {
             return NextStep::RunTurn;
         }
         let timer = self.timers.first().map(|&(deadline, _)| deadline);
         NextStep::Wait(timer.into_iter().chain(self.dialer.get_deadline()).min())
+    }
+
+    /// A link that flow control has stopped rejoins the queue when a packet activates it.
+    fn write_answers(&mut self) {
+        let mut remaining_bytes = ANSWER_BYTES_PER_TURN;
+        while remaining_bytes > 0
+            && let Some(link) = self.answering.pop_front()
+        {
+            let Some(&handle) = self.links.get(&link) else { continue };
+            let slot = get_slot(&mut self.slots, handle);
+            slot.is_answering = false;
+            if let size @ 1.. = slot.connection.write_answers(remaining_bytes) {
+                remaining_bytes -= size;
+                self.activate_slot(handle);
+            }
+        }
+    }
+
+    fn schedule_answers(&mut self, handle: ConnectionHandle) {
+        let slot = get_slot(&mut self.slots, handle);
+        if slot.connection.has_queued_answers() && !mem::replace(&mut slot.is_answering, true) {
+            self.answering.extend(slot.connection.get_link());
+        }
     }
 
     fn fire_timer(&mut self, now: Instant, handle: ConnectionHandle) {
@@ -318,6 +348,12 @@ impl Driver {
                 Some(&handle) => self.send_message(now, handle, &message),
                 None => self.context.counters.dropped_message_count.add(1),
             },
+            Command::SendAnswer(link, message, guard) => {
+                self.handle_command(now, Command::Send(link, message));
+                if let Some(&handle) = self.links.get(&link) {
+                    get_slot(&mut self.slots, handle).connection.guard_answers(guard);
+                }
+            }
             Command::SendToAll(message) => {
                 for handle in self.links.values().copied().collect::<Vec<_>>() {
                     self.send_message(now, handle, &message);
@@ -359,7 +395,7 @@ impl Driver {
             is_client && is_driver_full && slot.queued_bytes > MIN_SLOW_CLIENT_BYTES;
         let is_sendable = profile.can_send(message.payload.get_lane());
         if is_sendable && !is_over_share && slot.connection.queue_message(message) {
-            return;
+            return self.schedule_answers(handle);
         }
         self.context.counters.dropped_message_count.add(1);
         if is_sendable && is_client {
@@ -506,6 +542,7 @@ impl Driver {
         if slot.is_active {
             self.active.push_back(handle);
         }
+        self.schedule_answers(handle);
     }
 
     fn establish_connection(&mut self, now: Instant, handle: ConnectionHandle, peer: &Identity) {
@@ -639,6 +676,7 @@ impl Driver {
             is_awaiting_ack: false,
             is_active: false,
             is_blocked: false,
+            is_answering: false,
         };
         self.slots[handle.0] = Some(Box::new(slot));
         self.handshake_count += 1;

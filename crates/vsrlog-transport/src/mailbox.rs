@@ -14,8 +14,12 @@ use crate::socket::Packet;
 /// Reached only if the driver's thread stalls; the lanes have their own, lower limits.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 
+/// Dropped when its message has left the transport's queues, or has been discarded.
+pub(crate) type SendGuard = Box<dyn Send>;
+
 pub(crate) enum Command {
     Send(LinkId, Message),
+    SendAnswer(LinkId, Message, SendGuard),
     SendToAll(Message),
     /// A packet that arrived on another driver's socket.
     Receive(Packet),
@@ -69,7 +73,9 @@ impl Mailbox {
 
     pub(crate) fn queue_command(&self, command: Command) -> PushOutcome {
         let size = match &command {
-            Command::Send(_, message) | Command::SendToAll(message) => message.estimate_size(),
+            Command::Send(_, message)
+            | Command::SendAnswer(_, message, _)
+            | Command::SendToAll(message) => message.estimate_size(),
             Command::Receive(packet) => size_of::<Command>() + packet.bytes.len(),
             _ => 0,
         };

@@ -73,7 +73,7 @@ impl Profile {
         match self {
             Self::Replica => matches!(lane, Lane::Heartbeat | Lane::Control | Lane::Replication),
             Self::Bulk => lane == Lane::Bulk,
-            Self::ClientAcceptor => lane == Lane::ToClient,
+            Self::ClientAcceptor => matches!(lane, Lane::ToClient | Lane::Answers),
             Self::ClientDialer => lane == Lane::FromClient,
         }
     }
@@ -125,14 +125,15 @@ impl Profile {
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
         let congestion = CongestionConfig { algorithm: options.congestion_control, delay };
         // Each lane needs a second stream to replace a rejected one.
-        let stream_count: u32 = if self == Self::Replica { 4 } else { 2 };
+        let stream_count: u32 =
+            if matches!(self, Self::Replica | Self::ClientDialer) { 4 } else { 2 };
         let mut config = TransportConfig::default();
         config
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(stream_count.into())
             .stream_receive_window((STREAM_WINDOW_BYTES as u32).into())
             .receive_window(self.get_receive_window(usize::MAX).map_or(VarInt::MAX, VarInt::from))
-            .send_window(u64::from(stream_count) * STREAM_WINDOW_BYTES as u64)
+            .send_window(4 * STREAM_WINDOW_BYTES as u64)
             .datagram_receive_buffer_size((self == Self::Replica).then_some(64 * KIB))
             .datagram_send_buffer_size(4 * KIB)
             .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))
@@ -183,7 +184,7 @@ pub(crate) fn get_lane_limits(lane: Lane) -> LaneLimits {
         Lane::Bulk => (64 * MIB, 16 * MIB),
         // Queued requests share their memory with the client's copies for retransmission.
         Lane::FromClient => (256 * MIB, 4 * MIB),
-        Lane::ToClient => (64 * MIB, 4 * MIB),
+        Lane::ToClient | Lane::Answers => (64 * MIB, 4 * MIB),
     };
     LaneLimits { outbound_bytes, inbound_bytes }
 }

@@ -309,9 +309,21 @@ impl ReplicaTransport {
         message: Message,
         pending: &mut PendingSends,
     ) {
-        let workers = self.get_client_workers();
-        let worker = workers.get((connection.0 % workers.len() as u64) as usize);
-        self.queue_command(worker, Command::Send(connection.0, message), pending);
+        let command = Command::Send(connection.0, message);
+        self.queue_command(self.find_client_worker(connection), command, pending);
+    }
+
+    /// Like [`Self::queue_for_client`] for a message of [`Lane::Answers`]. It drops `guard` when the
+    /// client's flow control has admitted the whole message, or the message is discarded.
+    pub fn queue_answer(
+        &self,
+        connection: ConnectionId,
+        message: Message,
+        guard: impl Send + 'static,
+        pending: &mut PendingSends,
+    ) {
+        let command = Command::SendAnswer(connection.0, message, Box::new(guard));
+        self.queue_command(self.find_client_worker(connection), command, pending);
     }
 
     /// Queues `message` for every connected client. Never blocks.
@@ -344,6 +356,11 @@ impl ReplicaTransport {
 
     fn get_client_workers(&self) -> &[Worker] {
         &self.acceptors[self.routing_table.replica.to_index() + 1..]
+    }
+
+    fn find_client_worker(&self, connection: ConnectionId) -> Option<&Worker> {
+        let workers = self.get_client_workers();
+        workers.get((connection.0 % workers.len() as u64) as usize)
     }
 
     fn queue_command(&self, worker: Option<&Worker>, command: Command, pending: &mut PendingSends) {

@@ -343,13 +343,15 @@ impl Client {
                 RejectionReason::ReadTooLarge => {
                     self.complete_query(rejection.id, Err(CallError::ReadTooLarge));
                 }
-                RejectionReason::OpNotReached => {
+                RejectionReason::OpNotReached
+                    if !self.queries.iter().any(|it| it.is_linearizable_read(rejection.id)) =>
+                {
                     let (execution, last_rejection) =
                         (Execution::NotExecuted, Some(rejection.reason));
                     let error = CallError::Timeout { execution, last_rejection };
                     self.complete_query(rejection.id, Err(error));
                 }
-                RejectionReason::ReadUnavailable => {
+                RejectionReason::ReadUnavailable | RejectionReason::OpNotReached => {
                     for queue in &mut self.queries {
                         queue.handle_unavailable(context, rejection.id, message.sender);
                     }

@@ -101,6 +101,11 @@ impl QueryQueue {
         self.call_ids.get(&query_id).copied()
     }
 
+    pub(super) fn is_linearizable_read(&self, query_id: u64) -> bool {
+        let query = self.find_call(query_id).and_then(|id| self.in_flight.get(&id));
+        query.is_some_and(|query| matches!(query.kind, QueryKind::Read))
+    }
+
     pub(super) fn push_call(&mut self, context: &mut Context, kind: QueryKind, call: Call) {
         self.waiting.push_back((kind, call));
         self.send_waiting(context);

@@ -492,6 +492,22 @@ fn read_moves_between_replicas_unless_one_is_chosen() {
 }
 
 #[test]
+fn linearizable_read_that_expired_in_a_queue_is_repeated() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    let id = fixture.start_read(ReadTarget::Primary);
+    let Some(&(_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.last() else {
+        panic!("no Read")
+    };
+    let reason = RejectionReason::OpNotReached;
+    let rejection = Rejection { reason, session: SessionId(0), id: read_id };
+    fixture.deliver_from(0, 1, Payload::Rejection(rejection));
+    fixture.advance_to_deadline();
+    assert!(!fixture.results.contains_key(&id));
+    assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
+    assert_eq!(fixture.take_receivers(), [0, 1]);
+}
+
+#[test]
 fn read_window_is_per_target() {
     let mut fixture =
         Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);

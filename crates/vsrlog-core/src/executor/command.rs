@@ -56,8 +56,8 @@ pub enum ExecutorEvent {
     Applied { latest: ReplyMark, periodic: ReplyMark },
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
-    /// A [`ExecutorCommand::Read`] of `query_bytes` was answered.
-    ReadAnswered { query_bytes: usize },
+    /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
+    ReadAnswered { connection: ConnectionId, query_bytes: usize },
     /// This message is for a client that is connected through a backup.
     RelayedReply(ConnectionId, Box<Message>),
     /// A `SessionTick` entry was applied.

@@ -17,7 +17,7 @@ use crate::types::{ConnectionId, OpNumber, SessionId};
 
 /// The unfinished jobs of one connection. Further reads that need one are refused.
 const MAX_CONNECTION_JOB_COUNT: usize = 64;
-/// The same for all connections together.
+/// The same for all connections together. Each may have only as many as remain free.
 const MAX_JOB_COUNT: usize = 1024;
 
 /// The reads that have an unfinished job.
@@ -43,9 +43,8 @@ impl PendingJobs {
         if ids.is_some_and(|ids| ids.contains(&read.read_id)) {
             return Insertion::Duplicate;
         }
-        if ids.map_or(0, BTreeSet::len) >= MAX_CONNECTION_JOB_COUNT
-            || self.job_count >= MAX_JOB_COUNT
-        {
+        let own_count = ids.map_or(0, BTreeSet::len);
+        if own_count >= MAX_CONNECTION_JOB_COUNT || self.job_count + own_count >= MAX_JOB_COUNT {
             return Insertion::LimitReached;
         }
         self.read_ids.entry(read.connection).or_default().insert(read.read_id);
@@ -93,7 +92,8 @@ impl ReadRoute {
     }
 
     fn release_query(&self, emit: &mut impl FnMut(ExecutorOutput)) {
-        emit(ExecutorOutput::Event(ExecutorEvent::ReadAnswered { query_bytes: self.query_bytes }));
+        let Self { connection, query_bytes, .. } = *self;
+        emit(ExecutorOutput::Event(ExecutorEvent::ReadAnswered { connection, query_bytes }));
     }
 }
 
@@ -125,6 +125,12 @@ impl DeferredRead {
         self.route.send_result(result, emit);
         Ok(())
     }
+
+    /// Tells the client that the read has waited for too long, instead of running the job.
+    pub fn expire_job(self, emit: &mut impl FnMut(ExecutorOutput)) {
+        lock_jobs(&self.pending_jobs).remove_read(&self.route);
+        self.route.send_result(Err(RejectionReason::OpNotReached), emit);
+    }
 }
 
 impl fmt::Debug for DeferredRead {
@@ -134,6 +140,19 @@ impl fmt::Debug for DeferredRead {
 }
 
 impl<S: StateMachine> Executor<S> {
+    /// Takes the place of an [`ExecutorCommand::Read`](super::ExecutorCommand) that the host has held back
+    /// and will not pass on. A host may let any command overtake a read, except `Restore`.
+    pub fn expire_read(
+        &self,
+        connection: ConnectionId,
+        read_id: u64,
+        query: &[u8],
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
+        let route = self.route_read(connection, read_id, query);
+        route.send_result(Err(RejectionReason::OpNotReached), emit);
+    }
+
     pub(super) fn route_read(
         &self,
         connection: ConnectionId,
@@ -229,10 +248,12 @@ mod tests {
                 if matches!(message.payload, Payload::Rejection(_)))
         };
         let mut jobs = Vec::new();
-        for connection in 0..MAX_JOB_COUNT / MAX_CONNECTION_JOB_COUNT {
-            jobs.extend((0..MAX_CONNECTION_JOB_COUNT).flat_map(|id| send_read(connection, id)));
-            assert!(is_refusal(send_read(connection, MAX_CONNECTION_JOB_COUNT)));
+        let job_counts = [MAX_CONNECTION_JOB_COUNT; 15].into_iter().chain([32, 16, 8, 4, 2, 1, 1]);
+        for (connection, job_count) in job_counts.enumerate() {
+            jobs.extend((0..job_count).flat_map(|id| send_read(connection, id)));
+            assert!(is_refusal(send_read(connection, job_count)));
         }
+        assert_eq!(jobs.len(), MAX_JOB_COUNT);
         assert!(jobs.iter().all(|output| matches!(output, ExecutorOutput::RunRead(_))));
         assert!(is_refusal(send_read(MAX_JOB_COUNT, 0)));
         let duplicate_outputs = send_read(0, 0);
@@ -243,6 +264,10 @@ mod tests {
 
         let ExecutorOutput::RunRead(first_job) = jobs.swap_remove(0) else { unreachable!() };
         first_job.run_job(&mut drop).unwrap();
-        assert!(matches!(send_read(0, 0)[..], [ExecutorOutput::RunRead(_)]));
+        let Some(ExecutorOutput::RunRead(job)) = send_read(MAX_JOB_COUNT, 0).pop() else {
+            panic!("a finished job leaves room for another")
+        };
+        job.expire_job(&mut drop);
+        assert!(matches!(send_read(MAX_JOB_COUNT, 0)[..], [ExecutorOutput::RunRead(_)]));
     }
 }

@@ -191,6 +191,7 @@ pub enum RejectionReason {
     /// [`Read`]: the query or its result is too large.
     ReadTooLarge = 8,
     /// [`StaleRead`] or [`RequestEntries`]: the replica has waited for the op and cannot serve it yet.
+    /// These and [`Read`] also get it after a long wait for their turn.
     OpNotReached = 9,
     /// [`Register`] or [`Request`]: the connection has a reader's certificate.
     NotPermitted = 10,

@@ -109,7 +109,9 @@ pub enum Lane {
     Bulk,
     /// Messages from a client to a replica.
     FromClient,
-    /// Messages from a replica to a client.
+    /// The results of reads. They get what the other messages to clients leave over.
+    Answers,
+    /// The other messages from a replica to a client.
     ToClient,
 }
 
@@ -157,11 +159,10 @@ impl Payload {
             | Self::RequestEntries(_)
             | Self::CheckOp(_)
             | Self::RequestStatus(_) => Lane::FromClient,
+            Self::ReadReply(..) | Self::Entries(..) => Lane::Answers,
             Self::Registered(_)
             | Self::Reply(..)
             | Self::ReplyUnavailable(_)
-            | Self::ReadReply(..)
-            | Self::Entries(..)
             | Self::LogTrimmed(_)
             | Self::LostHistory(_)
             | Self::Rejection(_)

@@ -74,7 +74,9 @@ impl Replica {
             }
             ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
             ExecutorEvent::SessionTickApplied => self.apply_feed.session_tick_at = self.get_now(),
-            ExecutorEvent::ReadAnswered { query_bytes } => self.reads.release_read(query_bytes),
+            ExecutorEvent::ReadAnswered { connection, query_bytes } => {
+                self.read_budget.release_read(Some(connection), query_bytes)
+            }
             ExecutorEvent::RelayedReply(connection, message) => {
                 self.route_to_client(connection, *message)
             }

@@ -5,7 +5,7 @@
 //! is then rejected, so that the client can try another replica. No state outlives a poll, which is
 //! why a slow subscriber costs a replica nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +60,12 @@ impl PollQueue {
         ready
     }
 
+    /// Returns the index of the oldest poll of the connection whose id follows `previous`, cyclically.
+    fn find_next_turn(&self, previous: ConnectionId) -> Option<usize> {
+        let get_order = |connection| (connection <= previous, connection);
+        (0..self.polls.len()).min_by_key(|&index| get_order(self.polls[index].connection))
+    }
+
     fn pop_expired(&mut self, now: Instant) -> Option<Poll> {
         self.polls.pop_front_if(|poll| poll.expiry_time <= now)
     }
@@ -70,8 +76,9 @@ pub(super) struct LocalReads {
     stale_reads: PollQueue,
     entry_requests: PollQueue,
     /// Requests for committed entries that are not cached. They share one disk read at a time, so
-    /// that subscribers cannot crowd out repair and replay.
+    /// that subscribers cannot crowd out repair and replay, and connections take turns.
     stored_entry_requests: PollQueue,
+    last_reading_connection: ConnectionId,
     /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
     pub(super) has_restored: bool,
     pub(super) op_gaps: Option<OpGaps>,
@@ -186,7 +193,11 @@ impl Replica {
     ) -> Option<Poll> {
         let reason = if query.len() > self.config.max_request_bytes {
             RejectionReason::ReadTooLarge
-        } else if self.reads.reserve_read(query.len(), self.config.max_queue_bytes) {
+        } else if self.read_budget.reserve_read(
+            Some(connection),
+            query.len(),
+            self.config.max_queue_bytes,
+        ) {
             let expiry_time = self.get_now() + POLL_TIMEOUT;
             return Some(Poll { connection, read_id, op, query, expiry_time });
         } else {
@@ -206,11 +217,15 @@ impl Replica {
     }
 
     fn send_cached_entries(&mut self) {
+        // The subscribers at the tail ask for the same op.
+        let mut ranges = BTreeMap::new();
         for mut poll in self.local_reads.entry_requests.take_ready(self.log.get_commit()) {
             if poll.op <= self.log.get_trimmed_op() {
                 self.report_trimmed(&poll);
-            } else if let Some(entries) = self.log.find_cached_committed(poll.op) {
-                self.answer_entry_request(&poll, entries);
+            } else if let Some(entries) =
+                ranges.entry(poll.op).or_insert_with(|| self.log.find_cached_committed(poll.op))
+            {
+                self.answer_entry_request(&poll, entries.clone());
             } else {
                 poll.expiry_time = self.get_now() + POLL_TIMEOUT;
                 self.local_reads.stored_entry_requests.push_poll(poll);
@@ -219,16 +234,19 @@ impl Replica {
     }
 
     fn start_subscriber_read(&mut self) {
-        while let Some(op) = self.local_reads.stored_entry_requests.polls.front().map(|it| it.op)
+        while let LocalReads { stored_entry_requests: queue, last_reading_connection, .. } =
+            &mut self.local_reads
+            && !queue.polls.is_empty()
             && !self.log.is_reading(Reader::Subscriber)
-            && !self.log.start_read(
-                Reader::Subscriber,
-                op,
-                self.log.get_commit(),
-                &mut self.actions,
-            )
-            && let Some(poll) = self.local_reads.stored_entry_requests.polls.pop_front()
+            && let Some(index) = queue.find_next_turn(*last_reading_connection)
         {
+            let Poll { connection, op, .. } = queue.polls[index];
+            *last_reading_connection = connection;
+            if self.log.start_read(Reader::Subscriber, op, self.log.get_commit(), &mut self.actions)
+            {
+                return;
+            }
+            let poll = queue.polls.remove(index).expect("the index was just found");
             if op <= self.log.get_trimmed_op() {
                 self.report_trimmed(&poll);
             } else {
@@ -245,7 +263,7 @@ impl Replica {
         assert!(entries.get_last_op() <= reply.op);
         let entries =
             self.local_reads.op_gaps.iter().fold(entries, |it, gaps| gaps.to_original_entries(it));
-        self.reads.release_read(0);
+        self.read_budget.release_read(Some(poll.connection), 0);
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
 
@@ -257,13 +275,33 @@ impl Replica {
             .as_ref()
             .map_or(stored_op, |gaps| gaps.to_original_op(stored_op));
         let trimmed = LogTrimmed { read_id: poll.read_id, first_op };
-        self.reads.release_read(0);
+        self.read_budget.release_read(Some(poll.connection), 0);
         self.send_to_client(poll.connection, Payload::LogTrimmed(trimmed));
     }
 
     fn reject_poll(&mut self, poll: &Poll) {
-        self.reads.release_read(poll.query.len());
+        self.read_budget.release_read(Some(poll.connection), poll.query.len());
         let reason = RejectionReason::OpNotReached;
         self.send_rejection(poll.connection, reason, SessionId(0), poll.read_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_take_turns_at_the_disk() {
+        let (mut queue, mut previous) = (PollQueue::default(), ConnectionId(0));
+        for (read_id, connection) in (0..).zip([2, 2, 2, 2, 1, 3, 3].map(ConnectionId)) {
+            let (op, query, expiry_time) = Default::default();
+            queue.push_poll(Poll { connection, read_id, op, query, expiry_time });
+        }
+        let read_ids = std::iter::from_fn(|| {
+            let poll = queue.polls.remove(queue.find_next_turn(previous)?)?;
+            previous = poll.connection;
+            Some(poll.read_id)
+        });
+        assert_eq!(read_ids.collect::<Vec<_>>(), [4, 0, 5, 1, 6, 2, 3]);
     }
 }

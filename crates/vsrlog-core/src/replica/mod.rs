@@ -17,7 +17,7 @@
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
-//! | `local_reads` | Stale reads, and committed entries for subscribers |
+//! | `local_reads`, `read_budget` | Stale reads, committed entries for subscribers, and the bound on all reads |
 //! | `checkpoints`, `chunks`, `state_transfer` | Taking checkpoints, and fetching their chunks |
 //! | `clock`, `steady_clock`, `log_time` | The timestamps of entries |
 //! | `health`, `status`, `view_reason` | Whether the replica is ready, and why its view changed |
@@ -51,6 +51,7 @@ mod normal;
 mod peers;
 mod placement;
 mod range_server;
+mod read_budget;
 mod reads;
 mod reconfiguration;
 mod recovery;
@@ -99,6 +100,7 @@ use self::normal::{Acknowledgements, Backup, Primary};
 use self::peers::Peers;
 use self::placement::Placement;
 use self::range_server::RangeServer;
+use self::read_budget::ReadBudget;
 use self::reads::Reads;
 use self::reconfiguration::MemberHealth;
 use self::recovery::RecoveryProgress;
@@ -187,6 +189,7 @@ pub struct Replica {
     scrubber: Scrubber,
     apply_feed: ApplyFeed,
     reads: Reads,
+    read_budget: ReadBudget,
     local_reads: LocalReads,
     checkpoints: Checkpoints,
     state_transfer: StateTransfer,
@@ -241,6 +244,7 @@ impl Replica {
             scrubber: Scrubber::new(&config),
             apply_feed: ApplyFeed::default(),
             reads: Reads::default(),
+            read_budget: ReadBudget::default(),
             local_reads: LocalReads::default(),
             checkpoints: Checkpoints::default(),
             state_transfer: StateTransfer::default(),

@@ -16,7 +16,7 @@ use super::action::Action;
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::Body;
 use crate::executor::ExecutorCommand;
-use crate::message::{HEADER_SIZE, Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
+use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
 use crate::message::{Standing, ViewConfirmation};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
@@ -46,22 +46,9 @@ pub(super) struct Reads {
     confirmed: VecDeque<(u64, OpNumber, Vec<PendingRead>)>,
     /// At the primary: the latest confirmation of each backup.
     confirmations: [ViewConfirmation; MAX_REPLICA_COUNT],
-    /// The size of the reads here and at the executor.
-    total_bytes: usize,
 }
 
 impl Reads {
-    /// Counts a read against `max_bytes`, and returns whether there was room for it.
-    pub(super) fn reserve_read(&mut self, query_bytes: usize, max_bytes: usize) -> bool {
-        let has_room = self.total_bytes < max_bytes;
-        self.total_bytes += if has_room { HEADER_SIZE + query_bytes } else { 0 };
-        has_room
-    }
-
-    pub(super) fn release_read(&mut self, query_bytes: usize) {
-        self.total_bytes -= HEADER_SIZE + query_bytes;
-    }
-
     fn finish_round(&mut self, op: OpNumber) {
         if let Some(round) = self.round.take() {
             self.confirmed.push_back((self.round_number, op, round.reads));
@@ -70,14 +57,16 @@ impl Reads {
 }
 
 impl Replica {
-    fn can_queue_read(&self) -> bool {
+    fn reserve_read(&mut self, connection: Option<ConnectionId>, query_bytes: usize) -> bool {
         let is_serving = match self.phase {
             // A new primary is about to be verified, so its reads wait.
             Phase::Primary(_) => true,
             Phase::Backup(_) => self.standing == Standing::Verified,
             Phase::Observer | Phase::Voter(_) => false,
         };
-        is_serving && self.log.is_complete() && self.reads.total_bytes < self.config.max_queue_bytes
+        is_serving
+            && self.log.is_complete()
+            && self.read_budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
     }
 
     pub(super) fn handle_read(
@@ -89,8 +78,7 @@ impl Replica {
         let query = query.get_bytes().clone();
         if query.len() > self.config.max_request_bytes {
             self.send_rejection(connection, RejectionReason::ReadTooLarge, SessionId(0), read_id);
-        } else if self.can_queue_read() {
-            self.reads.total_bytes += HEADER_SIZE + query.len();
+        } else if self.reserve_read(Some(connection), query.len()) {
             self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
         } else {
             self.send_rejection(
@@ -107,8 +95,7 @@ impl Replica {
         replica: ReplicaId,
         request: RequestReadIndex,
     ) {
-        if matches!(self.phase, Phase::Primary(_)) && self.can_queue_read() {
-            self.reads.total_bytes += HEADER_SIZE;
+        if matches!(self.phase, Phase::Primary(_)) && self.reserve_read(None, 0) {
             self.reads.waiting.push(PendingRead::Backup { replica, request });
         }
     }
@@ -162,7 +149,7 @@ impl Replica {
         for read in reads {
             match read {
                 PendingRead::Client { connection, read_id, query } => {
-                    self.reads.release_read(query.len());
+                    self.read_budget.release_read(Some(connection), query.len());
                     self.send_rejection(
                         connection,
                         RejectionReason::ReadUnavailable,
@@ -170,7 +157,7 @@ impl Replica {
                         read_id,
                     );
                 }
-                PendingRead::Backup { .. } => self.reads.release_read(0),
+                PendingRead::Backup { .. } => self.read_budget.release_read(None, 0),
             }
         }
     }
@@ -259,7 +246,7 @@ impl Replica {
                 }));
             }
             PendingRead::Backup { replica, request } => {
-                self.reads.release_read(0);
+                self.read_budget.release_read(None, 0);
                 self.send_to_replica(replica, Payload::ReadIndex(ReadIndex { request, op }));
             }
         }

@@ -104,6 +104,8 @@ impl<D: Driver> Run<D> {
                 }
             };
             let export = async move {
+                // It decodes for milliseconds at a time, on cores that a real client would not share.
+                vsrlog::ThreadClass::Compute.assign_current_thread();
                 loop {
                     check_export(
                         &driver,

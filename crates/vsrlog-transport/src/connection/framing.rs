@@ -11,14 +11,15 @@ use vsrlog_core::types::ClusterId;
 use super::Context;
 use super::forwarding::{ReceivedBodies, RequestSplitter, SentBodies};
 use super::reassembly::{PartialMessage, STALL_TIMEOUT, StallTimer};
+use crate::mailbox::SendGuard;
 use crate::profile::get_lane_limits;
 
 /// The error code of a stream that failed a check.
 pub(super) const STREAM_REJECTED: VarInt = VarInt::from_u32(1);
 
 /// Indexed by the first byte of a stream.
-const STREAM_LANES: [Lane; 5] =
-    [Lane::Control, Lane::Replication, Lane::Bulk, Lane::FromClient, Lane::ToClient];
+const STREAM_LANES: [Lane; 6] =
+    [Lane::Control, Lane::Replication, Lane::Bulk, Lane::FromClient, Lane::ToClient, Lane::Answers];
 
 /// Why received bytes are discarded.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,12 +53,25 @@ pub(super) struct StreamWriter {
     encoder_bytes: usize,
     chunk_bytes: usize,
     sent_bodies: SentBodies,
+    /// The total that has moved from `chunks` into a stream.
+    written_bytes: u64,
+    /// Each is dropped when `written_bytes` reaches its value.
+    guards: VecDeque<(u64, SendGuard)>,
 }
 
 impl StreamWriter {
     pub(super) fn new(lane: Lane) -> Self {
-        let (encoder, chunks, sent_bodies) = Default::default();
-        Self { lane, stream: None, encoder, chunks, encoder_bytes: 0, chunk_bytes: 0, sent_bodies }
+        Self {
+            lane,
+            stream: None,
+            encoder: EncodedMessages::default(),
+            chunks: VecDeque::new(),
+            encoder_bytes: 0,
+            chunk_bytes: 0,
+            sent_bodies: SentBodies::default(),
+            written_bytes: 0,
+            guards: VecDeque::new(),
+        }
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
@@ -76,24 +90,59 @@ impl StreamWriter {
         has_room
     }
 
-    /// Moves as much of the queue into the stream as flow control allows, without copying.
-    pub(super) fn write_queue(&mut self, quic: &mut quinn_proto::Connection) {
+    /// Keeps `guard` until all that is queued has moved into the stream or has been discarded.
+    pub(super) fn push_guard(&mut self, guard: SendGuard) {
+        self.flush_encoder();
+        self.guards.push_back((self.written_bytes + self.chunk_bytes as u64, guard));
+    }
+
+    fn flush_encoder(&mut self) {
         if mem::take(&mut self.encoder_bytes) > 0 {
             let chunks = self.encoder.take_chunks();
             self.chunk_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
             self.chunks.extend(chunks);
         }
-        while !self.chunks.is_empty() {
-            let Some(stream) = self.stream.or_else(|| self.open_stream(quic)) else { return };
-            match quic.send_stream(stream).write_chunks(self.chunks.as_mut_slices().0) {
+    }
+
+    /// Moves as much of the queue into the stream as `max_bytes` and flow control allow, without copying.
+    /// Returns that size.
+    pub(super) fn write_queue(
+        &mut self,
+        quic: &mut quinn_proto::Connection,
+        max_bytes: usize,
+    ) -> usize {
+        self.flush_encoder();
+        let mut total_bytes = 0;
+        while !self.chunks.is_empty()
+            && total_bytes < max_bytes
+            && let Some(stream) = self.stream.or_else(|| self.open_stream(quic))
+        {
+            let chunks = self.select_chunks(max_bytes - total_bytes);
+            match quic.send_stream(stream).write_chunks(chunks) {
                 Ok(written) => {
+                    total_bytes += written.bytes;
                     self.chunk_bytes -= written.bytes;
                     self.chunks.drain(..written.chunks);
                 }
-                Err(WriteError::Blocked) => return,
+                Err(WriteError::Blocked) => break,
                 Err(_) => self.handle_stopped(quic, stream),
             }
         }
+        self.written_bytes += total_bytes as u64;
+        while self.guards.pop_front_if(|(end, _)| *end <= self.written_bytes).is_some() {}
+        total_bytes
+    }
+
+    /// Returns one or more chunks from the front, with at most `max_bytes` in all.
+    fn select_chunks(&mut self, max_bytes: usize) -> &mut [Bytes] {
+        if self.chunk_bytes <= max_bytes {
+            return self.chunks.as_mut_slices().0;
+        }
+        if self.chunks[0].len() > max_bytes {
+            let prefix = self.chunks[0].split_to(max_bytes);
+            self.chunks.push_front(prefix);
+        }
+        &mut self.chunks.as_mut_slices().0[..1]
     }
 
     /// Abandons `stream` if it is this writer's. The next message opens a new one.
@@ -103,6 +152,7 @@ impl StreamWriter {
             self.stream = None;
             // The queue may start in the middle of a message.
             self.chunks.clear();
+            self.guards.clear();
             self.chunk_bytes = 0;
             self.sent_bodies = SentBodies::default();
         }
@@ -110,7 +160,8 @@ impl StreamWriter {
 
     fn open_stream(&mut self, quic: &mut quinn_proto::Connection) -> Option<StreamId> {
         let stream = quic.streams().open(Dir::Uni)?;
-        let _ = quic.send_stream(stream).set_priority((self.lane == Lane::Control).into());
+        let is_urgent = matches!(self.lane, Lane::Control | Lane::ToClient);
+        let _ = quic.send_stream(stream).set_priority(is_urgent.into());
         let tag = STREAM_LANES.iter().position(|&lane| lane == self.lane);
         self.chunks.push_front(vec![tag.expect("the lane uses a stream") as u8].into());
         self.chunk_bytes += 1;

@@ -4,6 +4,7 @@
 //! link and carries messages. Each lane has one unidirectional stream per direction, except
 //! heartbeats, which are datagrams. The driver calls the `poll_*` methods after every event.
 
+mod answers;
 mod credit;
 mod forwarding;
 mod framing;
@@ -16,6 +17,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub(crate) use answers::ANSWER_BYTES_PER_TURN;
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
 use framing::StreamWriter;
@@ -264,8 +266,8 @@ impl Connection {
         socket: &mut PacketSocket,
         buffer: &mut Vec<u8>,
     ) -> bool {
-        for writer in &mut self.writers {
-            writer.write_queue(&mut self.quic);
+        for writer in self.writers.iter_mut().filter(|it| it.lane != Lane::Answers) {
+            writer.write_queue(&mut self.quic, usize::MAX);
         }
         let packet_size = self.packet_sizer.update_size(now, &mut self.quic);
         for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {

@@ -3,7 +3,7 @@
 use quinn_proto::{Dir, Side, StreamId};
 use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload, StatusQuery};
 use vsrlog_core::types::{ReplicaId, View};
-use vsrlog_transport::{MessageBatch, ReplicaEvent};
+use vsrlog_transport::{ClientEvent, MessageBatch, ReplicaEvent};
 
 use crate::raw_client::*;
 use crate::support::*;
@@ -99,6 +99,42 @@ fn client_that_does_not_read_is_disconnected_and_others_are_served() {
     });
     assert_eq!(disconnected, slow_address.connection);
     assert_eq!(replica.transport.get_statistics().slow_client_count, 1);
+}
+
+#[test]
+fn unread_answers_keep_their_guards_and_delay_no_reply_on_their_connection() {
+    const ANSWER_COUNT: u32 = 40;
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let (client, address) = cluster.connect_client(&replica, replica.get_address());
+    let guard = std::sync::Arc::new(());
+    let count_guards = || std::sync::Arc::strong_count(&guard) - 1;
+    let answers: Vec<_> = (0..ANSWER_COUNT).map(|number| create_answer(number, MIB)).collect();
+    for answer in answers.iter().cloned() {
+        let pending = &mut Default::default();
+        replica.transport.queue_answer(address.connection, answer, guard.clone(), pending);
+    }
+    wait_until(|| count_guards() < ANSWER_COUNT as usize);
+    replica.transport.send_to_client(address.connection, create_reply(1, 10));
+
+    // The batches of answers are kept, so the client stops reading their stream.
+    let mut batches = Vec::new();
+    loop {
+        let mut batch = client.wait_for_event(|event| match event {
+            ClientEvent::Messages(_, batch) => Some(batch),
+            _ => None,
+        });
+        let messages: Vec<_> = batch.by_ref().collect();
+        if messages == [create_reply(1, 10)] {
+            break;
+        }
+        batches.push((batch, messages));
+    }
+    assert!(count_guards() >= 30, "only {} answers are still queued", count_guards());
+    let mut received: Vec<_> = batches.into_iter().flat_map(|(_, messages)| messages).collect();
+    received.extend(client.receive_messages(answers.len() - received.len()));
+    assert!(received == answers);
+    wait_until(|| count_guards() == 0);
 }
 
 #[test]

@@ -216,6 +216,11 @@ pub(crate) fn create_request(number: u32, size: usize) -> Message {
     create_message(number, Payload::Request(request, create_body(number, size)))
 }
 
+pub(crate) fn create_answer(number: u32, size: usize) -> Message {
+    let reply = vsrlog_core::message::ReadReply { read_id: number.into(), op: Default::default() };
+    create_message(number, Payload::ReadReply(reply, create_body(number, size)))
+}
+
 pub(crate) fn create_reply(number: u32, size: usize) -> Message {
     let (session, op) = Default::default();
     let reply = Reply {

@@ -26,7 +26,8 @@ pub struct StorageConfig {
     pub checkpoint_interval_mib: Option<u64>,
     /// The rate at which a checkpoint is written while the log is idle. Load raises it.
     pub checkpoint_rate_mib_s: u64,
-    /// The same rate for chunks that are served to peers or fetched from them, and for log reads.
+    /// The same rate for chunks that are served to peers or fetched from them, for log reads, and for
+    /// large reads of the history.
     pub transfer_rate_mib_s: u64,
     /// The fixed rate of the reads at a start. A restore is not paced while the log is idle.
     pub restore_rate_mib_s: u64,

@@ -17,8 +17,9 @@ use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Prot
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
+use super::client_output::ClientOutput;
+use super::command_queue::{CommandQueue, Task};
 use super::lifecycle::describe_panic;
-use super::local_clients::ClientOutput;
 use super::protocol_host::Event;
 use super::query_threads::QueryPool;
 
@@ -220,17 +221,22 @@ pub(super) fn run_executor(
         }
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
-        let mut next_command = None;
-        while let Some(command) = next_command.take().or_else(|| commands.recv().ok())
+        let mut queue = CommandQueue::new(commands);
+        while let Some(Task { command, is_expired }) =
+            queue.wait_for_task(|it| clients.can_answer(it))
             && !lifecycle.is_stopping()
         {
-            next_command = commands.try_recv().ok();
             let is_range = matches!(&command, ExecutorCommand::Apply(entries) if entries.len() > 1);
-            is_last_request.set(next_command.is_none() && !is_range);
+            is_last_request.set(!queue.has_backlog() && !is_range);
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }
-            executor.handle_command(command, &mut emit);
+            match command {
+                ExecutorCommand::Read { connection, read_id, query } if is_expired => {
+                    executor.expire_read(connection, read_id, &query, &mut emit)
+                }
+                _ => executor.handle_command(command, &mut emit),
+            }
             if let Some(error) = tracker.validation_error.get() {
                 return Err(error.clone());
             }

@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use vsrlog_core::message::Message;
 use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
-use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -79,24 +78,6 @@ impl LocalClients {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// Reaches a client from any thread, through memory or the network.
-#[derive(Clone)]
-pub(super) struct ClientOutput {
-    pub(super) local_clients: Arc<LocalClients>,
-    pub(super) transport: Arc<ReplicaTransport>,
-}
-
-impl ClientOutput {
-    /// Dropping the result leaves the sending to a network thread.
-    pub(super) fn queue_message(&self, connection: ConnectionId, message: Message) -> PendingSends {
-        let mut pending = PendingSends::default();
-        if let Some(message) = self.local_clients.try_deliver(connection, message) {
-            self.transport.queue_for_client(connection, message, &mut pending);
-        }
-        pending
     }
 }
 

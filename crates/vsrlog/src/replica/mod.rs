@@ -14,7 +14,9 @@ mod adoption;
 mod apply_thread;
 mod checkpoint_threads;
 mod chunks;
+mod client_output;
 mod clock_log;
+mod command_queue;
 mod error;
 mod lifecycle;
 mod local_clients;
@@ -22,8 +24,10 @@ mod monitor;
 mod paced_disk;
 mod peer_thread;
 mod protocol_host;
+mod protocol_queries;
 mod protocol_runner;
 mod query_threads;
+mod read_queue;
 mod role_watcher;
 mod shared_status;
 mod storage_threads;
@@ -45,12 +49,13 @@ use vsrlog_transport::{
 };
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
+use self::client_output::ClientOutput;
 pub use self::error::ReplicaError;
 #[cfg(feature = "testing")]
 pub(crate) use self::lifecycle::describe_panic;
 use self::lifecycle::{Lifecycle, ThreadGroup};
+use self::local_clients::LocalClients;
 pub(crate) use self::local_clients::LocalLink;
-use self::local_clients::{ClientOutput, LocalClients};
 use self::paced_disk::PacedDisk;
 pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
@@ -199,7 +204,7 @@ impl Replica {
         let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
         let status =
             Arc::new(SharedStatus::new(core.get_status(), protocol_config.get_health_timeout()));
-        let local_clients = LocalClients::new(replica, &protocol);
+        let clients = ClientOutput::new(LocalClients::new(replica, &protocol), transport.clone());
 
         // The protocol thread starts first: it owns the senders whose closing ends the others.
         let mut workers = ThreadGroup::new(&lifecycle);
@@ -217,7 +222,8 @@ impl Replica {
             replica: core,
             clock,
             transport: Arc::clone(&transport),
-            local_clients: Arc::clone(&local_clients),
+            clients: clients.clone(),
+            query_queues: Default::default(),
             role_publisher,
             writes,
             reads,
@@ -270,17 +276,21 @@ impl Replica {
             })?;
         }
         let thread_count = config.storage.chunk_read_thread_count;
+        let mut start_read_pool =
+            |class| ReadPool::start_threads(&lifecycle, &mut workers, class, thread_count);
+        let history_pacer = Pacer::for_log_reads(config.storage.transfer_rate_mib_s, &disk_load);
         let store_context = Arc::new(StoreContext {
             lifecycle: Arc::clone(&lifecycle),
             store: Arc::clone(&store),
             protocol: Arc::clone(&protocol),
-            read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
-            cold_read_pool: ReadPool::start_threads(&lifecycle, &mut workers, thread_count)?,
+            read_pool: start_read_pool(ThreadClass::Interactive)?,
+            cold_read_pool: start_read_pool(ThreadClass::Background)?,
             remote_read_permits: Arc::new(tokio::sync::Semaphore::new(
                 query_threads::MAX_REMOTE_THREAD_COUNT,
             )),
             disk_load: Arc::clone(&disk_load),
             restore_pacer: Mutex::new(create_restore_pacer()),
+            history_pacer: Mutex::new(history_pacer),
             checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
         });
         let runner = Arc::clone(&protocol);
@@ -303,8 +313,9 @@ impl Replica {
             peer_thread::follow_membership(lifecycle, peers, &peer_status, &dialing_transport);
             Ok(())
         })?;
-        let weak_local_clients = Arc::downgrade(&local_clients);
-        let clients = ClientOutput { local_clients, transport };
+        let weak_local_clients = Arc::downgrade(&clients.local_clients);
+        // The last thread that holds it releases the port.
+        drop(transport);
         let query_pool = QueryPool::start_threads(&mut workers, &clients, &store_context.protocol)?;
         workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
             apply_thread::run_executor(

@@ -9,9 +9,8 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
-use vsrlog_core::entry::Body;
 use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
-use vsrlog_core::message::{CLIENT, Message, Payload};
+use vsrlog_core::message::{Message, Payload};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
 use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber};
 use vsrlog_core::{
@@ -21,7 +20,8 @@ use vsrlog_transport::{PendingSends, ReplicaEvent, ReplicaTransport};
 
 use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
-use super::local_clients::LocalClients;
+use super::client_output::ClientOutput;
+use super::protocol_queries::QueryQueues;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
 use crate::clock::Clock;
@@ -63,8 +63,9 @@ impl Event {
 pub(super) struct ProtocolHost {
     pub(super) replica: vsrlog_core::Replica,
     pub(super) clock: Clock,
+    pub(super) clients: ClientOutput,
     pub(super) transport: Arc<ReplicaTransport>,
-    pub(super) local_clients: Arc<LocalClients>,
+    pub(super) query_queues: QueryQueues,
     pub(super) role_publisher: RolePublisher,
     pub(super) writes: Sender<WriteCommand>,
     pub(super) reads: Sender<ReadCommand>,
@@ -95,18 +96,19 @@ impl ProtocolHost {
         while message_count < MAX_BATCH_MESSAGE_COUNT
             && let Some(event) = events.next()
         {
-            message_count += self.handle_event(event, pending);
+            message_count += self.handle_event(event);
         }
         let client_deadline = self.clock.read_monotonic() + MAX_CLIENT_BATCH_TIME;
         while client_message_count < MAX_BATCH_MESSAGE_COUNT
             && let Some(event) = client_events.next()
         {
-            client_message_count += self.handle_event(event, pending);
+            client_message_count += self.handle_event(event);
             if self.clock.read_monotonic() >= client_deadline {
                 break;
             }
         }
         self.perform_actions(pending)?;
+        self.handle_queries(pending)?;
         if now.monotonic >= self.next_status_time {
             self.next_status_time = now.monotonic + STATUS_INTERVAL;
             self.publish_status();
@@ -116,10 +118,11 @@ impl ProtocolHost {
 
     /// Returns the time at which the next step is due without an event.
     pub(super) fn get_deadline(&self) -> std::time::Instant {
-        self.clock.convert_instant(self.replica.get_next_deadline())
+        let deadline = self.clock.convert_instant(self.replica.get_next_deadline());
+        self.query_queues.get_deadline().map_or(deadline, |time| time.min(deadline))
     }
 
-    fn get_status(&self) -> ReplicaStatus {
+    pub(super) fn get_status(&self) -> ReplicaStatus {
         let mut status = self.replica.get_status();
         status.certificate = Some(self.transport.get_credentials().get_expiry());
         status
@@ -133,7 +136,7 @@ impl ProtocolHost {
     }
 
     /// Returns the number of messages in `event`, or 1 if it has none.
-    fn handle_event(&mut self, event: Event, pending: &mut PendingSends) -> usize {
+    fn handle_event(&mut self, event: Event) -> usize {
         let mut message_count = 0;
         match event {
             Event::Transport(ReplicaEvent::ReplicaMessages(_, messages)) => {
@@ -143,10 +146,8 @@ impl ProtocolHost {
                 }
             }
             Event::Transport(ReplicaEvent::ClientMessages(client, messages)) => {
-                for message in messages {
-                    message_count += 1;
-                    self.handle_client_message(client, message, pending);
-                }
+                message_count = messages.len();
+                self.receive_client_batch(client, messages);
             }
             Event::Transport(ReplicaEvent::ClientConnected(client, _)) => {
                 self.replica.handle_client_connected(client.connection);
@@ -154,7 +155,7 @@ impl ProtocolHost {
             Event::Transport(_) => {}
             Event::LocalClientConnected(id) => self.replica.handle_client_connected(id),
             Event::LocalClientMessage(client, message) => {
-                self.handle_client_message(client, *message, pending)
+                self.receive_client_message(client, *message)
             }
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
@@ -168,45 +169,19 @@ impl ProtocolHost {
         message_count.max(1)
     }
 
-    fn handle_client_message(
-        &mut self,
-        client: ClientAddress,
-        message: Message,
-        pending: &mut PendingSends,
-    ) {
-        let Payload::RequestStatus(query) = message.payload else {
-            return self.replica.handle_client_message(client, message);
-        };
-        let status = self.get_status();
-        let json = serde_json::to_vec(&status).expect("a status has only string keys");
-        let reply = Message {
-            epoch: message.epoch,
-            view: status.view,
-            sender: status.id,
-            receiver: CLIENT,
-            payload: Payload::StatusReply(query, Body::new(json)),
-        };
-        self.send_to_client(client.connection, reply, pending);
-    }
-
-    fn send_to_client(&self, id: ConnectionId, message: Message, pending: &mut PendingSends) {
-        if let Some(message) = self.local_clients.try_deliver(id, message) {
-            self.transport.queue_for_client(id, message, pending);
-        }
-    }
-
     /// A channel is closed only if its thread has failed, which also stops this one.
-    fn perform_actions(&mut self, pending: &mut PendingSends) -> Result<(), FatalError> {
+    pub(super) fn perform_actions(&mut self, pending: &mut PendingSends) -> Result<(), FatalError> {
         while let Some(action) = self.replica.poll_action() {
             match action {
                 Action::SendToReplica(replica, message) => {
                     self.transport.queue_for_replica(replica, message, pending);
                 }
-                Action::SendToClient(connection, message) => {
-                    self.send_to_client(connection, message, pending);
-                }
+                Action::SendToClient(connection, message) => match message.payload {
+                    Payload::Entries(..) => self.query_queues.push_entries(connection, message),
+                    _ => self.clients.add_message(connection, message, pending),
+                },
                 Action::SendToAllClients(message) => {
-                    self.local_clients.deliver_to_all(&message);
+                    self.clients.local_clients.deliver_to_all(&message);
                     self.transport.send_to_all_clients(message);
                 }
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),

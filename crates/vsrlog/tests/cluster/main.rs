@@ -18,6 +18,7 @@ mod local_reads;
 mod membership;
 mod plain_log;
 mod positions;
+mod read_priority;
 mod readiness;
 mod relay;
 mod replication;

@@ -32,6 +32,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a read of cold history waits for the peers before it tries the archive.
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Reads of the history from this size on are paced. Smaller ones are lookups, which cost little bandwidth.
+const MIN_PACED_BYTES: usize = 64 << 10;
 
 /// What all [`ManagedStore`]s of a replica share.
 pub(super) struct StoreContext {
@@ -46,6 +48,8 @@ pub(super) struct StoreContext {
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
     pub(super) restore_pacer: Mutex<Pacer>,
+    /// Shared by all deferred reads, so that they leave the disk to the log.
+    pub(super) history_pacer: Mutex<Pacer>,
 }
 
 /// The chunk store as a state machine sees it. Clones share their state.
@@ -98,7 +102,10 @@ impl ManagedStore {
         match store.read_ranges(std::slice::from_ref(range)) {
             Err(CheckpointError::Unavailable(_))
                 if permit.get_or_init(acquire_permit).is_some() => {}
-            result => return Ok(result?.swap_remove(0)),
+            result => {
+                self.pace_history_read(range.1.len());
+                return Ok(result?.swap_remove(0));
+            }
         }
         let is_unavailable = |result: &_| matches!(result, Err(CheckpointError::Unavailable(_)));
         if !SegmentId::from_chunk_id(range.0).is_some_and(|id| store.prefers_archive(id.number)) {
@@ -110,6 +117,17 @@ impl ManagedStore {
         match store.read_cold_ranges(std::slice::from_ref(range)) {
             Err(CheckpointError::Unavailable(_)) => self.read_range(range, REPAIR_TIMEOUT),
             result => Ok(result?.swap_remove(0)),
+        }
+    }
+
+    /// Follows the read, because only then is it known to have come from the local disk.
+    fn pace_history_read(&self, size: usize) {
+        if size >= MIN_PACED_BYTES {
+            let StoreContext { lifecycle, history_pacer, .. } = &*self.context;
+            let mut pacer = history_pacer.lock().unwrap_or_else(PoisonError::into_inner);
+            let delay = pacer.schedule_operation(size, Instant::now());
+            drop(pacer);
+            lifecycle.sleep_while_running(delay);
         }
     }
 
@@ -212,15 +230,19 @@ mod tests {
         let mut threads = ThreadGroup::new(&lifecycle);
         let disk = Arc::new(FileDisk::open(directory).unwrap());
         let storage = DirectoryMetadata::read_from(disk).unwrap();
+        let class = crate::ThreadClass::Interactive;
+        let mut start_pool =
+            || ReadPool::start_threads(&lifecycle, &mut threads, class, 0).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
             protocol: ProtocolRunner::new(&lifecycle),
-            read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
-            cold_read_pool: ReadPool::start_threads(&lifecycle, &mut threads, 0).unwrap(),
+            read_pool: start_pool(),
+            cold_read_pool: start_pool(),
             remote_read_permits: Arc::new(Semaphore::new(1)),
             disk_load: Arc::default(),
             checkpoint_rate_mib_s: 64,
             restore_pacer: Mutex::new(Pacer::with_fixed_rate(64)),
+            history_pacer: Mutex::new(Pacer::with_fixed_rate(64)),
             lifecycle,
         }));
         (store, threads)

@@ -127,7 +127,7 @@ impl Pacer {
     }
 
     /// Returns the delay from `now` until the operation starts.
-    fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
+    pub(super) fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
         let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
         let mut bytes_per_s = self.base_bytes_per_s + self.log_rate_multiple * log_bytes_per_s;
         if (self.is_urgent)(&self.load) {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded, select, unbounded};
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
+use crate::ThreadClass;
 use crate::replica::ReplicaError;
 use crate::replica::lifecycle::{Lifecycle, ThreadGroup};
 
@@ -54,26 +55,23 @@ impl ReadPool {
     pub(in crate::replica) fn start_threads(
         lifecycle: &Lifecycle,
         threads: &mut ThreadGroup,
+        class: ThreadClass,
         thread_count: usize,
     ) -> Result<Self, ReplicaError> {
         let (tasks, task_receiver) = bounded::<Task>(thread_count);
         for _ in 0..thread_count {
             let tasks = task_receiver.clone();
-            threads.spawn_thread(
-                "chunk-read",
-                crate::ThreadClass::Interactive,
-                move |lifecycle| {
-                    loop {
-                        select! {
-                            recv(tasks) -> task => match task {
-                                Ok(task) => task(),
-                                Err(_) => return Ok(()),
-                            },
-                            recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
-                        }
+            threads.spawn_thread("chunk-read", class, move |lifecycle| {
+                loop {
+                    select! {
+                        recv(tasks) -> task => match task {
+                            Ok(task) => task(),
+                            Err(_) => return Ok(()),
+                        },
+                        recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
                     }
-                },
-            )?;
+                }
+            })?;
         }
         Ok(Self { tasks, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
     }
@@ -130,7 +128,16 @@ mod tests {
     fn start_pool(thread_count: usize) -> (ReadPool, ThreadGroup) {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
         let mut threads = ThreadGroup::new(&lifecycle);
-        (ReadPool::start_threads(&lifecycle, &mut threads, thread_count).unwrap(), threads)
+        (
+            ReadPool::start_threads(
+                &lifecycle,
+                &mut threads,
+                ThreadClass::Interactive,
+                thread_count,
+            )
+            .unwrap(),
+            threads,
+        )
     }
 
     fn create_ranges(count: usize) -> Vec<ChunkRange> {

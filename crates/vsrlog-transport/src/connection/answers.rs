@@ -1,0 +1,33 @@
+//! The results of reads, which must not slow down the requests and replies of the same driver.
+//!
+//! They stay in their lane's queue until the driver lets them into the stream. It lets in a fixed amount
+//! per turn, and its connections take turns, so the length of a turn does not grow with the readers.
+
+use vsrlog_core::message::Lane;
+
+use super::Connection;
+use crate::mailbox::SendGuard;
+
+/// One batch of packets.
+pub(crate) const ANSWER_BYTES_PER_TURN: usize = 60 << 10;
+
+impl Connection {
+    pub(crate) fn has_queued_answers(&self) -> bool {
+        self.writers.iter().any(|it| it.lane == Lane::Answers && it.get_queued_bytes() > 0)
+    }
+
+    /// Keeps `guard` until the queued answers have left their queue.
+    pub(crate) fn guard_answers(&mut self, guard: SendGuard) {
+        if let Some(writer) = self.writers.iter_mut().find(|it| it.lane == Lane::Answers) {
+            writer.push_guard(guard);
+        }
+    }
+
+    /// Moves up to `max_bytes` of answers into their stream, and returns their size.
+    pub(crate) fn write_answers(&mut self, max_bytes: usize) -> usize {
+        let writer = self.writers.iter_mut().find(|it| it.lane == Lane::Answers);
+        let size = writer.map_or(0, |writer| writer.write_queue(&mut self.quic, max_bytes));
+        self.is_sending |= size > 0;
+        size
+    }
+}

@@ -1,0 +1,176 @@
+//! The order of the apply thread's work: commits first, and reads in the time that they leave.
+//!
+//! A read that runs later only sees a later committed state, so any command may overtake it, except a
+//! restore. So that reads do not starve while commits leave no time, they earn a share of the time that
+//! those take. A commit waits for that credit and for one more read at most.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use vsrlog_core::ExecutorCommand;
+use vsrlog_core::types::ConnectionId;
+
+use super::read_queue::ReadQueue;
+
+/// Reads may run ahead of other commands for the time of those, divided by this.
+const READ_SHARE_DIVISOR: u32 = 8;
+/// Bounds what reads can save up.
+const MAX_READ_CREDIT: Duration = Duration::from_micros(200);
+
+pub(super) struct Task {
+    pub(super) command: ExecutorCommand,
+    /// Whether it is a read that the executor must not answer.
+    pub(super) is_expired: bool,
+}
+
+pub(super) struct CommandQueue<'a> {
+    commands: &'a Receiver<ExecutorCommand>,
+    /// The first command that is no read.
+    next_command: Option<ExecutorCommand>,
+    reads: ReadQueue<ExecutorCommand>,
+    read_credit_ns: i128,
+    /// The start of the last task, and its connection if it is a read.
+    running_task: Option<(Instant, Option<ConnectionId>)>,
+}
+
+impl<'a> CommandQueue<'a> {
+    pub(super) fn new(commands: &'a Receiver<ExecutorCommand>) -> Self {
+        let reads = ReadQueue::default();
+        Self { commands, next_command: None, reads, read_credit_ns: 0, running_task: None }
+    }
+
+    /// Returns whether work of the same or a higher priority waits behind the last task.
+    pub(super) fn has_backlog(&self) -> bool {
+        let is_read = matches!(self.running_task, Some((_, Some(_))));
+        self.next_command.is_some() || is_read && self.reads.has_waiting_reads()
+    }
+
+    /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
+    pub(super) fn wait_for_task(
+        &mut self,
+        can_answer: impl Fn(ConnectionId) -> bool,
+    ) -> Option<Task> {
+        let mut now = Instant::now();
+        self.finish_task(now);
+        loop {
+            self.receive_commands(now);
+            if let Some(task) = self.start_task(now, &can_answer) {
+                return Some(task);
+            }
+            let command = match self.reads.get_deadline(now) {
+                Some(deadline) => self.commands.recv_timeout(deadline - now),
+                None => self.commands.recv().map_err(RecvTimeoutError::from),
+            };
+            now = Instant::now();
+            match command {
+                Ok(command) => self.push_command(now, command),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+        }
+    }
+
+    fn receive_commands(&mut self, now: Instant) {
+        while self.next_command.is_none()
+            && let Ok(command) = self.commands.try_recv()
+        {
+            self.push_command(now, command);
+        }
+    }
+
+    fn push_command(&mut self, now: Instant, command: ExecutorCommand) {
+        match command {
+            ExecutorCommand::Read { connection, .. } => {
+                self.reads.push_read(now, connection, command)
+            }
+            _ => self.next_command = Some(command),
+        }
+    }
+
+    fn start_task(
+        &mut self,
+        now: Instant,
+        can_answer: impl Fn(ConnectionId) -> bool,
+    ) -> Option<Task> {
+        let is_restore = matches!(self.next_command, Some(ExecutorCommand::Restore(_)));
+        let turn = if is_restore {
+            self.reads.expire_next_read(now)
+        } else if self.next_command.is_none() || self.read_credit_ns > 0 {
+            self.reads.start_turn(now, |connection, _| can_answer(connection))
+        } else {
+            None
+        };
+        if let Some(turn) = turn {
+            self.running_task = Some((now, Some(turn.connection)));
+            return Some(Task { command: turn.read, is_expired: turn.is_expired });
+        }
+        let command = self.next_command.take()?;
+        self.running_task = Some((now, None));
+        self.receive_commands(now);
+        Some(Task { command, is_expired: false })
+    }
+
+    fn finish_task(&mut self, now: Instant) {
+        let to_nanoseconds = |duration: Duration| duration.as_nanos().cast_signed();
+        match self.running_task.take() {
+            Some((start, Some(connection))) => {
+                let charge = self.reads.finish_turn(connection, now - start);
+                // Without credit, the read had the thread to itself.
+                if self.read_credit_ns > 0 {
+                    self.read_credit_ns -= to_nanoseconds(charge);
+                }
+            }
+            Some((start, None)) => {
+                let credit =
+                    self.read_credit_ns + to_nanoseconds((now - start) / READ_SHARE_DIVISOR);
+                self.read_credit_ns = credit.min(to_nanoseconds(MAX_READ_CREDIT));
+            }
+            None => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use vsrlog_core::checkpoint::CheckpointDescriptor;
+
+    use super::*;
+
+    /// Runs `commands`, each of which takes 1 ms, and returns a letter for each task.
+    fn list_tasks(commands: impl IntoIterator<Item = ExecutorCommand>) -> String {
+        let (sender, receiver) = channel();
+        commands.into_iter().for_each(|command| sender.send(command).unwrap());
+        let (mut queue, mut now) = (CommandQueue::new(&receiver), Instant::now());
+        let run_task = || {
+            queue.receive_commands(now);
+            let Task { command, is_expired } = queue.start_task(now, |_| true)?;
+            now += Duration::from_millis(1);
+            queue.finish_task(now);
+            Some(match command {
+                _ if is_expired => 'x',
+                ExecutorCommand::Read { .. } => 'r',
+                _ => 'C',
+            })
+        };
+        std::iter::from_fn(run_task).collect()
+    }
+
+    fn create_reads(count: u64) -> impl Iterator<Item = ExecutorCommand> {
+        let (connection, query) = (ConnectionId(1), bytes::Bytes::new);
+        (0..count).map(move |read_id| ExecutorCommand::Read { connection, read_id, query: query() })
+    }
+
+    #[test]
+    fn commands_overtake_reads_but_leave_them_a_share() {
+        let tasks = list_tasks(create_reads(6).chain(vec![ExecutorCommand::Probe; 20]));
+        assert_eq!(tasks, "CrCCCCCCCCrCCCCCCCCrCCCrrr");
+    }
+
+    #[test]
+    fn restore_does_not_overtake_a_read() {
+        let restore = ExecutorCommand::Restore(CheckpointDescriptor::default());
+        assert_eq!(list_tasks(create_reads(3).chain([restore]).chain(create_reads(2))), "xxxCrr");
+    }
+}

@@ -1,0 +1,163 @@
+//! The part of a protocol step that handles clients' reads and status queries.
+//!
+//! They wait here while the step handles all other events, and then get a short time, in which connections
+//! take turns. A query keeps the inbound credit of its batch, so the transport bounds how many wait.
+
+use std::time::{Duration, Instant};
+
+use vsrlog_core::FatalError;
+use vsrlog_core::entry::Body;
+use vsrlog_core::message::{CLIENT, Message, Payload, Rejection, RejectionReason};
+use vsrlog_core::types::{ClientAddress, ConnectionId, SessionId};
+use vsrlog_transport::{MessageBatch, PendingSends};
+
+use super::protocol_host::ProtocolHost;
+use super::read_queue::{ReadQueue, Turn};
+
+/// The time that queries add to a step, and so to each hop of a commit.
+const MAX_QUERY_TIME: Duration = Duration::from_micros(100);
+
+enum Work {
+    /// The last query of a batch holds that.
+    Query(
+        ClientAddress,
+        Message,
+        #[expect(dead_code, reason = "only dropped")] Option<MessageBatch>,
+    ),
+    /// The protocol's answer to a `RequestEntries`.
+    Entries(Message),
+}
+
+#[derive(Default)]
+pub(super) struct QueryQueues {
+    /// What yields no large answer in a step.
+    queries: ReadQueue<Work>,
+    /// Requests for entries, and their answers. They wait while their client is behind with its answers.
+    entries: ReadQueue<Work>,
+}
+
+impl QueryQueues {
+    fn is_empty(&self) -> bool {
+        !self.queries.has_waiting_reads() && !self.entries.has_waiting_reads()
+    }
+
+    /// Returns when a step is due for the queries that wait.
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        if self.is_empty() {
+            return None;
+        }
+        let now = Instant::now();
+        self.queries.get_deadline(now).or(self.entries.get_deadline(now))
+    }
+
+    /// An answer goes ahead of its connection's requests, so that they do not all become answers that wait.
+    pub(super) fn push_entries(&mut self, connection: ConnectionId, answer: Message) {
+        let is_request = |work: &Work| matches!(work, Work::Query(..));
+        self.entries.insert_read(Instant::now(), connection, Work::Entries(answer), is_request);
+    }
+
+    fn push_query(&mut self, client: ClientAddress, query: Message, batch: Option<MessageBatch>) {
+        let is_for_entries = matches!(query.payload, Payload::RequestEntries(_));
+        let queue = if is_for_entries { &mut self.entries } else { &mut self.queries };
+        queue.push_read(Instant::now(), client.connection, Work::Query(client, query, batch));
+    }
+}
+
+fn is_query(message: &Message) -> bool {
+    use Payload::{CheckOp, Read, RequestEntries, RequestStatus, StaleRead};
+    matches!(
+        message.payload,
+        Read(..) | StaleRead(..) | RequestEntries(_) | CheckOp(_) | RequestStatus(_)
+    )
+}
+
+/// Returns the answer that replaces `message`, a request for entries or its answer.
+fn create_expiry_notice(message: &Message) -> Message {
+    let (sender, id) = match message.payload {
+        Payload::RequestEntries(request) => (message.receiver, request.read_id),
+        Payload::Entries(reply, _) => (message.sender, reply.read_id),
+        _ => unreachable!("the queue of entries holds {message:?}"),
+    };
+    let rejection = Rejection { reason: RejectionReason::OpNotReached, session: SessionId(0), id };
+    Message { sender, receiver: CLIENT, payload: Payload::Rejection(rejection), ..*message }
+}
+
+impl ProtocolHost {
+    /// Handles `message` now, or queues it if it is a query.
+    pub(super) fn receive_client_message(&mut self, client: ClientAddress, message: Message) {
+        match is_query(&message) {
+            true => self.query_queues.push_query(client, message, None),
+            false => self.replica.handle_client_message(client, message),
+        }
+    }
+
+    /// Does the same for each message of `batch`.
+    pub(super) fn receive_client_batch(&mut self, client: ClientAddress, mut batch: MessageBatch) {
+        let mut last_query = None;
+        for message in &mut batch {
+            if !is_query(&message) {
+                self.replica.handle_client_message(client, message);
+            } else if let Some(query) = last_query.replace(message) {
+                self.query_queues.push_query(client, query, None);
+            }
+        }
+        if let Some(query) = last_query {
+            self.query_queues.push_query(client, query, Some(batch));
+        }
+    }
+
+    /// Handles waiting queries for a short time. Each of the two queues gets at least one turn.
+    pub(super) fn handle_queries(&mut self, pending: &mut PendingSends) -> Result<(), FatalError> {
+        if self.query_queues.is_empty() {
+            return Ok(());
+        }
+        let deadline = Instant::now() + MAX_QUERY_TIME;
+        while self.run_query_turn(pending) | self.run_entries_turn(pending)?
+            && Instant::now() < deadline
+        {}
+        self.perform_actions(pending)
+    }
+
+    /// Returns whether a query waited. None expires here: the protocol has timeouts of its own.
+    fn run_query_turn(&mut self, pending: &mut PendingSends) -> bool {
+        let now = Instant::now();
+        let Some(turn) = self.query_queues.queries.start_turn(now, |_, _| true) else {
+            return false;
+        };
+        self.perform_work(turn.connection, turn.read, pending);
+        self.query_queues.queries.finish_turn(turn.connection, now.elapsed());
+        true
+    }
+
+    fn run_entries_turn(&mut self, pending: &mut PendingSends) -> Result<bool, FatalError> {
+        let (now, clients) = (Instant::now(), &self.clients);
+        let turn = self.query_queues.entries.start_turn(now, |id, _| clients.can_answer(id));
+        let Some(Turn { connection, read, is_expired }) = turn else { return Ok(false) };
+        if is_expired {
+            let (Work::Query(_, message, _) | Work::Entries(message)) = &read;
+            self.clients.add_message(connection, create_expiry_notice(message), pending);
+        } else {
+            self.perform_work(connection, read, pending);
+            // The protocol collects the entries here, which is most of the cost.
+            self.perform_actions(pending)?;
+        }
+        self.query_queues.entries.finish_turn(connection, now.elapsed());
+        Ok(true)
+    }
+
+    fn perform_work(&mut self, connection: ConnectionId, work: Work, pending: &mut PendingSends) {
+        let answer = match work {
+            Work::Query(_, Message { epoch, payload: Payload::RequestStatus(query), .. }, _) => {
+                let status = self.get_status();
+                let json = serde_json::to_vec(&status).expect("a status has only string keys");
+                let payload = Payload::StatusReply(query, Body::new(json));
+                Message { epoch, view: status.view, sender: status.id, receiver: CLIENT, payload }
+            }
+            Work::Query(client, query, _) => {
+                return self.replica.handle_client_message(client, query);
+            }
+            Work::Entries(answer) => answer,
+        };
+        self.clients.add_message(connection, answer, pending);
+    }
+}
