@@ -47,8 +47,8 @@ pub struct ClientConfig {
     pub retry_timeout: Duration,
     /// Added to the retry timeout in proportion to the size of the message that would be resent.
     pub retry_timeout_per_mib: Duration,
-    /// The bytes of requests that are resent when a loss is only suspected. One request is always
-    /// allowed.
+    /// The bytes of requests that are resent when a loss is only suspected. One larger request is
+    /// allowed once the answer to a later message has shown that it is not merely queued.
     pub max_retry_bytes: usize,
     /// The delay after a replica has rejected a message as temporary. It doubles with each
     /// consecutive rejection.

@@ -8,7 +8,8 @@
 //! Retransmission is go-back-N: `send_index` returns to the first request that the primary may
 //! lack. That happens at once when a loss is likely (a new view, a new connection, a rejection). A
 //! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
-//! if that prefix is answered and the remainder still is not.
+//! if that prefix is answered and the remainder still is not. A large request is resent only after the
+//! answer to a probe, which follows it through every queue, has shown that it waits in none of them.
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
@@ -98,6 +99,8 @@ pub(super) struct RequestPipeline {
     retry_time: Option<Instant>,
     retry_count: u32,
     partial_retry: Option<PartialRetry>,
+    /// Whether a repeated registration has been answered since the last timeout and the last progress.
+    is_probe_answered: bool,
     /// After a rejection, nothing is transmitted before this time.
     resume_time: Option<Instant>,
     rejection_count: u32,
@@ -202,6 +205,7 @@ impl RequestPipeline {
         registered: &Registered,
         is_closed: bool,
     ) {
+        self.record_probe_answer(context);
         match self.session {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
@@ -303,6 +307,9 @@ impl RequestPipeline {
         let number = RequestNumber(id);
         let index = self.find_unanswered(session, number);
         let is_registering = matches!(self.session, Session::Registering(_));
+        if session == SessionId(0) && reason != RejectionReason::Overloaded {
+            self.record_probe_answer(context);
+        }
         match (reason, index) {
             (RejectionReason::SessionExpired, _) if self.get_session() == Some(session) => {
                 self.end_session(context, CallError::SessionExpired);
@@ -357,8 +364,19 @@ impl RequestPipeline {
     }
 
     fn record_progress(&mut self) {
-        (self.retry_time, self.retry_count) = (None, 0);
+        (self.retry_time, self.retry_count, self.is_probe_answered) = (None, 0, false);
         (self.last_rejection, self.rejection_count) = (None, 0);
+    }
+
+    /// The first request has left the queues. If it is large, it gets a whole timeout to commit.
+    fn record_probe_answer(&mut self, context: &mut Context) {
+        let size = self.numbered.front().map_or(0, NumberedRequest::get_unanswered_bytes);
+        if self.retry_count > 0
+            && size > context.config.max_retry_bytes
+            && !std::mem::replace(&mut self.is_probe_answered, true)
+        {
+            self.retry_time = Some(context.draw_retry_time(0, size));
+        }
     }
 
     fn start_backoff(&mut self, context: &mut Context, reason: RejectionReason) {
@@ -428,6 +446,7 @@ impl RequestPipeline {
     }
 
     fn retry_requests(&mut self, context: &mut Context) {
+        let is_probe_answered = std::mem::take(&mut self.is_probe_answered);
         let is_loss_confirmed = self
             .partial_retry
             .take()
@@ -438,7 +457,7 @@ impl RequestPipeline {
         let mut resent_bytes = 0;
         for index in 0..self.send_index {
             resent_bytes += self.numbered[index].get_unanswered_bytes();
-            if index > 0 && resent_bytes > context.config.max_retry_bytes {
+            if (index > 0 || !is_probe_answered) && resent_bytes > context.config.max_retry_bytes {
                 break;
             }
             self.transmit_request(context, index);

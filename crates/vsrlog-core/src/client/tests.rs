@@ -446,6 +446,11 @@ fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
     let (mut fixture, _) = Fixture::with_requests(3, 200 << 10);
     fixture.sent.clear();
     for _ in 0..2 {
+        // While the probes are unanswered, the request may be queued ahead of them.
+        (0..3).for_each(|_| fixture.advance_to_deadline());
+        let nonce = fixture.get_last_nonce();
+        assert_eq!(fixture.take_requests(), []);
+        fixture.deliver_from_primary(1, create_registered(nonce, SESSION));
         fixture.advance_to_deadline();
         assert_eq!(fixture.take_requests(), [(0, 1)]);
     }

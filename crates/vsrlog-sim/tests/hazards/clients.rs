@@ -312,14 +312,16 @@ fn clients_do_not_stampede_during_an_outage_or_after_it() {
     cluster.run_for(Duration::from_millis(10));
 
     let retries = cluster.copy_packets(match_packets!(Payload::Request(..)));
+    let probes = cluster.copy_packets(match_packets!(Payload::Register(_), |p| p.destination == A));
     cluster.run_for(Duration::from_secs(10));
-    cluster.remove_rule(retries);
+    [retries, probes].into_iter().for_each(|rule| cluster.remove_rule(rule));
     let resent = cluster.copy_packets(match_packets!(Payload::Request(..)));
     cluster.crash_replica(A);
     cluster.heal_links();
     calls.iter().for_each(|&call| _ = cluster.wait_for_answer(call));
 
-    // About one request per client and second, and then each request once.
-    assert!((8..=8 * 11).contains(&cluster.get_matched_packets(retries).len()));
+    // About one probe per client and second, no request that is still queued, and then each once.
+    assert!((8..=8 * 11).contains(&cluster.get_matched_packets(probes).len()));
+    assert_eq!(cluster.get_matched_packets(retries).len(), 0);
     assert!(cluster.get_matched_packets(resent).len() <= calls.len() + clients.len());
 }
