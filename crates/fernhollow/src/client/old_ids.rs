@@ -7,11 +7,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use foldhash::HashSet;
 
-use crate::ledger::get_id_slice;
 use crate::records::get_id_time_ms;
 
 /// A younger id is presumed to be in memory.
 const MIN_OLD_AGE_MS: u64 = 60_000;
+/// The ids of this much time are typically in one page of the index, or in a few.
+const SLICE_MS: u64 = 64;
 /// The slices of id time in which one request may have old ids: a few rounds of parallel reads.
 const MAX_OLD_SLICE_COUNT: usize = 64;
 
@@ -27,7 +28,7 @@ pub(super) fn split_old_ids<T>(mut items: &[T], get_id: impl Fn(&T) -> u128) -> 
         slices.clear();
         let fits_part = |id| {
             get_id_time_ms(id) + MIN_OLD_AGE_MS > now_ms || {
-                slices.insert(get_id_slice(id));
+                slices.insert(get_id_time_ms(id) / SLICE_MS);
                 slices.len() <= MAX_OLD_SLICE_COUNT
             }
         };

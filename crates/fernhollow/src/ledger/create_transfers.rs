@@ -3,13 +3,11 @@
 //! A prepared batch is *decided* before its reply: that reads the history, and updates only the totals
 //! of its deciding accounts. No result depends on the rest, so the batch is *recorded* after its reply.
 
-use std::ops::Range;
-
 use vsrlog::{ApplyContext, OpNumber};
 
 use super::Ledger;
 use super::batch::{TransferAccounts, TransferBatch};
-use super::history::{RawFields, TransferRecord, get_id_slice};
+use super::history::{RawFields, TransferRecord};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::Transfer;
 use crate::results::TransferResult;
@@ -19,17 +17,6 @@ use crate::wire::{MAX_BATCH_SIZE, PackedTransfers, TransferItem, encode_results}
 const GROUP_SIZE: usize = 128;
 /// Up to this `total_amount`, no batch can make it overflow.
 const MAX_SAFE_TOTAL_AMOUNT: u128 = u128::MAX - MAX_BATCH_SIZE as u128 * u64::MAX as u128;
-
-/// Yields the slices of `items`, each with at most [`GROUP_SIZE`] consecutive indexes.
-fn group_by_slice(items: &[TransferItem]) -> impl Iterator<Item = (u64, Range<usize>)> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        let slice = get_id_slice(items.get(start)?.id);
-        let group = items[start..].iter().take(GROUP_SIZE);
-        let end = start + group.take_while(|item| get_id_slice(item.id) == slice).count();
-        Some((slice, std::mem::replace(&mut start, end)..end))
-    })
-}
 
 impl Ledger {
     pub(super) fn create_transfers(
@@ -41,7 +28,6 @@ impl Ledger {
         self.previews.prepare_transfers(request, transfers, &self.accounts, &mut self.batch);
         let item_count = self.batch.items.len();
         let window_move = self.plan_window_move(context, item_count);
-        self.history.follow_time(window_move.now_ms, &self.hasher, self.journal.iter_id_times_ms());
         self.history.move_window(&window_move);
         self.counters.batch_count = self.counters.batch_count.saturating_add(1);
         self.counters.transfer_count =
@@ -74,20 +60,12 @@ impl Ledger {
     /// Sets the results of the ids that are outside the window or in the history.
     fn check_ids(&mut self) {
         let TransferBatch { items, id_hashes, accounts, results, .. } = &mut self.batch;
-        let window = self.history.get_window();
-        for (slice, indexes) in group_by_slice(items) {
-            let records = self.history.get_slice_records(slice);
-            records
-                .prefetch_buckets(indexes.clone().map(|index| (items[index].id, id_hashes[index])));
-            for index in indexes {
-                let item = &items[index];
-                if !window.contains_id(item.id) {
-                    results[index] = TransferResult::IdOutOfWindow;
-                } else if let Some(record) = records.find_record(item.id, id_hashes[index]) {
-                    results[index] = compare_with_record(item, &accounts[index], &record);
-                }
-            }
-        }
+        let get_id = |index: usize| (items[index].id, id_hashes[index]);
+        self.history.find_decided_ids(items.len(), get_id, |index, record| {
+            results[index] = record.map_or(TransferResult::IdOutOfWindow, |record| {
+                compare_with_record(&items[index], &accounts[index], &record)
+            });
+        });
     }
 
     /// Remembers the new ids of the batch that `op` decided, and completes its successful transfers.

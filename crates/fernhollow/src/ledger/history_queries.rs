@@ -7,7 +7,7 @@ use vsrlog::{Checkpoint, CheckpointError, ReadJob};
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
-use super::history::{FullRecord, RecordRange, TransferRecord, get_id_slice};
+use super::history::{FullRecord, RecordRange, TransferRecord};
 use super::journal::{ChunkSource, JournalView, TimeReset, TransferAdder, resolve_records};
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
@@ -31,8 +31,6 @@ struct LookupPlan {
     records: Vec<FullRecord>,
     /// The ids that may have other records.
     missing_ids: Vec<u128>,
-    /// Whether one of those is outside the times that the segments cover.
-    has_unindexed_ids: bool,
 }
 
 fn encode_states(
@@ -71,29 +69,24 @@ impl Ledger {
     }
 
     fn plan_lookup(&self, ids: &[Unalign<u128>]) -> LookupPlan {
-        let (mut plan, indexed_times_ms) =
-            (LookupPlan::default(), self.history.get_indexed_times_ms());
+        let (mut plan, mut other_ids) = (LookupPlan::default(), Vec::new());
         for id in ids.iter().map(Unalign::get) {
-            let (slice, hash) =
-                (self.history.get_slice_records(get_id_slice(id)), self.hasher.hash_id(id));
-            if let Some(number) = slice.find_record_number(id, hash) {
+            if let Some(number) = self.history.find_record_number(id, self.hasher.hash_id(id)) {
                 let (page, index) = self.history.get_records().locate_record(number);
                 plan.records.push(page.get_full_record(index));
-            } else if !indexed_times_ms.contains(&get_id_time_ms(id)) {
-                plan.has_unindexed_ids = true;
+            } else if get_id_time_ms(id) < self.get_time().window_start_ms {
                 plan.missing_ids.push(id);
-            } else if slice.may_be_stored(id, hash)
-                || get_id_time_ms(id) < self.get_time().window_start_ms
-            {
-                plan.missing_ids.push(id);
+            } else {
+                other_ids.push(id);
             }
         }
+        plan.missing_ids.extend(self.history.get_filter().list_candidates(other_ids.into_iter()));
         plan
     }
 
     /// Answers a lookup for which [`Ledger::defer_lookup`] returned no job.
     pub(super) fn lookup_transfers(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
-        let LookupPlan { records, missing_ids, .. } = self.plan_lookup(ids);
+        let LookupPlan { records, missing_ids } = self.plan_lookup(ids);
         assert!(missing_ids.is_empty(), "defer_read must precede read");
         let transfers = resolve_records(&records, self.accounts.get_fields(), &self.journal);
         let mut transfers = transfers.into_iter().peekable();
@@ -109,21 +102,18 @@ impl Ledger {
         ids: &[Unalign<u128>],
         checkpoint: &Checkpoint,
     ) -> Option<ReadJob> {
-        let LookupPlan { records, mut missing_ids, has_unindexed_ids } = self.plan_lookup(ids);
+        let LookupPlan { records, mut missing_ids } = self.plan_lookup(ids);
         if ids.len() <= MAX_INLINE_LOOKUP_COUNT
             && missing_ids.is_empty()
             && records.iter().all(|(record, _)| record.op >= self.edits.first_retained_op)
         {
             return None;
         }
-        let recent = self.history.get_records();
-        let numbers = if has_unindexed_ids { recent.get_unsaved_numbers() } else { 0..0 };
-        let unsaved = self.history.share_records(numbers);
         let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
         Some(create_job(self.create_view(checkpoint), move |view| {
             missing_ids.sort_unstable();
             missing_ids.dedup();
-            let states = view.lookup_transfers(&ids, records, &missing_ids, &unsaved)?;
+            let states = view.lookup_transfers(&ids, records, &missing_ids)?;
             Ok(encode_states(view.time, states.into_iter()))
         }))
     }

@@ -14,6 +14,7 @@ mod first_format;
 mod history;
 mod history_queries;
 mod history_writes;
+mod id_filter;
 mod journal;
 pub(crate) mod name;
 mod previews;
@@ -34,7 +35,7 @@ use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
-pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS, get_id_slice};
+pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState};
 use self::previews::PreviewQueue;
 use self::totals::{Posting, TotalTable};
@@ -89,7 +90,6 @@ struct Counters {
 /// which `defer_read` returns no job.
 pub struct Ledger {
     limits: LedgerLimits,
-    id_cache_size: usize,
     hasher: IdHasher,
     accounts: AccountTable,
     totals: TotalTable,
@@ -131,10 +131,9 @@ impl Ledger {
         let hasher = IdHasher::new();
         Ok(Self {
             limits,
-            id_cache_size: DEFAULT_ID_CACHE_SIZE,
             accounts: AccountTable::new().map_err(add_context)?,
             totals: TotalTable::new().map_err(add_context)?,
-            history: IdHistory::new().map_err(add_context)?,
+            history: IdHistory::new(DEFAULT_ID_CACHE_SIZE).map_err(add_context)?,
             journal: Arc::default(),
             written_journal: None,
             edits: Arc::default(),
@@ -152,10 +151,11 @@ impl Ledger {
     }
 
     /// Sets how many of the latest transfer ids stay in memory, at about 60 bytes each, although a
-    /// checkpoint holds them. The default is 6 million. Four times as many earlier ids keep an index entry of
-    /// about 17 bytes. It affects no result and no checkpoint.
-    pub fn with_id_cache_size(self, id_cache_size: usize) -> Self {
-        Self { id_cache_size, ..self }
+    /// checkpoint holds them. The default is 6 million. Ten times as many ids have a fingerprint of 4 bytes, which
+    /// shows that a late id is new, and up to 40 times as many while ids are that late. It affects no result and no checkpoint.
+    pub fn with_id_cache_size(mut self, id_cache_size: usize) -> Self {
+        self.history.set_cache_size(id_cache_size);
+        self
     }
 
     /// Sets a function that is called, on the apply thread, whenever the ledger finds data of release
@@ -165,15 +165,13 @@ impl Ledger {
     }
 
     /// Commits, in the background, the memory that transfers will need: the records of one
-    /// checkpoint interval, those of the next or else the id cache, and the buffer for writing. The first touch of a
+    /// checkpoint interval, those that arrive while it is written at the peak rate, and the buffer for writing. The first touch of a
     /// huge page stalls its core for milliseconds, so it should not happen under load.
     fn reserve_working_memory(&mut self) {
         let share =
             (self.accounts.count_accounts() as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
-        let cache_size = self.id_cache_size.min(DEFAULT_ID_CACHE_SIZE);
-        self.history
-            .reserve_memory(scale_count(2 * CHECKPOINT_RECORD_COUNT), scale_count(cache_size));
+        self.history.reserve_memory(scale_count(3 * CHECKPOINT_RECORD_COUNT / 2));
         // A checkpoint that is being written must not delay this thread.
         if let Ok(mut total_writer) = self.total_writer.try_lock() {
             total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));

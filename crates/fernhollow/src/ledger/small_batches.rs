@@ -4,7 +4,6 @@
 //! their rows, and their totals. `journal/account-pages.md` has the figures.
 
 use super::Ledger;
-use super::history::get_id_slice;
 use crate::table::{CACHE_LINE_BYTES, prefetch};
 use crate::wire::Write;
 
@@ -26,8 +25,7 @@ impl Ledger {
             let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { continue };
             account_ids.extend(transfers.iter_account_ids(0..transfers.count_account_ids()));
             for id in transfers.iter_ids() {
-                let records = self.history.get_slice_records(get_id_slice(id));
-                records.prefetch_buckets(std::iter::once((id, self.hasher.hash_id(id))));
+                self.history.prefetch_buckets(id, self.hasher.hash_id(id));
             }
         }
         let mut rows = Vec::with_capacity(account_ids.len());

@@ -185,7 +185,7 @@ fn replicas_agree_on_a_large_state() {
 /// replays the log of another. The first hash is that of release 0.1.0.
 #[test]
 fn checkpoint_has_the_bytes_of_each_format() {
-    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "b1a73c6fb904ac57"]);
+    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "4a3b6d7363a70e3e"]);
 }
 
 fn compute_fixed_root(format: u32) -> String {
@@ -352,34 +352,6 @@ fn small_requests_with_late_ids_read_each_chunk_a_few_times() {
 }
 
 #[test]
-fn late_id_costs_no_read_while_the_index_of_its_time_is_in_memory() {
-    let rng = &mut SmallRng::seed_from_u64(8);
-    let mut ledger = TestLedger::new().with_id_cache_size(5_000);
-    let mut first_transfers = Vec::new();
-    for _ in 0..8 {
-        ledger.now_ms += PERIOD_MS;
-        let batch: Vec<_> =
-            (0..5_000).map(|_| build_transfer(ledger.now_ms, rng.random())).collect();
-        ledger.create_transfers(&batch);
-        ledger.take_checkpoint();
-        first_transfers.push(batch[0]);
-    }
-    // The last batch has its records, the four before it their indexes, and the others neither.
-    for (index, transfer) in first_transfers.into_iter().enumerate() {
-        ledger.store.take_counters();
-        assert_eq!(ledger.create_transfer(transfer), TransferResult::Exists);
-        assert_eq!(ledger.store.take_counters().read_call_count > 0, index < 7, "batch {index}");
-        // An id has the hash of a stored one by a chance of 1 in 800,000, so one of the two may be read.
-        let is_late_id_read = |offset| {
-            let late = Transfer { id: transfer.id + offset, ..transfer };
-            assert_eq!(ledger.create_transfer(late), TransferResult::Ok);
-            ledger.store.take_counters().read_call_count > 0
-        };
-        assert_eq!([1, 2].map(is_late_id_read) == [true; 2], index < 3, "batch {index}");
-    }
-}
-
-#[test]
 fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     use TransferResult::{Exists, Ok};
     let mut ledger = TestLedger::new().with_id_cache_size(0);
@@ -395,7 +367,6 @@ fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     assert_eq!(ledger.create_transfers(&[old, new, unused]), [Exists, Exists, Ok]);
 }
 
-/// A slice names only its latest seven segments, although the cache holds all of them.
 #[test]
 fn ids_of_one_millisecond_are_remembered_across_many_checkpoints() {
     let mut ledger = TestLedger::new();

@@ -9,6 +9,7 @@ mod first_format;
 mod fixture;
 mod history;
 mod history_reads;
+mod late_ids;
 mod linked;
 mod reference;
 mod rules;

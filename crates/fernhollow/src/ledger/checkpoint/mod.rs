@@ -24,7 +24,8 @@ pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_
 pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
-use super::history::{ClosedIds, IdWindow, RecordRange};
+use super::history::{ClosedIds, IdWindow, RecordRange, Span, list_spans};
+use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
 use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
 
@@ -56,8 +57,8 @@ pub(super) struct CaptureMark {
     window_start_ms: u64,
 }
 
-/// Receives the state of the journal once a snapshot has been written.
-pub(super) type WrittenJournal = Arc<OnceLock<Arc<JournalState>>>;
+/// Receives the state of the journal and its filter once a snapshot has been written.
+pub(super) type WrittenJournal = Arc<OnceLock<(Arc<JournalState>, Arc<IdFilter>)>>;
 
 struct LedgerSnapshot {
     header: Header,
@@ -67,6 +68,8 @@ struct LedgerSnapshot {
     records: Vec<RecordRange>,
     edits: Arc<HistoryEdits>,
     previous_journal: Arc<JournalState>,
+    previous_filter: Arc<IdFilter>,
+    filter_size: usize,
     written_journal: WrittenJournal,
     total_writer: Arc<Mutex<TotalWriter>>,
 }
@@ -75,12 +78,24 @@ impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
         let window = self.window.lock().map_err(CheckpointError::from_cause)?.clone();
         self.fields.write_chunks(writer, self.previous.account_count)?;
-        let journal = match writer.get_format() {
-            FIRST_FORMAT => self.write_first_format(writer, window)?,
-            _ => self.write_current_format(writer, window)?,
+        let spans = list_spans(&self.records);
+        let mut filter = FilterBuilder::new(
+            &self.previous_filter,
+            self.filter_size,
+            writer.get_previous(),
+            &self.previous_journal,
+            &window,
+            find_late_start_ms(&spans).or(self.previous_journal.get_late_start_ms()),
+        )?;
+        let journal = if writer.get_format() == FIRST_FORMAT {
+            filter.add_spans(&spans);
+            self.write_first_format(writer, window)?
+        } else {
+            self.write_current_format(writer, window, &spans, &mut filter)?
         };
-        // A repeated call has the same result.
-        let _ = self.written_journal.set(Arc::new(journal));
+        let filter = filter.finish_filter(&journal, self.header.mark.checkpoint_count);
+        // A repeated call has an equivalent result.
+        let _ = self.written_journal.set((Arc::new(journal), Arc::new(filter)));
         Ok(())
     }
 }
@@ -106,18 +121,21 @@ impl LedgerSnapshot {
         &self,
         writer: &mut CheckpointWriter<'_>,
         window: IdWindow,
+        spans: &[Span<'_>],
+        filter: &mut FilterBuilder,
     ) -> Result<JournalState, CheckpointError> {
         let (header, mut journal) = (self.header, JournalState::clone(&self.previous_journal));
         let copied_groups = journal.take_copied_groups(&self.records, header.mark.account_count);
         self.write_totals(writer, &copied_groups)?;
         let changes = JournalChanges {
             records: &self.records,
+            spans,
             window: &window,
             edits: &self.edits,
             write_op: header.counters.write_op,
             checkpoint_count: header.mark.checkpoint_count,
         };
-        journal.write_changes(writer, &changes)?;
+        journal.write_changes(writer, &changes, filter)?;
         let closed_ids = window.closed_ids.clone();
         let value =
             Value { header, window, closed_ids, edits: HistoryEdits::clone(&self.edits), journal };
@@ -177,6 +195,8 @@ impl Ledger {
             records,
             edits: Arc::clone(&self.edits),
             previous_journal: Arc::clone(&self.journal),
+            previous_filter: Arc::clone(self.history.get_filter()),
+            filter_size: self.history.get_filter_size(),
             written_journal: Arc::clone(self.written_journal.insert(Arc::default())),
             total_writer: Arc::clone(&self.total_writer),
         })
@@ -185,14 +205,15 @@ impl Ledger {
     /// Drops from memory what the checkpoint of the latest snapshot holds.
     pub(super) fn finish_snapshot(&mut self) {
         let written_journal = self.written_journal.take().expect("a snapshot was captured");
-        self.journal = Arc::clone(written_journal.get().expect("the snapshot was written"));
+        let (journal, filter) = written_journal.get().expect("the snapshot was written").clone();
+        self.journal = journal;
         if !self.edits.unsaved_imports.is_empty() {
             let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
             imports.retain(|import| import.write_op > self.journal.get_last_op());
         }
         // A checkpoint in the first format has less than memory does, and all replicas must answer alike.
         let is_first_format = self.journal.get_first_format_last_op() == self.journal.get_last_op();
-        self.history.evict_records(if is_first_format { 0 } else { self.id_cache_size });
+        self.history.finish_checkpoint(filter, !is_first_format);
         self.report_pending_import();
     }
 
@@ -202,14 +223,20 @@ impl Ledger {
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;
-        *self = Self {
-            id_cache_size: self.id_cache_size,
-            import_hook: self.import_hook.take(),
-            ..ledger
-        };
+        let ledger = ledger.with_id_cache_size(self.history.get_cache_size());
+        *self = Self { import_hook: self.import_hook.take(), ..ledger };
         self.capture_mark = header.mark;
         self.counters = header.counters;
-        self.history.restore_window(window, journal.iter_id_times_ms());
+        let (size, late_start_ms) = (self.history.get_filter_size(), journal.get_late_start_ms());
+        let filter = FilterBuilder::new(
+            &IdFilter::default(),
+            size,
+            checkpoint,
+            &journal,
+            &window,
+            late_start_ms,
+        )?;
+        self.history.restore_state(window, filter.finish_filter(&journal, 0));
         (self.edits, self.journal) = (Arc::new(edits), Arc::new(journal));
         account_loader::load_accounts(checkpoint, header.mark.account_count, &mut self.accounts)?;
         account_loader::load_totals(checkpoint, header.mark.account_count, &mut self.totals)?;

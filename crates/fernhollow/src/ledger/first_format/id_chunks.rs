@@ -5,7 +5,7 @@
 //! layout, and the first id of each block of records) followed by the packed records. A lookup reads
 //! the directory and then one block, each about 3 KiB.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use vsrlog::{Checkpoint, CheckpointError, MAX_CHUNK_SIZE};
 use zerocopy::IntoBytes;
@@ -141,6 +141,37 @@ pub(super) fn decode_chunk(
     let rows = (0..layout.count_rows()).map(|index| layout.decode_row(&bytes[size..], index));
     records.extend(rows.map(convert_to_record));
     Ok(())
+}
+
+/// Yields the ids of `bytes`, which is the chunk under `key`.
+pub(in crate::ledger) fn decode_ids(
+    key: u128,
+    bytes: &[u8],
+) -> Result<impl Iterator<Item = u128>, CheckpointError> {
+    let Directory { layout, size, .. } = Directory::decode_prefix(key, bytes.len(), bytes)?;
+    let rows = &bytes[size..];
+    Ok((0..layout.count_rows()).map(move |it| convert_to_id(layout.decode_first_columns(rows, it))))
+}
+
+/// Returns the chunks of `source` in the groups of `times_ms`, each with the time of its last id. That
+/// time is meaningless if the group's ring slot holds an expired group.
+pub(in crate::ledger) fn list_chunks(
+    source: &ChunkSource,
+    times_ms: RangeInclusive<u64>,
+) -> Vec<(StoredChunk, u64)> {
+    let mut chunks = Vec::new();
+    for tier in Tier::ALL {
+        for number in
+            tier.get_group_number(*times_ms.start())..=tier.get_group_number(*times_ms.end())
+        {
+            let start_ms = number * tier.get_group_ms();
+            let keys = tier.get_group(start_ms).get_keys_from(0);
+            chunks.extend(source.list_ordinary_chunks(keys).into_iter().map(|chunk| {
+                (chunk, start_ms + get_id_time_ms(chunk.get_key()) % tier.get_group_ms())
+            }));
+        }
+    }
+    chunks
 }
 
 struct Directory<'a> {

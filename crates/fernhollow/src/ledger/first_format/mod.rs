@@ -16,7 +16,7 @@ use vsrlog::CheckpointWriter;
 
 pub(super) use self::catalog::SharedCatalog;
 use self::id_chunks::Tier;
-pub(super) use self::id_chunks::find_records;
+pub(super) use self::id_chunks::{decode_ids, find_records, list_chunks};
 pub(super) use self::id_writer::write_records;
 use super::Counters;
 use super::checkpoint::ChunkKind;

@@ -1,9 +1,12 @@
 //! Loads stored records before the request that needs them.
 
+use std::ops::RangeInclusive;
+
 use foldhash::HashMap;
 use vsrlog::{Checkpoint, CheckpointError};
 
-use super::{IdHistory, TransferRecord, WindowMove, get_id_slice};
+use super::{IdHistory, MAX_LEAD_MS, TransferRecord, WindowMove};
+use crate::ledger::id_filter::IdFilter;
 use crate::ledger::journal::{ChunkCache, ChunkSource, JournalState, find_records};
 use crate::records::get_id_time_ms;
 use crate::table::IdHasher;
@@ -15,6 +18,8 @@ const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
 #[derive(Default)]
 pub(super) struct FetchedRecords {
     chunk_cache: ChunkCache,
+    /// Whether the current request has the id of a saved record that is still in memory.
+    pub(super) has_cached_records: bool,
     /// The stored records that the current request needs.
     records: HashMap<u128, TransferRecord>,
     /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
@@ -24,13 +29,22 @@ pub(super) struct FetchedRecords {
 
 impl FetchedRecords {
     #[inline]
+    pub(super) fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    #[inline]
     pub(super) fn find_record(&self, id: u128) -> Option<TransferRecord> {
         self.records.get(&id).copied()
     }
 
-    /// In a new checkpoint, a key may name another chunk.
-    pub(super) fn clear_chunks(&mut self) {
+    /// Drops what a new checkpoint with `filter` invalidates: a key may name another chunk, and a request
+    /// removes only those warmed ids that the filter lists.
+    pub(super) fn follow_checkpoint(&mut self, filter: &IdFilter) {
         self.chunk_cache = ChunkCache::default();
+        let warmed_records = std::mem::take(&mut self.warmed_records);
+        let ids = filter.list_candidates(warmed_records.keys().copied());
+        self.warmed_records.extend(ids.into_iter().map(|id| (id, warmed_records[&id])));
     }
 
     /// Reads the records of `ids`, which ascend and are in the window. If that `is_resident`, it does
@@ -55,28 +69,18 @@ impl FetchedRecords {
 }
 
 impl IdHistory {
-    /// Returns those of `ids`, from `start_ms` to the end of the window, that only the checkpoint can
-    /// hold, in ascending order.
+    /// Returns those of `ids` with `times_ms` that only the checkpoint can hold, in ascending order.
     fn list_missing_ids(
-        &self,
+        &mut self,
         ids: impl Iterator<Item = u128>,
-        start_ms: u64,
+        times_ms: RangeInclusive<u64>,
         hasher: &IdHasher,
     ) -> Vec<u128> {
-        let (mut missing_ids, mut latest) = (Vec::new(), None);
-        let times_ms = start_ms..=*self.get_indexed_times_ms().end();
-        for id in ids.filter(|&id| get_id_slice(id) < self.stored_slice_end) {
-            let slice = get_id_slice(id);
-            latest.take_if(|(latest_slice, _)| *latest_slice != slice);
-            let (_, records) = latest.get_or_insert_with(|| (slice, self.get_slice_records(slice)));
-            if records.has_stored_records && times_ms.contains(&get_id_time_ms(id)) {
-                let hash = hasher.hash_id(id);
-                if records.may_be_stored(id, hash) && records.find_record_number(id, hash).is_none()
-                {
-                    missing_ids.push(id);
-                }
-            }
-        }
+        let ids = ids.filter(|&id| times_ms.contains(&get_id_time_ms(id)));
+        let mut missing_ids = self.filter.list_candidates(ids);
+        let candidate_count = missing_ids.len();
+        missing_ids.retain(|&id| self.find_record_number(id, hasher.hash_id(id)).is_none());
+        self.fetched.has_cached_records = missing_ids.len() < candidate_count;
         missing_ids.sort_unstable();
         missing_ids.dedup();
         missing_ids
@@ -92,9 +96,9 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        self.follow_time(window_move.now_ms, hasher, journal.iter_id_times_ms());
         let (start_ms, max_time_ms) = self.window.predict_bounds_ms(window_move);
-        let mut missing_ids = self.list_missing_ids(ids, start_ms, hasher);
+        let times_ms = start_ms..=window_move.now_ms + MAX_LEAD_MS;
+        let mut missing_ids = self.list_missing_ids(ids, times_ms, hasher);
         let fetched = &mut self.fetched;
         fetched.records.clear();
         missing_ids.retain(|id| {
@@ -118,8 +122,8 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let ids = ids.filter(|&id| self.window.contains_id(id));
-        let missing_ids = self.list_missing_ids(ids, self.window.start_ms, hasher);
+        let times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
+        let missing_ids = self.list_missing_ids(ids, times_ms, hasher);
         let records = self.fetched.read_records(
             &missing_ids,
             self.window.is_resident(),

@@ -1,193 +1,104 @@
 //! The id history in memory: the latest records, and what finds them by id.
 //!
-//! Id time is divided into *slices* of 64 ms. A new id enters the *open* segment of its slice. A busy
-//! slice has that segment to itself, and quiet slices share one. A capture *seals* all segments. Once the
-//! checkpoint is finished, the earliest records are *evicted*, and later the segments with the earliest
-//! ids, which until then show without a read that a late id is new.
+//! A record is *saved* once a finished checkpoint holds it, and is then *evicted* when the cache is full.
+//! The [filter](crate::ledger::id_filter) has the saved ids, so a new id is searched only among the unsaved
+//! records. `fetch_records` loads evicted records before the request that repeats their ids.
 //!
-//! A slice that names evicted records has *stored* records, which only the checkpoint holds.
-//! `fetch_records` loads those before the request that needs them. Where a record is differs between
-//! replicas, and affects only speed. `journal/ledger-apply.md` and `journal/late-ids.md` have the figures.
+//! Where a record is differs between replicas, and affects only speed. `journal/ledger-apply.md` and
+//! `journal/late-ids.md` have the figures.
 
 mod closed_ids;
 mod fetch;
+mod generation;
 mod recent;
 mod record;
-mod segment;
 mod window;
 
-use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
-
-use foldhash::HashMap;
 
 pub(super) use self::closed_ids::ClosedIds;
 use self::fetch::FetchedRecords;
+use self::generation::{Generation, GenerationPool};
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
     FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records, list_spans,
 };
-use self::segment::{Segment, SegmentPool};
 pub(super) use self::window::{IdWindow, MAX_RESIDENT_LEAD_MS, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
+use super::id_filter::IdFilter;
 use crate::records::get_id_time_ms;
-use crate::table::{IdHash, IdHasher};
+use crate::table::{HashIndex, IdHash, prefetch};
 
-const SLICE_MS: u64 = 64;
-const SLICE_RING_SIZE: usize = RING_SIZE * (PERIOD_MS / SLICE_MS) as usize;
-/// The latest segment accepts further slices while it has fewer records.
-const SHARED_SEGMENT_RECORDS: usize = 4_096;
-/// The ids whose index entries outlast their records, as a multiple of the size of the id cache.
-const EVICTED_INDEX_MULTIPLE: usize = 4;
-/// After log time has gone back, ids this far ahead of it are indexed. They share no slot of the ring
-/// with the window.
-const INDEXED_LEAD_MS: u64 = WINDOW_MS / 2;
-
-const _: () = assert!(WINDOW_MS + INDEXED_LEAD_MS + SLICE_MS < RING_SIZE as u64 * PERIOD_MS);
-
-/// Segments are numbered from 1. A number recurs only long after its slices have left the window.
-type SegmentNumber = u32;
-const NO_SEGMENT: SegmentNumber = 0;
-/// Stands for any number of segments that count as evicted.
-const EVICTED_SEGMENTS: SegmentNumber = SegmentNumber::MAX;
-
-/// Clients drain a backlog at different speeds, so one slice can receive ids across many captures.
-const SLICE_SEGMENT_COUNT: usize = 7;
-
-/// The low bits of a slice, which tell it from an expired one with the same slot, and then its segments,
-/// the latest first. Each of those was open between a different pair of captures.
-type SliceEntry = [u32; 1 + SLICE_SEGMENT_COUNT];
+/// The ids that the filter holds unless ids are late, as a multiple of the size of the id cache.
+const FILTER_SIZE_MULTIPLE: usize = 10;
+/// The generations that index a full cache. Their memory is freed one at a time, and a late id searches
+/// each that has unsaved records.
+const CACHE_GENERATION_COUNT: usize = 3;
+/// Bounds the generations of a small cache between two checkpoints.
+const MIN_GENERATION_RECORDS: usize = 1 << 20;
+/// The ids whose cache lines are prefetched together.
+const BURST_SIZE: usize = 128;
 
 pub(super) struct IdHistory {
     window: IdWindow,
     /// The window at the latest capture. Each capture reuses its memory.
     captured_window: Arc<Mutex<IdWindow>>,
     records: RecentRecords,
-    slices: Vec<SliceEntry>,
-    segments: HashMap<SegmentNumber, Segment>,
-    /// In order of creation.
-    open_segments: Vec<SegmentNumber>,
-    last_segment_number: SegmentNumber,
-    /// The log times at which the segments cover the window. It starts at the latest one.
-    valid_times_ms: Range<u64>,
-    /// The slices below this one may have records from before the segments were rebuilt.
-    restored_slice_end: u64,
-    /// No slice of the window from this one on has stored records.
-    stored_slice_end: u64,
-    pool: SegmentPool,
+    /// The number of the latest records that stay in memory although they are saved.
+    cache_size: usize,
+    /// The earliest first. The last one receives the next record.
+    generations: VecDeque<Generation>,
+    pool: GenerationPool,
+    /// That of the latest finished checkpoint.
+    filter: Arc<IdFilter>,
     fetched: FetchedRecords,
     /// The buffer of `insert_records`.
     hashes: Vec<IdHash>,
 }
 
-/// Returns the slice of `id`.
-#[inline(always)]
-pub(crate) fn get_id_slice(id: u128) -> u64 {
-    get_id_time_ms(id) / SLICE_MS
-}
-
-/// The records of one slice.
-#[derive(Clone, Copy)]
-pub(super) struct SliceRecords<'a> {
-    history: &'a IdHistory,
-    /// Those that are not evicted, and then `None`.
-    segments: [Option<&'a Segment>; SLICE_SEGMENT_COUNT],
-    has_stored_records: bool,
-    /// Whether some of the stored records are in no index.
-    has_unindexed_records: bool,
-}
-
-impl SliceRecords<'_> {
-    #[inline(always)]
-    fn iter_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.segments.iter().map_while(|&segment| segment)
-    }
-
-    /// Starts loading the index buckets of `ids`.
-    #[inline(always)]
-    pub(super) fn prefetch_buckets(&self, ids: impl Iterator<Item = (u128, IdHash)> + Clone) {
-        for segment in self.iter_segments() {
-            ids.clone()
-                .for_each(|(id, hash)| segment.prefetch_bucket(&self.history.pool, id, hash));
-        }
-    }
-
-    /// Returns the record of `id`, which must have been passed to the latest `fetch_records`.
-    #[inline(always)]
-    pub(super) fn find_record(&self, id: u128, hash: IdHash) -> Option<TransferRecord> {
-        if let Some(number) = self.find_record_number(id, hash) {
-            return Some(self.history.records.get_record(number));
-        }
-        self.has_stored_records.then(|| self.history.fetched.find_record(id))?
-    }
-
-    /// Returns whether `id`, which has no record in memory, may have one in the checkpoint.
-    pub(super) fn may_be_stored(&self, id: u128, hash: IdHash) -> bool {
-        let contains_hash = |segment: &Segment| {
-            segment.find_number(&self.history.pool, id, hash, |_| true).is_some()
-        };
-        self.has_unindexed_records
-            || (self.has_stored_records && self.iter_segments().any(contains_hash))
-    }
-
-    /// Returns the number of the record of `id`, if that is in memory.
-    #[inline(always)]
-    pub(super) fn find_record_number(&self, id: u128, hash: IdHash) -> Option<u64> {
-        let IdHistory { records, pool, .. } = self.history;
-        let is_match = |low_bits| {
-            records.expand_number(low_bits).is_some_and(|number| {
-                let (page, index) = records.locate_record(number);
-                page.get_id(index) == id
-            })
-        };
-        for segment in self.iter_segments() {
-            if let Some(low_bits) = segment.find_number(pool, id, hash, is_match) {
-                return records.expand_number(low_bits);
-            }
-        }
-        None
-    }
-}
-
 impl IdHistory {
-    pub(super) fn new() -> io::Result<Self> {
+    pub(super) fn new(cache_size: usize) -> io::Result<Self> {
         let (window, mut captured_window) = (IdWindow::new(), IdWindow::new());
         // This faults in the copy's memory before the first capture.
         captured_window.copy_from(&window);
+        let mut pool = GenerationPool::new()?;
         Ok(Self {
             window,
             captured_window: Arc::new(Mutex::new(captured_window)),
             records: RecentRecords::new()?,
-            slices: vec![[0; _]; SLICE_RING_SIZE],
-            segments: HashMap::default(),
-            open_segments: Vec::new(),
-            last_segment_number: NO_SEGMENT,
-            valid_times_ms: 0..u64::MAX,
-            restored_slice_end: 0,
-            stored_slice_end: 0,
-            pool: SegmentPool::new()?,
+            cache_size,
+            generations: [Generation::new(&mut pool, 0)].into(),
+            pool,
+            filter: Arc::default(),
             fetched: FetchedRecords::default(),
             hashes: Vec::new(),
         })
     }
 
-    /// Commits, in the background, the memory of `record_count` records and of the indexes that outlast
-    /// a cache of `cache_size`.
-    pub(super) fn reserve_memory(&mut self, record_count: usize, cache_size: usize) {
-        self.records.reserve_memory(record_count);
-        self.pool.reserve_memory(record_count + EVICTED_INDEX_MULTIPLE * cache_size);
+    pub(super) fn get_cache_size(&self) -> usize {
+        self.cache_size
     }
 
-    /// Gives a new history the `window` of a checkpoint, whose ids have the `stored_times_ms`.
-    pub(super) fn restore_window(
-        &mut self,
-        window: IdWindow,
-        stored_times_ms: impl Iterator<Item = RangeInclusive<u64>>,
-    ) {
-        self.note_stored_ids(window.end_ms.saturating_sub(MAX_LEAD_MS), stored_times_ms);
-        self.window = window;
+    pub(super) fn set_cache_size(&mut self, cache_size: usize) {
+        self.cache_size = cache_size;
+    }
+
+    pub(super) fn get_filter_size(&self) -> usize {
+        self.cache_size.saturating_mul(FILTER_SIZE_MULTIPLE)
+    }
+
+    /// Commits the memory of `record_count` records in the background.
+    pub(super) fn reserve_memory(&mut self, record_count: usize) {
+        self.records.reserve_memory(record_count);
+        self.pool.pages.reserve_memory(record_count);
+    }
+
+    /// Gives a new history the `window` and the `filter` of a checkpoint.
+    pub(super) fn restore_state(&mut self, window: IdWindow, filter: IdFilter) {
+        (self.window, self.filter) = (window, Arc::new(filter));
     }
 
     #[inline]
@@ -200,6 +111,11 @@ impl IdHistory {
         &self.records
     }
 
+    #[inline]
+    pub(super) fn get_filter(&self) -> &Arc<IdFilter> {
+        &self.filter
+    }
+
     /// Shares the records with `numbers`, which are in memory, with another thread.
     pub(super) fn share_records(&mut self, numbers: Range<u64>) -> Vec<RecordRange> {
         self.records.share_records(numbers)
@@ -209,113 +125,106 @@ impl IdHistory {
         self.window.start_closed_ids();
     }
 
-    /// The segments must follow the same time first.
     pub(super) fn move_window(&mut self, window_move: &WindowMove) {
         self.window.move_to(window_move);
     }
 
-    /// Returns the id times for which [`IdHistory::get_slice_records`] is complete.
-    pub(super) fn get_indexed_times_ms(&self) -> RangeInclusive<u64> {
-        let now_ms = self.valid_times_ms.start;
-        now_ms.saturating_sub(WINDOW_MS)..=now_ms + MAX_LEAD_MS
+    /// Yields the generations with records from `first_number` on, the latest first.
+    #[inline(always)]
+    fn iter_generations(&self, first_number: u64) -> impl Iterator<Item = &Generation> {
+        self.generations.iter().rev().take_while(move |it| it.get_numbers().end > first_number)
     }
 
-    /// Makes the segments cover the window at the log time `now_ms`. The ids of the latest checkpoint
-    /// have the `stored_times_ms`.
-    ///
-    /// The ring of slices holds only the surroundings of one time. It is rebuilt when log time goes back,
-    /// and when it later reaches the ids from before that.
+    #[inline(always)]
+    fn search_index(&self, index: &HashIndex, id: u128, hash: IdHash) -> Option<u64> {
+        let is_match = |low_bits| {
+            self.records.expand_number(low_bits).is_some_and(|number| {
+                let (page, index) = self.records.locate_record(number);
+                page.get_id(index) == id
+            })
+        };
+        self.records.expand_number(index.find_row(&self.pool.pages, hash, is_match)?)
+    }
+
+    /// Returns the number of the record of `id`, if that is in memory.
+    pub(super) fn find_record_number(&self, id: u128, hash: IdHash) -> Option<u64> {
+        let time_ms = get_id_time_ms(id);
+        (self.iter_generations(0).filter(|it| it.overlaps_times(&(time_ms..=time_ms))))
+            .find_map(|generation| self.search_index(generation.find_index(time_ms), id, hash))
+    }
+
+    /// Starts loading the buckets that a new `id` needs.
     #[inline]
-    pub(super) fn follow_time(
-        &mut self,
-        now_ms: u64,
-        hasher: &IdHasher,
-        stored_times_ms: impl Iterator<Item = RangeInclusive<u64>>,
+    pub(super) fn prefetch_buckets(&self, id: u128, hash: IdHash) {
+        let time_ms = get_id_time_ms(id);
+        (self.iter_generations(self.records.get_unsaved_numbers().start))
+            .filter(|generation| generation.overlaps_times(&(time_ms..=u64::MAX)))
+            .for_each(|generation| generation.prefetch_bucket(&self.pool, time_ms, hash));
+    }
+
+    /// Calls `visit` with the index of each of `id_count` ids that is not new: with its record, and then
+    /// with `None` if it is outside the window. The ids are those of the latest `fetch_records`.
+    #[inline(always)]
+    pub(super) fn find_decided_ids(
+        &self,
+        id_count: usize,
+        get_id: impl Fn(usize) -> (u128, IdHash),
+        mut visit: impl FnMut(usize, Option<TransferRecord>),
     ) {
-        if self.valid_times_ms.contains(&now_ms) {
-            self.valid_times_ms.start = now_ms;
-        } else {
-            self.note_stored_ids(now_ms, stored_times_ms);
-            self.rebuild_segments(now_ms, hasher);
-        }
-    }
-
-    #[cold]
-    fn note_stored_ids(
-        &mut self,
-        now_ms: u64,
-        times_ms: impl Iterator<Item = RangeInclusive<u64>>,
-    ) {
-        (self.valid_times_ms, self.restored_slice_end) = (now_ms..u64::MAX, 0);
-        for times_ms in times_ms {
-            if !self.postpone_id_time(*times_ms.start()) {
-                self.restored_slice_end =
-                    self.restored_slice_end.max(times_ms.end() / SLICE_MS + 1);
+        let first_number = match self.fetched.has_cached_records {
+            true => 0,
+            false => self.records.get_unsaved_numbers().start,
+        };
+        let window_times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
+        let get_time_ms = |item| get_id_time_ms(get_id(item).0);
+        for start in (0..id_count).step_by(BURST_SIZE) {
+            let items = start..id_count.min(start + BURST_SIZE);
+            let (first_ms, last_ms) = (items.clone().map(get_time_ms))
+                .fold((u64::MAX, 0), |(first, last), time| (time.min(first), time.max(last)));
+            for generation in self.iter_generations(first_number) {
+                if !generation.overlaps_times(&(first_ms..=last_ms)) {
+                    continue;
+                }
+                let mut indexes = [generation.find_index(first_ms); BURST_SIZE];
+                if !std::ptr::eq(indexes[0], generation.find_index(last_ms)) {
+                    for (index, item) in indexes.iter_mut().zip(items.clone()) {
+                        *index = generation.find_index(get_time_ms(item));
+                    }
+                }
+                for (index, item) in indexes.iter().zip(items.clone()) {
+                    prefetch(index.locate_bucket(&self.pool.pages, get_id(item).1));
+                }
+                for (index, item) in indexes.iter().zip(items.clone()) {
+                    let (id, hash) = get_id(item);
+                    if let Some(number) = self.search_index(index, id, hash) {
+                        visit(item, Some(self.records.get_record(number)));
+                    }
+                }
+            }
+            if self.fetched.has_records() {
+                for item in items.clone() {
+                    if let Some(record) = self.fetched.find_record(get_id(item).0) {
+                        visit(item, Some(record));
+                    }
+                }
+            }
+            if first_ms < *window_times_ms.start() || last_ms > *window_times_ms.end() {
+                let outside = items.filter(|&item| !window_times_ms.contains(&get_time_ms(item)));
+                outside.for_each(|item| visit(item, None));
             }
         }
-        self.stored_slice_end = self.restored_slice_end;
-    }
-
-    /// If `id_time_ms` is too far ahead for the ring, schedules a rebuild for it and returns `true`.
-    fn postpone_id_time(&mut self, id_time_ms: u64) -> bool {
-        let is_ahead = id_time_ms > self.valid_times_ms.start + INDEXED_LEAD_MS;
-        if is_ahead {
-            self.valid_times_ms.end = self.valid_times_ms.end.min(id_time_ms - MAX_LEAD_MS);
-        }
-        is_ahead
-    }
-
-    #[cold]
-    fn rebuild_segments(&mut self, now_ms: u64, hasher: &IdHasher) {
-        self.segments.drain().for_each(|(_, segment)| segment.release_pages(&mut self.pool));
-        self.open_segments.clear();
-        self.slices.fill([0; _]);
-        self.fetched = FetchedRecords::default();
-        for number in self.records.get_unsaved_numbers() {
-            let id = self.records.get_record(number).id;
-            let id_time_ms = get_id_time_ms(id);
-            if id_time_ms + WINDOW_MS >= now_ms && !self.postpone_id_time(id_time_ms) {
-                self.index_records(id_time_ms, number, &[hasher.hash_id(id)]);
-            }
-        }
-    }
-
-    fn get_segment_numbers(&self, slice: u64) -> [SegmentNumber; SLICE_SEGMENT_COUNT] {
-        let [tag, segments @ ..] = self.slices[slice as usize % SLICE_RING_SIZE];
-        if tag == slice as u32 { segments } else { [NO_SEGMENT; _] }
-    }
-
-    #[inline]
-    pub(super) fn get_slice_records(&self, slice: u64) -> SliceRecords<'_> {
-        let mut has_unindexed_records = slice < self.restored_slice_end;
-        let (mut segments, mut segment_count, mut has_evicted_records) = ([None; _], 0, false);
-        for number in self.get_segment_numbers(slice) {
-            if number == NO_SEGMENT {
-                break;
-            }
-            let Some(segment) = self.segments.get(&number) else {
-                has_unindexed_records = true;
-                continue;
-            };
-            has_evicted_records |=
-                segment.get_first_record_number() < self.records.get_numbers().start;
-            segments[segment_count] = Some(segment);
-            segment_count += 1;
-        }
-        let has_stored_records = has_unindexed_records || has_evicted_records;
-        SliceRecords { history: self, segments, has_stored_records, has_unindexed_records }
     }
 
     /// Remembers `records`, whose ids are in the window and not in the history.
     ///
-    /// Records that were in memory may then count as stored, so the request must have finished its
-    /// lookups.
+    /// That evicts other records, so the request must have finished its lookups.
     #[inline]
     pub(super) fn insert_records(
         &mut self,
         records: impl Iterator<Item = (TransferRecord, IdHash)>,
         get_raw_fields: impl Fn(&TransferRecord) -> RawFields,
     ) {
+        let first_number = self.records.get_numbers().end;
         let (mut hashes, mut id_time_ms) = (std::mem::take(&mut self.hashes), 0);
         for (record, hash) in records {
             if get_id_time_ms(record.id) != id_time_ms {
@@ -327,87 +236,62 @@ impl IdHistory {
         }
         self.index_latest_records(id_time_ms, &mut hashes);
         self.hashes = hashes;
+        self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
+        self.evict_records(self.cache_size);
+        self.pool.release_evicted_indexes((self.records.get_numbers().end - first_number) as usize);
     }
 
     /// Takes the `hashes` of the latest records, whose ids have the time `id_time_ms`.
     #[inline]
     fn index_latest_records(&mut self, id_time_ms: u64, hashes: &mut Vec<IdHash>) {
         if !hashes.is_empty() {
-            let record_count = hashes.len() as u64;
-            self.index_records(id_time_ms, self.records.get_numbers().end - record_count, hashes);
-            self.window.add_records(id_time_ms, record_count);
+            let generation = self.generations.back_mut().expect("the last one is never evicted");
+            generation.insert_hashes(&mut self.pool, id_time_ms, hashes);
+            self.window.add_records(id_time_ms, hashes.len() as u64);
             hashes.clear();
         }
     }
 
-    fn index_records(&mut self, id_time_ms: u64, first_number: u64, hashes: &[IdHash]) {
-        let number = self.open_slice(id_time_ms / SLICE_MS);
-        let segment = self.segments.get_mut(&number).expect("an open segment is not evicted");
-        segment.insert_hashes(&mut self.pool, id_time_ms, first_number, hashes);
+    fn get_generation_size(&self) -> usize {
+        self.cache_size / CACHE_GENERATION_COUNT
     }
 
-    /// Returns the open segment of `slice`, after assigning one if there is none.
-    fn open_slice(&mut self, slice: u64) -> SegmentNumber {
-        let numbers = self.get_segment_numbers(slice);
-        if self.segments.get(&numbers[0]).is_some_and(Segment::is_open) {
-            return numbers[0];
+    /// Starts the next generation if the last one has more than `max_record_count` records.
+    #[inline]
+    fn end_generation(&mut self, max_record_count: usize) {
+        let Range { start, end } = self.generations[self.generations.len() - 1].get_numbers();
+        if end - start > max_record_count as u64 {
+            self.generations.push_back(Generation::new(&mut self.pool, end));
         }
-        let number = self.select_segment();
-        let entry = &mut self.slices[slice as usize % SLICE_RING_SIZE];
-        entry[..2].copy_from_slice(&[slice as u32, number]);
-        entry[2..].copy_from_slice(&numbers[..SLICE_SEGMENT_COUNT - 1]);
-        if numbers[SLICE_SEGMENT_COUNT - 1] != NO_SEGMENT {
-            // The last two were sealed at least two captures ago, so the latest checkpoint holds them.
-            entry[SLICE_SEGMENT_COUNT] = EVICTED_SEGMENTS;
-            self.stored_slice_end = self.stored_slice_end.max(slice + 1);
-        }
-        number
     }
 
-    /// Returns the segment for a slice that has no open one.
-    fn select_segment(&mut self) -> SegmentNumber {
-        let latest = self.open_segments.last().map(|number| &self.segments[number]);
-        if latest.is_some_and(|segment| segment.count_records() < SHARED_SEGMENT_RECORDS) {
-            return self.last_segment_number;
+    /// Evicts saved records until at most `cache_size` records are in memory.
+    #[inline]
+    fn evict_records(&mut self, cache_size: usize) {
+        self.records.evict_records(cache_size);
+        while self.generations.len() > 1
+            && let Some(generation) = (self.generations)
+                .pop_front_if(|it| it.get_numbers().end <= self.records.get_numbers().start)
+        {
+            generation.release_pages(&mut self.pool);
         }
-        let number = self.last_segment_number % (EVICTED_SEGMENTS - 1) + 1;
-        self.segments.insert(number, Segment::new());
-        self.open_segments.push(number);
-        self.last_segment_number = number;
-        number
     }
 
-    /// Seals the open segments. Returns a copy of the window, and the records since the capture before.
+    /// Returns a copy of the window, and the records since the capture before.
     pub(super) fn capture_changes(&mut self) -> (Arc<Mutex<IdWindow>>, Vec<RecordRange>) {
+        self.end_generation(self.get_generation_size() / 2);
         let mut window = self.captured_window.lock().expect("the previous snapshot is written");
         window.copy_from(&self.window);
-        for number in self.open_segments.drain(..) {
-            self.segments.get_mut(&number).expect("an open segment is not evicted").seal_indexes();
-        }
         (Arc::clone(&self.captured_window), self.records.capture_records())
     }
 
-    /// Evicts what the latest checkpoint now holds, until at most `cache_size` records are in memory.
-    /// The segments with the latest ids stay, even if a client's clock is ahead.
-    pub(super) fn evict_records(&mut self, cache_size: usize) {
-        self.records.evict_records(cache_size);
-        self.fetched.clear_chunks();
-        let mut segments: Vec<_> = self.segments.iter().collect();
-        segments.sort_unstable_by_key(|(_, it)| Reverse((it.is_open(), it.get_last_id_time_ms())));
-        let (mut total_count, mut evicted_numbers) = (0, Vec::new());
-        for (&number, segment) in segments {
-            total_count += segment.count_records();
-            let is_evicted = !segment.is_open()
-                && total_count > cache_size.saturating_mul(1 + EVICTED_INDEX_MULTIPLE);
-            if is_evicted || segment.get_first_record_number() < self.records.get_numbers().start {
-                let slice_end = segment.get_last_id_time_ms() / SLICE_MS + 1;
-                self.stored_slice_end = self.stored_slice_end.max(slice_end);
-            }
-            evicted_numbers.extend(is_evicted.then_some(number));
-        }
-        for number in evicted_numbers {
-            self.segments.remove(&number).expect("it was listed").release_pages(&mut self.pool);
-        }
+    /// Notes that the checkpoint with `filter` holds the captured records. Unless it `keeps_cache`, they
+    /// are evicted at once.
+    pub(super) fn finish_checkpoint(&mut self, filter: Arc<IdFilter>, keeps_cache: bool) {
+        self.fetched.follow_checkpoint(&filter);
+        self.filter = filter;
+        self.records.finish_checkpoint();
+        self.evict_records(if keeps_cache { self.cache_size } else { 0 });
     }
 }
 
@@ -415,12 +299,13 @@ impl IdHistory {
 mod tests {
     use super::*;
     use crate::records::compose_transfer_id;
+    use crate::table::IdHasher;
     use crate::wire::MAX_BATCH_SIZE;
 
     #[test]
     fn history_at_its_budget_reuses_memory() {
         let (budget, hasher) = (20_000, IdHasher::new());
-        let mut history = IdHistory::new().unwrap();
+        let mut history = IdHistory::new(budget).unwrap();
         for op in 1..=100 {
             let now_ms = op * PERIOD_MS;
             let records = (0..MAX_BATCH_SIZE as u16).map(|item_index| {
@@ -439,14 +324,14 @@ mod tests {
             });
             history.insert_records(records.clone(), |_| unreachable!("the records are valid"));
             history.capture_changes();
-            history.evict_records(budget);
-            let slice = history.get_slice_records(now_ms / SLICE_MS);
+            history.finish_checkpoint(Arc::default(), true);
             for (record, hash) in records.step_by(80) {
-                assert_eq!(slice.find_record(record.id, hash).map(|found| found.op), Some(op));
+                let number = history.find_record_number(record.id, hash).unwrap();
+                assert_eq!(history.records.get_record(number).op, op);
             }
             assert!(history.get_window().record_count <= budget as u64);
         }
         // Without reuse, 16 of the 100 batches would reach this.
-        assert!(history.pool.get_capacity().max(history.records.get_capacity()) < 1 << 17);
+        assert!(history.pool.pages.get_capacity().max(history.records.get_capacity()) < 1 << 17);
     }
 }

@@ -1,5 +1,5 @@
-//! The latest records in the order of their ops: all that no finished checkpoint holds, and a cache of
-//! those before them.
+//! The latest records in the order of their ops: all that no finished checkpoint holds, and as many
+//! of those before them as fill a cache.
 //!
 //! Records are numbered from the latest restore. A full page never changes, so snapshots and deferred
 //! reads share it.
@@ -161,9 +161,14 @@ impl RecentRecords {
         self.share_records(self.get_unsaved_numbers())
     }
 
-    /// Evicts captured records, which the latest checkpoint now holds, until `cache_size` remain.
-    pub(super) fn evict_records(&mut self, cache_size: usize) {
+    /// Notes that the latest checkpoint now holds the captured records.
+    pub(super) fn finish_checkpoint(&mut self) {
         self.first_unsaved_number = self.first_uncaptured_number;
+    }
+
+    /// Evicts saved records until `cache_size` records remain.
+    #[inline]
+    pub(super) fn evict_records(&mut self, cache_size: usize) {
         let first_number = (self.end_number.saturating_sub(cache_size as u64))
             .clamp(self.first_number, self.first_unsaved_number);
         let page_count =

@@ -1,6 +1,6 @@
 //! The record of a decided transfer, and the pages that hold records in memory.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -80,23 +80,15 @@ pub(in crate::ledger) struct RecordPage {
     ops: Vec<[u64; 2]>,
     /// The index and the fields of each invalid record, in order.
     raw_fields: Vec<(u16, RawFields)>,
-    /// The earliest and the latest id time.
-    id_times_ms: [u64; 2],
 }
 
 impl RecordPage {
     pub(super) fn new(memory: PageMemory) -> Self {
-        Self {
-            records: memory,
-            record_count: 0,
-            ops: Vec::new(),
-            raw_fields: Vec::new(),
-            id_times_ms: [u64::MAX, 0],
-        }
+        Self { records: memory, record_count: 0, ops: Vec::new(), raw_fields: Vec::new() }
     }
 
     pub(super) fn clear_records(&mut self) {
-        (self.record_count, self.id_times_ms) = (0, [u64::MAX, 0]);
+        self.record_count = 0;
         self.ops.clear();
         self.raw_fields.clear();
     }
@@ -128,8 +120,6 @@ impl RecordPage {
         if record.is_invalid() {
             self.raw_fields.push((index as u16, get_raw_fields()));
         }
-        let ([first_ms, last_ms], id_time_ms) = (self.id_times_ms, get_id_time_ms(id));
-        self.id_times_ms = [first_ms.min(id_time_ms), last_ms.max(id_time_ms)];
         self.record_count += 1;
     }
 
@@ -138,7 +128,7 @@ impl RecordPage {
         self.records[indexes.clone()].copy_from_slice(&other.records[indexes]);
         self.ops.clone_from(&other.ops);
         self.raw_fields.clone_from(&other.raw_fields);
-        (self.record_count, self.id_times_ms) = (other.record_count, other.id_times_ms);
+        self.record_count = other.record_count;
     }
 
     #[inline(always)]
@@ -208,11 +198,6 @@ impl RecordRange {
     #[inline(always)]
     pub(in crate::ledger) fn iter_full_records(&self) -> impl Iterator<Item = FullRecord> {
         self.indexes.clone().map(|index| self.page.get_full_record(index))
-    }
-
-    /// Returns a range that contains the time of each id.
-    pub(in crate::ledger) fn get_id_times_ms(&self) -> RangeInclusive<u64> {
-        self.page.id_times_ms[0]..=self.page.id_times_ms[1]
     }
 }
 

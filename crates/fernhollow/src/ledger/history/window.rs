@@ -8,7 +8,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::ClosedIds;
-use crate::records::get_id_time_ms;
 
 /// How far an id's time may be behind log time.
 pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
@@ -109,11 +108,6 @@ impl IdWindow {
     /// Returns whether the local disk holds every decided id of the window.
     pub(super) fn is_resident(&self) -> bool {
         self.closed_ids.as_ref().is_some_and(|it| it.max_time_ms.is_some())
-    }
-
-    #[inline]
-    pub(in crate::ledger) fn contains_id(&self, id: u128) -> bool {
-        (self.start_ms..=self.get_accepted_end_ms()).contains(&get_id_time_ms(id))
     }
 
     /// Returns the start after `window_move`, unless a budget raises it further, and the last id time

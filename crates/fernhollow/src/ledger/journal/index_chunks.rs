@@ -24,6 +24,8 @@ use crate::ledger::history::PERIOD_MS;
 use crate::records::get_id_time_ms;
 
 pub(super) const HASH_BITS: u32 = 24;
+/// The low bits of [`compute_hash`], which only the filter in memory has.
+pub(super) const DROPPED_HASH_BITS: u32 = u32::BITS - HASH_BITS;
 /// The bits of a key between its group and its fingerprint.
 const POSITION_BITS: u32 = 52;
 const CHUNK_INDEX_BITS: u32 = 16;
@@ -37,13 +39,13 @@ pub(super) type Entry = [u64; 3];
 type EntryLayout = Layout<3>;
 
 #[inline(always)]
-pub(super) fn compute_hash(id: u128) -> u64 {
-    mix_bits(id as u64 ^ mix_bits((id >> 64) as u64)) >> (u64::BITS - HASH_BITS)
+pub(in crate::ledger) fn compute_hash(id: u128) -> u32 {
+    (mix_bits(id as u64 ^ mix_bits((id >> 64) as u64)) >> u32::BITS) as u32
 }
 
 /// Returns the time of `id`, followed by its hash.
 fn compute_fingerprint(id: u128) -> u128 {
-    u128::from(get_id_time_ms(id)) << HASH_BITS | u128::from(compute_hash(id))
+    u128::from(get_id_time_ms(id)) << HASH_BITS | u128::from(compute_hash(id) >> DROPPED_HASH_BITS)
 }
 
 /// A division of id time into groups. An id is in one tier, and a lookup searches all.
@@ -52,24 +54,35 @@ pub(super) struct Tier {
     kind: ChunkKind,
     pub(super) group_ms: u64,
     pub(super) is_history: bool,
+    pub(super) typical_entry_size: usize,
 }
 
 impl Tier {
     /// History chunks of one period each, for ids that arrive in order and at a high rate.
-    pub(super) const DENSE: Self =
-        Self { kind: ChunkKind::DenseIndex, group_ms: PERIOD_MS, is_history: true };
+    pub(super) const DENSE: Self = Self {
+        kind: ChunkKind::DenseIndex,
+        group_ms: PERIOD_MS,
+        is_history: true,
+        typical_entry_size: 4,
+    };
     /// Ordinary chunks of about 9 minutes each, for all other ids. Their runs are merged.
-    pub(super) const OPEN: Self =
-        Self { kind: ChunkKind::OpenIndex, group_ms: 128 * PERIOD_MS, is_history: false };
+    pub(super) const OPEN: Self = Self {
+        kind: ChunkKind::OpenIndex,
+        group_ms: 128 * PERIOD_MS,
+        is_history: false,
+        typical_entry_size: 7,
+    };
     /// History chunks for the runs of [`Tier::OPEN`] that are large, or whose group has left the window.
     pub(super) const SPARSE: Self =
         Self { kind: ChunkKind::SparseIndex, is_history: true, ..Self::OPEN };
+
+    pub(super) const ALL: [Self; 3] = [Self::DENSE, Self::SPARSE, Self::OPEN];
 
     fn count_suffix_bits(self) -> u32 {
         self.group_ms.ilog2() + HASH_BITS
     }
 
-    fn get_suffix(self, value: u128) -> u64 {
+    pub(super) fn get_suffix(self, value: u128) -> u64 {
         value as u64 & ((1 << self.count_suffix_bits()) - 1)
     }
 
@@ -94,6 +107,17 @@ impl Tier {
         self.compose_key(*groups.start(), 0, 0, 0)
             ..=self.compose_key(*groups.end(), 0, 0, 0) + (group_key_count - 1)
     }
+
+    pub(super) fn list_chunks(
+        self,
+        source: &ChunkSource,
+        groups: RangeInclusive<u64>,
+    ) -> Result<Vec<StoredChunk>, CheckpointError> {
+        match self.is_history {
+            true => source.iter_history_chunks(self.get_keys(groups)).collect(),
+            false => Ok(source.list_ordinary_chunks(self.get_keys(groups))),
+        }
+    }
 }
 
 /// Replaces `bytes` with the chunk of 1 to [`CHUNK_ENTRIES`] sorted `entries`.
@@ -117,16 +141,17 @@ fn get_directory_size(chunk_size: usize) -> usize {
     (chunk_size.div_ceil(DIRECTORY_ENTRY_SIZE + PAGE_SIZE) * DIRECTORY_ENTRY_SIZE).min(chunk_size)
 }
 
-/// Appends the entries of `bytes`, which is the chunk under `key`.
-pub(super) fn decode_chunk(
+/// Passes the first `M` columns of each entry of `bytes`, which is the chunk under `key`, to `visit`.
+#[inline(always)]
+pub(super) fn visit_entries<const M: usize>(
     key: u128,
     bytes: &[u8],
-    entries: &mut Vec<Entry>,
+    mut visit: impl FnMut([u64; M]),
 ) -> Result<(), CheckpointError> {
     for page in bytes[get_directory_size(bytes.len())..].chunks(PAGE_SIZE) {
         let (layout, rows) =
             EntryLayout::split_page(page).ok_or_else(|| build_format_error(key))?;
-        entries.extend((0..layout.count_rows()).map(|index| layout.decode_row(rows, index)));
+        (0..layout.count_rows()).for_each(|index| visit(layout.decode_first_columns(rows, index)));
     }
     Ok(())
 }
@@ -172,15 +197,11 @@ fn plan_chunk_searches<'a>(
     fingerprints: &'a [u128],
 ) -> Result<Vec<ChunkSearch<'a>>, CheckpointError> {
     let mut searches = Vec::new();
-    for tier in [Tier::DENSE, Tier::SPARSE, Tier::OPEN] {
+    for tier in Tier::ALL {
         let get_group = |fingerprint: u128| (fingerprint >> tier.count_suffix_bits()) as u64;
         for group_fingerprints in fingerprints.chunk_by(|&a, &b| get_group(a) == get_group(b)) {
             let group = get_group(group_fingerprints[0]);
-            let keys = tier.get_keys(group..=group);
-            let chunks = match tier.is_history {
-                true => source.iter_history_chunks(keys).collect::<Result<_, _>>()?,
-                false => source.list_ordinary_chunks(keys),
-            };
+            let chunks = tier.list_chunks(source, group..=group)?;
             let get_run = |chunk: &StoredChunk| tier.split_key(chunk.get_key()).1;
             for run_chunks in chunks.chunk_by(|first, second| get_run(first) == get_run(second)) {
                 // Equal fingerprints can continue in the next chunk.

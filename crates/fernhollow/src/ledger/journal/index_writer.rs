@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::index_chunks::{
-    CHUNK_ENTRIES, Entry, HASH_BITS, Tier, compute_hash, decode_chunk, encode_chunk,
+    CHUNK_ENTRIES, DROPPED_HASH_BITS, Entry, HASH_BITS, Tier, compute_hash, encode_chunk,
+    visit_entries,
 };
 use crate::ledger::checkpoint::{KeySorter, select_first_merged_run};
-use crate::ledger::history::{RecordRange, Span, count_span_records, list_spans};
+use crate::ledger::history::{Span, count_span_records};
+use crate::ledger::id_filter::FilterBuilder;
 
 /// A period with fewer new records shares a run with its neighbors.
 const MIN_DENSE_RECORD_COUNT: usize = 4_096;
@@ -19,7 +21,6 @@ const MIN_DENSE_RECORD_COUNT: usize = 4_096;
 const MAX_DENSE_RUN_COUNT: usize = 4;
 /// An open group may have this many runs without a merge.
 const UNMERGED_RUN_COUNT: usize = 3;
-const TYPICAL_ENTRY_SIZE: usize = 7;
 const TYPICAL_HEADER_SIZE: usize = 40;
 /// Bounds the memory of a merge.
 const MAX_MERGE_SIZE: usize = 16 << 20;
@@ -29,6 +30,8 @@ const SETTLED_ENTRY_COUNT: usize = 1 << 20;
 pub(super) struct IndexWriter<'a> {
     /// For each new record, the index of its page in its chunk of the journal.
     page_indexes: &'a [u8],
+    /// Receives the hashes, which this writer sorts anyway.
+    filter: &'a mut FilterBuilder,
     /// The number of each run that this checkpoint writes.
     run: u64,
     /// The stamp of each history chunk. No new record has a later op.
@@ -50,16 +53,21 @@ fn split_groups<'a, 'b>(
 }
 
 impl<'a> IndexWriter<'a> {
-    pub(super) fn new(page_indexes: &'a [u8], run: u64, stamp: u64) -> Self {
+    pub(super) fn new(
+        page_indexes: &'a [u8],
+        filter: &'a mut FilterBuilder,
+        run: u64,
+        stamp: u64,
+    ) -> Self {
         let (sort_keys, sorter, entries, bytes) = Default::default();
-        Self { page_indexes, run, stamp, sort_keys, sorter, entries, bytes }
+        Self { page_indexes, filter, run, stamp, sort_keys, sorter, entries, bytes }
     }
 
-    /// Indexes `ranges`, and moves the open groups below `window_start_ms` to the history.
+    /// Indexes the sorted `spans`, and moves the open groups below `window_start_ms` to the history.
     pub(super) fn write_index(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        ranges: &[RecordRange],
+        spans: &[Span<'_>],
         window_start_ms: u64,
     ) -> Result<(), CheckpointError> {
         let first_open_group = window_start_ms / Tier::OPEN.group_ms;
@@ -69,7 +77,7 @@ impl<'a> IndexWriter<'a> {
                 open_spans.entry(Tier::OPEN.split_key(key).0).or_default();
             }
         }
-        for (period, spans) in split_groups(&list_spans(ranges), Tier::DENSE) {
+        for (period, spans) in split_groups(spans, Tier::DENSE) {
             if count_span_records(spans) >= MIN_DENSE_RECORD_COUNT
                 && count_dense_runs(writer, period)? < MAX_DENSE_RUN_COUNT
             {
@@ -98,12 +106,16 @@ impl<'a> IndexWriter<'a> {
             }));
         }
         self.sorter.sort_keys(&mut self.sort_keys);
+        let get_hash = |key: u128| (key >> 72) as u32;
+        self.filter.add_hashes(spans[0].id_time_ms, self.sort_keys.iter().copied().map(get_hash));
         let time_bits = (spans[0].id_time_ms % tier.group_ms) << HASH_BITS;
-        self.entries.extend(
-            self.sort_keys.iter().map(|&key| {
-                [time_bits | (key >> 72) as u64, (key >> 8) as u64, (key as u8).into()]
-            }),
-        );
+        self.entries.extend(self.sort_keys.iter().map(|&key| {
+            [
+                time_bits | u64::from(get_hash(key) >> DROPPED_HASH_BITS),
+                (key >> 8) as u64,
+                (key as u8).into(),
+            ]
+        }));
     }
 
     /// Writes each chunk as soon as it is full, while its entries are in the processor's cache.
@@ -141,17 +153,18 @@ impl<'a> IndexWriter<'a> {
             runs.len()
         } else {
             let sizes: Vec<_> = runs.iter().map(|run| run.iter().map(|it| it.1).sum()).collect();
-            let new_size = TYPICAL_HEADER_SIZE + count_span_records(spans) * TYPICAL_ENTRY_SIZE;
+            let new_size =
+                TYPICAL_HEADER_SIZE + count_span_records(spans) * Tier::OPEN.typical_entry_size;
             select_first_merged_run(&sizes, new_size, MAX_MERGE_SIZE)
         };
         for &(key, _) in runs[first_merged_run..].iter().copied().flatten() {
-            decode_chunk(key, &previous.read_chunk(key)?, &mut self.entries)?;
+            visit_entries(key, &previous.read_chunk(key)?, |entry| self.entries.push(entry))?;
             writer.remove_chunk(key);
         }
         (spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
             .for_each(|spans| self.append_entries(Tier::OPEN, spans));
         // The stable sort merges sorted sequences instead of sorting them again.
-        self.entries.sort();
+        self.entries.sort_by_key(|&[fingerprint, ..]| fingerprint);
         let is_settled = is_expired || self.entries.len() >= SETTLED_ENTRY_COUNT;
         let tier = if is_settled { Tier::SPARSE } else { Tier::OPEN };
         self.write_chunks(writer, tier, group, 0, self.entries.len())

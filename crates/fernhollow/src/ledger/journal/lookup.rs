@@ -11,7 +11,7 @@ use super::{
 use crate::decisions::TransferState;
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
 use crate::ledger::first_format;
-use crate::ledger::history::{FullRecord, RecordRange};
+use crate::ledger::history::FullRecord;
 use crate::records::get_id_time_ms;
 
 /// Returns the records of `source`, whose state is `journal`, that have one of `ids`, which ascend.
@@ -57,27 +57,13 @@ pub(in crate::ledger) fn find_records(
 
 impl JournalView {
     /// Returns the state of each of `ids`. `records` are those that were found in memory, and
-    /// `missing_ids`, which ascend, are those that `unsaved` or the checkpoint may hold.
+    /// `missing_ids`, which ascend, are those that the checkpoint may hold.
     pub(in crate::ledger) fn lookup_transfers(
         &self,
         ids: &[u128],
         mut records: Vec<FullRecord>,
         missing_ids: &[u128],
-        unsaved: &[RecordRange],
     ) -> Result<Vec<TransferState>, CheckpointError> {
-        for range in unsaved {
-            let times_ms = range.get_id_times_ms();
-            let later_ids = &missing_ids
-                [missing_ids.partition_point(|&id| get_id_time_ms(id) < *times_ms.start())..];
-            let ids = &later_ids
-                [..later_ids.partition_point(|&id| times_ms.contains(&get_id_time_ms(id)))];
-            if !ids.is_empty() {
-                let indexes = range.indexes.clone();
-                let matches =
-                    indexes.filter(|&it| ids.binary_search(&range.page.get_id(it)).is_ok());
-                records.extend(matches.map(|index| range.page.get_full_record(index)));
-            }
-        }
         let cache = &mut ChunkCache::default();
         records.extend(find_records(&self.source, cache, &self.journal, missing_ids)?);
         let mut transfers = resolve_records(&records, &self.fields, &self.journal);

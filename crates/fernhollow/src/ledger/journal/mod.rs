@@ -8,6 +8,7 @@ mod balances;
 mod chunk_cache;
 mod edits;
 mod export;
+mod id_chunks;
 mod index_chunks;
 mod index_writer;
 mod lookup;
@@ -25,6 +26,8 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
 pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset};
+pub(super) use self::id_chunks::{Fingerprint, IdChunk, LISTED_GROUP_MS};
+pub(super) use self::index_chunks::compute_hash;
 use self::index_writer::IndexWriter;
 pub(super) use self::lookup::find_records;
 use self::past_totals::CopySchedule;
@@ -33,7 +36,8 @@ use self::residency::Residency;
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::view::{JournalView, resolve_records};
 use super::first_format::FirstFormatIds;
-use super::history::{IdWindow, RecordRange};
+use super::history::{IdWindow, RecordRange, Span};
+use super::id_filter::{FilterBuilder, find_late_start_ms};
 
 /// The unit in which a lookup reads the index and the journal.
 const PAGE_SIZE: usize = 4_096;
@@ -48,11 +52,15 @@ pub(super) struct JournalState {
     first_format: Option<FirstFormatIds>,
     residency: Residency,
     copy_schedule: CopySchedule,
+    /// Nearly all of the checkpoint's new ids have this time or a later one. A restore loads those times
+    /// into the filter.
+    late_start_ms: Option<u64>,
 }
 
 /// What a checkpoint adds to the journal.
 pub(super) struct JournalChanges<'a> {
     pub(super) records: &'a [RecordRange],
+    pub(super) spans: &'a [Span<'a>],
     pub(super) window: &'a IdWindow,
     pub(super) edits: &'a HistoryEdits,
     pub(super) write_op: u64,
@@ -76,7 +84,16 @@ impl JournalState {
     }
 
     pub(super) fn may_be_released(&self, id_time_ms: u64) -> bool {
-        self.residency.may_be_released(id_time_ms)
+        self.iter_released_times_ms().any(|times_ms| times_ms.contains(&id_time_ms))
+    }
+
+    pub(super) fn get_late_start_ms(&self) -> Option<u64> {
+        self.late_start_ms
+    }
+
+    /// Yields the id times for which [`JournalState::may_be_released`] holds.
+    pub(super) fn iter_released_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.residency.iter_released_times_ms()
     }
 
     /// Yields ranges that together contain the time of each stored id.
@@ -99,15 +116,17 @@ impl JournalState {
         &mut self,
         writer: &mut CheckpointWriter<'_>,
         changes: &JournalChanges<'_>,
+        filter: &mut FilterBuilder,
     ) -> Result<(), CheckpointError> {
-        let &JournalChanges { records, window, edits, write_op, checkpoint_count } = changes;
+        let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count } = changes;
         let written = transfer_chunks::write_records(writer, records)?;
-        IndexWriter::new(&written.page_indexes, checkpoint_count, write_op).write_index(
+        IndexWriter::new(&written.page_indexes, filter, checkpoint_count, write_op).write_index(
             writer,
-            records,
+            spans,
             window.start_ms,
         )?;
         self.last_op = write_op;
+        self.late_start_ms = find_late_start_ms(spans).or(self.late_start_ms);
         self.residency.update_intervals(written.summaries, window);
         writer.release_history_before(self.residency.get_first_resident_op());
         let deletable_op_end = self.residency.get_deletable_op_end(window);

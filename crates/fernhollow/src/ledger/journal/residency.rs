@@ -49,15 +49,15 @@ impl Residency {
         self.first_resident_op
     }
 
-    pub(super) fn may_be_released(&self, id_time_ms: u64) -> bool {
-        id_time_ms < self.released_id_end_ms
-            || self.future_ids.as_ref().is_some_and(|ids| ids.id_times_ms.contains(&id_time_ms))
+    /// Yields ranges that together contain the time of each released id.
+    pub(super) fn iter_released_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        (self.released_id_end_ms.checked_sub(1).map(|last_ms| 0..=last_ms).into_iter())
+            .chain(self.future_ids.iter().map(|ids| ids.id_times_ms.clone()))
     }
 
     /// Yields ranges that together contain the time of each id of the journal.
     pub(super) fn iter_id_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        (self.released_id_end_ms.checked_sub(1).map(|last_ms| 0..=last_ms).into_iter())
-            .chain(self.future_ids.iter().map(|ids| ids.id_times_ms.clone()))
+        (self.iter_released_times_ms())
             .chain(self.intervals.iter().map(|interval| interval.id_times_ms.clone()))
     }
 

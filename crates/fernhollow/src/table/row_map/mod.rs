@@ -21,7 +21,7 @@ use self::page::{BUCKET_ROWS, Bucket, Home, PAGE_BYTES, Page, prefetch_row};
 use super::{CACHE_LINE_BYTES, Column, prefetch};
 
 /// At this average, at most 2% of the rows are not in their home bucket, and 0.1% not in their page.
-const ROWS_PER_PAGE: usize = 116;
+const ROWS_PER_PAGE: usize = 112;
 /// A lookup is two dependent misses: the tags, then the row. This many lookups take each step together.
 const BURST_SIZE: usize = 128;
 

@@ -77,7 +77,7 @@ fn rows_of_a_full_page_overflow_and_survive_its_expansion() {
 
 #[test]
 fn loaded_table_finds_its_rows_and_grows() {
-    for row_count in [0, 1, 200, 465, 10_500, 60_000] {
+    for row_count in [0, 1, 200, 449, 10_500, 60_000] {
         let mut map = RowMap::new().unwrap();
         // In a table that keeps its initial size, these ids overflow their page.
         let ids = select_ids(&map, row_count + 1_000, |home| home.page_index == 0);

@@ -1,0 +1,121 @@
+//! Hash indexes from ids to the numbers of their records, on pages from a shared pool.
+//!
+//! A *generation* indexes consecutive records, and is freed as a whole once they are evicted. It divides
+//! id time into ranges, each with an index, and a range ends once it has filled a page. A batch of current
+//! ids therefore touches a few pages that were in use just before, and a late id costs one cold page,
+//! however late it is.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use crate::table::{HashIndex, IdHash, IndexPool, prefetch};
+
+/// The last range accepts later id times while it has fewer entries.
+const MIN_RANGE_ENTRIES: usize = 192;
+/// Each new range releases this many evicted ones. Releasing thousands at once would pause `apply`.
+const RELEASES_PER_RANGE: usize = 16;
+
+/// The memory of all generations.
+pub(super) struct GenerationPool {
+    pub(super) pages: IndexPool,
+    /// The indexes of evicted generations.
+    evicted_indexes: Vec<Vec<HashIndex>>,
+}
+
+impl GenerationPool {
+    pub(super) fn new() -> io::Result<Self> {
+        Ok(Self { pages: IndexPool::new()?, evicted_indexes: Vec::new() })
+    }
+
+    /// Releases evicted indexes, as far as `entry_count` new entries may need their pages.
+    pub(super) fn release_evicted_indexes(&mut self, entry_count: usize) {
+        if let Some(indexes) = self.evicted_indexes.last_mut() {
+            let release_count = RELEASES_PER_RANGE * entry_count.div_ceil(MIN_RANGE_ENTRIES);
+            for index in indexes.drain(indexes.len().saturating_sub(release_count)..) {
+                index.release_pages(&mut self.pages);
+            }
+            self.evicted_indexes.pop_if(|indexes| indexes.is_empty());
+        }
+    }
+}
+
+pub(super) struct Generation {
+    numbers: Range<u64>,
+    /// The earliest and the latest id time.
+    times_ms: [u64; 2],
+    /// The first id time of each range, in ascending order and starting with 0.
+    range_starts_ms: Vec<u64>,
+    indexes: Vec<HashIndex>,
+}
+
+impl Generation {
+    /// Creates a generation for the records from `first_number` on.
+    pub(super) fn new(pool: &mut GenerationPool, first_number: u64) -> Self {
+        Self {
+            numbers: first_number..first_number,
+            times_ms: [u64::MAX, 0],
+            range_starts_ms: vec![0],
+            indexes: vec![HashIndex::new(&mut pool.pages, 0)],
+        }
+    }
+
+    /// Returns its memory to `pool`.
+    pub(super) fn release_pages(self, pool: &mut GenerationPool) {
+        pool.evicted_indexes.push(self.indexes);
+    }
+
+    #[inline(always)]
+    pub(super) fn get_numbers(&self) -> Range<u64> {
+        self.numbers.clone()
+    }
+
+    /// Returns whether it can have an id with one of `times_ms`.
+    #[inline(always)]
+    pub(super) fn overlaps_times(&self, times_ms: &RangeInclusive<u64>) -> bool {
+        *times_ms.start() <= self.times_ms[1] && self.times_ms[0] <= *times_ms.end()
+    }
+
+    #[inline(always)]
+    fn locate_range(&self, id_time_ms: u64) -> usize {
+        match self.range_starts_ms.last() {
+            Some(&start_ms) if start_ms <= id_time_ms => self.range_starts_ms.len() - 1,
+            _ => self.range_starts_ms.partition_point(|&start_ms| start_ms <= id_time_ms) - 1,
+        }
+    }
+
+    /// Returns the index that has the ids with `id_time_ms`.
+    #[inline(always)]
+    pub(super) fn find_index(&self, id_time_ms: u64) -> &HashIndex {
+        &self.indexes[self.locate_range(id_time_ms)]
+    }
+
+    /// Starts loading the bucket of an id.
+    #[inline(always)]
+    pub(super) fn prefetch_bucket(&self, pool: &GenerationPool, id_time_ms: u64, hash: IdHash) {
+        prefetch(self.find_index(id_time_ms).locate_bucket(&pool.pages, hash));
+    }
+
+    /// Inserts `hashes`, which are those of the next records. Their ids have the time `id_time_ms`.
+    #[inline]
+    pub(super) fn insert_hashes(
+        &mut self,
+        pool: &mut GenerationPool,
+        id_time_ms: u64,
+        hashes: &[IdHash],
+    ) {
+        let [first_ms, last_ms] = self.times_ms;
+        let is_filled = |index: &HashIndex| index.count_entries() >= MIN_RANGE_ENTRIES;
+        if id_time_ms > last_ms && self.indexes.last().is_some_and(is_filled) {
+            self.range_starts_ms.push(last_ms + 1);
+            self.indexes.push(HashIndex::new(&mut pool.pages, hashes.len()));
+        }
+        self.times_ms = [first_ms.min(id_time_ms), last_ms.max(id_time_ms)];
+        let position = self.locate_range(id_time_ms);
+        let index = &mut self.indexes[position];
+        index.reserve_entries(&mut pool.pages, index.count_entries() + hashes.len());
+        for (number, &hash) in (self.numbers.end..).zip(hashes) {
+            index.insert_row(&mut pool.pages, hash, number as u32);
+        }
+        self.numbers.end += hashes.len() as u64;
+    }
+}

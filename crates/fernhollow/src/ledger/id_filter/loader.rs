@@ -1,0 +1,99 @@
+//! Reads the fingerprints of stored ids from a checkpoint, one chunk at a time on each of several threads.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use vsrlog::{Checkpoint, CheckpointError};
+
+use super::run::{Precision, Run, compose_key};
+use crate::ledger::history::PERIOD_MS;
+use crate::ledger::journal::{ChunkSource, Fingerprint, IdChunk, JournalState, LISTED_GROUP_MS};
+use crate::table::run_in_parallel;
+
+const GROUP_PERIODS: u64 = LISTED_GROUP_MS / PERIOD_MS;
+
+/// Reads the last of `periods`, for as long as the chunks from a period on have about `get_max_count`
+/// of that period or fewer ids. Returns the first period that was read, and the run of each that has ids.
+///
+/// The filter can be recomputed, so an unavailable chunk only ends it early.
+pub(super) fn load_runs(
+    checkpoint: &Checkpoint,
+    journal: &JournalState,
+    periods: Range<u64>,
+    get_max_count: impl Fn(u64) -> usize,
+) -> Result<(u64, Vec<(u64, Run)>), CheckpointError> {
+    let history = checkpoint.get_resident_history();
+    let source = ChunkSource { checkpoint: checkpoint.clone(), history };
+    let (start, chunks) = select_chunks(&source, journal, periods.clone(), get_max_count)?;
+    let start = AtomicU64::new(start);
+    let read_chunk = |fingerprints: &mut Vec<Fingerprint>, index: usize| {
+        let chunk: &IdChunk = &chunks[index];
+        let last_period = chunk.last_time_ms / PERIOD_MS;
+        fingerprints.clear();
+        if last_period >= start.load(Ordering::Relaxed)
+            && ignore_unavailable(chunk.read_fingerprints(&source, fingerprints))?.is_none()
+        {
+            start.fetch_max(periods.end.min(last_period + 1), Ordering::Relaxed);
+        }
+        let get_period = |fingerprint: &Fingerprint| fingerprint.id_time_ms / PERIOD_MS;
+        let parts = fingerprints.chunk_by(|first, second| get_period(first) == get_period(second));
+        let build_run = |part: &[Fingerprint]| {
+            let keys = part.iter().map(|it| compose_key(it.id_time_ms, it.hash));
+            (get_period(&part[0]), Run::from_keys(Precision::Coarse, part.len(), keys))
+        };
+        Ok::<Vec<_>, CheckpointError>(parts.map(build_run).collect())
+    };
+    let parts = run_in_parallel(chunks.len(), read_chunk)?;
+
+    let (start, mut period_parts) = (start.into_inner(), BTreeMap::<_, Vec<_>>::new());
+    for (period, run) in parts.into_iter().flatten() {
+        if (start..periods.end).contains(&period) {
+            period_parts.entry(period).or_default().push(run);
+        }
+    }
+    let (period_count, period_parts) = (period_parts.len(), Mutex::new(period_parts));
+    let merge_period = |(): &mut (), _| {
+        let next = period_parts.lock().expect("no load thread has panicked").pop_last();
+        let (period, parts) = next.expect("each call has a period");
+        Ok::<_, CheckpointError>((period, Run::merge_runs(parts)))
+    };
+    Ok((start, run_in_parallel(period_count, merge_period)?))
+}
+
+fn ignore_unavailable<T>(result: Result<T, CheckpointError>) -> Result<Option<T>, CheckpointError> {
+    match result {
+        Err(CheckpointError::Unavailable(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the first of the `periods` that fit, and all chunks with ids of those, the latest first.
+fn select_chunks(
+    source: &ChunkSource,
+    journal: &JournalState,
+    Range { start, mut end }: Range<u64>,
+    get_max_count: impl Fn(u64) -> usize,
+) -> Result<(u64, Vec<IdChunk>), CheckpointError> {
+    let (mut selected, mut total_count) = (Vec::new(), 0);
+    while start < end && get_max_count(end - 1) > 0 {
+        let group_start = start.max((end - 1) / GROUP_PERIODS * GROUP_PERIODS);
+        let times_ms = group_start * PERIOD_MS..end * PERIOD_MS;
+        let Some(mut chunks) = ignore_unavailable(journal.list_id_chunks(source, times_ms))? else {
+            break;
+        };
+        chunks.sort_by_key(|chunk| Reverse(chunk.last_time_ms));
+        for chunk in chunks {
+            let last_period = (chunk.last_time_ms / PERIOD_MS).min(end - 1);
+            total_count += chunk.entry_count;
+            if total_count > get_max_count(last_period) {
+                return Ok((last_period + 1, selected));
+            }
+            selected.push(chunk);
+        }
+        end = group_start;
+    }
+    Ok((end, selected))
+}

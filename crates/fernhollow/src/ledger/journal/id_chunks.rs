@@ -1,0 +1,95 @@
+//! Lists and reads whole chunks of stored ids, in either format, for the filter.
+
+use std::ops::Range;
+
+use vsrlog::CheckpointError;
+
+use super::index_chunks::{DROPPED_HASH_BITS, HASH_BITS, Tier, compute_hash, visit_entries};
+use super::{ChunkSource, JournalState, StoredChunk};
+use crate::ledger::first_format;
+use crate::records::get_id_time_ms;
+
+/// No chunk has ids on both sides of a multiple of this time.
+pub(in crate::ledger) const LISTED_GROUP_MS: u64 = Tier::SPARSE.group_ms;
+
+/// The hash has at least the bits that the index on disk has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::ledger) struct Fingerprint {
+    pub(in crate::ledger) id_time_ms: u64,
+    pub(in crate::ledger) hash: u32,
+}
+
+pub(in crate::ledger) struct IdChunk {
+    chunk: StoredChunk,
+    /// The time from which its entries count, or `None` if it has the first format.
+    group_start_ms: Option<u64>,
+    pub(in crate::ledger) last_time_ms: u64,
+    /// The ids that it typically has, as entries of the index. A chunk of the first format has fewer,
+    /// but takes as long to read.
+    pub(in crate::ledger) entry_count: usize,
+}
+
+impl IdChunk {
+    /// Fills the empty `fingerprints` in ascending order.
+    pub(in crate::ledger) fn read_fingerprints(
+        &self,
+        source: &ChunkSource,
+        fingerprints: &mut Vec<Fingerprint>,
+    ) -> Result<(), CheckpointError> {
+        let (key, bytes) =
+            (self.chunk.get_key(), source.read_chunks(&[self.chunk])?.swap_remove(0));
+        if let Some(start_ms) = self.group_start_ms {
+            return visit_entries(key, &bytes, |[suffix]| {
+                let id_time_ms = start_ms + (suffix >> HASH_BITS);
+                let hash = (suffix << DROPPED_HASH_BITS) as u32;
+                fingerprints.push(Fingerprint { id_time_ms, hash });
+            });
+        }
+        let ids = first_format::decode_ids(key, &bytes)?;
+        fingerprints.extend(
+            ids.map(|id| Fingerprint { id_time_ms: get_id_time_ms(id), hash: compute_hash(id) }),
+        );
+        (fingerprints.chunk_by_mut(|first, second| first.id_time_ms == second.id_time_ms))
+            .for_each(<[_]>::sort_unstable);
+        Ok(())
+    }
+}
+
+impl JournalState {
+    /// Returns the chunks of `source` that can have ids with `times_ms`, which are within one multiple
+    /// of [`LISTED_GROUP_MS`] and not empty.
+    pub(in crate::ledger) fn list_id_chunks(
+        &self,
+        source: &ChunkSource,
+        times_ms: Range<u64>,
+    ) -> Result<Vec<IdChunk>, CheckpointError> {
+        let (first_ms, last_ms, mut chunks) = (times_ms.start, times_ms.end - 1, Vec::new());
+        if !self.iter_id_times_ms().any(|it| *it.start() <= last_ms && first_ms <= *it.end()) {
+            return Ok(chunks);
+        }
+        for tier in Tier::ALL {
+            for chunk in
+                tier.list_chunks(source, first_ms / tier.group_ms..=last_ms / tier.group_ms)?
+            {
+                let start_ms = tier.split_key(chunk.get_key()).0 * tier.group_ms;
+                let last_time_ms = start_ms + (tier.get_suffix(chunk.get_key()) >> HASH_BITS);
+                let entry_count = chunk.get_size().div_ceil(tier.typical_entry_size);
+                chunks.push(IdChunk {
+                    chunk,
+                    group_start_ms: Some(start_ms),
+                    last_time_ms,
+                    entry_count,
+                });
+            }
+        }
+        if let Some(old_times_ms) = self.first_format.map(|ids| ids.get_id_times_ms()) {
+            let times_ms = first_ms.max(*old_times_ms.start())..=last_ms.min(*old_times_ms.end());
+            for (chunk, last_time_ms) in first_format::list_chunks(source, times_ms) {
+                let entry_count = chunk.get_size().div_ceil(Tier::SPARSE.typical_entry_size);
+                chunks.push(IdChunk { chunk, group_start_ms: None, last_time_ms, entry_count });
+            }
+        }
+        chunks.retain(|chunk| chunk.last_time_ms >= first_ms);
+        Ok(chunks)
+    }
+}
