@@ -53,13 +53,6 @@ pub struct ProtocolConfig {
     /// The rate below which every replica counts the acknowledgements of small requests and answers
     /// them too. Zero leaves small requests to the primary.
     pub light_load_ops_per_s: u64,
-    /// Whether the primary sends new entries to one of two backups in another zone, which passes
-    /// them on.
-    ///
-    /// With three zones of two, the primary sends three copies instead of five, and half as many bytes
-    /// cross zones. It is off because it adds up to 0.3 ms of latency (`journal/relaying.md`). Turn it
-    /// on if the primary's link is the limit, or if traffic between zones is expensive.
-    pub relays_in_zones: bool,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -122,7 +115,6 @@ impl Default for ProtocolConfig {
             max_request_bytes: MIB,
             large_request_bytes: 16 * KIB,
             light_load_ops_per_s: 2_000,
-            relays_in_zones: false,
             max_sessions: 65_536,
             max_requests_in_flight: 16_384,
             max_retained_reply_bytes: 256 * MIB,

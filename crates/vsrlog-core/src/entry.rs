@@ -121,6 +121,22 @@ pub struct EntryHeader {
 }
 
 impl EntryHeader {
+    /// Decodes and verifies the header at the start of `bytes`.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (header, _) = Self::try_read_from_prefix(bytes)
+            .map_err(|_| DecodeError::InvalidField("entry header"))?;
+        if header.checksum != header.compute_checksum() {
+            return Err(DecodeError::EntryChecksum);
+        }
+        if header.reserved != 0 {
+            return Err(DecodeError::ReservedBytes);
+        }
+        if header.body_size as usize > MAX_PAYLOAD_SIZE || header.op == OpNumber(0) {
+            return Err(DecodeError::InvalidField("entry body_size or op"));
+        }
+        Ok(header)
+    }
+
     fn compute_checksum(&self) -> Checksum {
         Checksum::compute(&self.as_bytes()[size_of::<Checksum>()..])
     }
@@ -238,20 +254,19 @@ impl Entry {
 
     /// Removes one entry from the front of `bytes` and verifies both of its checksums.
     pub fn decode(bytes: &mut Bytes) -> Result<Self, DecodeError> {
-        let (header, _) = EntryHeader::try_read_from_prefix(bytes)
-            .map_err(|_| DecodeError::InvalidField("entry header"))?;
-        if header.checksum != header.compute_checksum() {
-            return Err(DecodeError::EntryChecksum);
-        }
-        if header.reserved != 0 {
-            return Err(DecodeError::ReservedBytes);
-        }
+        let header = EntryHeader::decode(bytes)?;
         bytes.advance(ENTRY_HEADER_SIZE);
-        let body_size = header.body_size as usize;
-        if body_size > bytes.len().min(MAX_PAYLOAD_SIZE) || header.op == OpNumber(0) {
+        if header.body_size as usize > bytes.len() {
             return Err(DecodeError::InvalidField("entry body_size or op"));
         }
-        let body = Body::verify(bytes.split_to(body_size), header.body_checksum)?;
+        Self::from_parts(header, Body::new(bytes.split_to(header.body_size as usize)))
+    }
+
+    /// Joins a verified `header` to its `body`.
+    pub(crate) fn from_parts(header: EntryHeader, body: Body) -> Result<Self, DecodeError> {
+        if (body.checksum, body.bytes.len()) != (header.body_checksum, header.body_size as usize) {
+            return Err(DecodeError::BodyChecksum);
+        }
         Ok(Self { header, body: body.bytes })
     }
 
@@ -420,6 +435,12 @@ impl EntryRange {
             entries: Arc::clone(&self.entries),
             indexes: to_index(first_op)..to_index(last_op) + 1,
         })
+    }
+}
+
+impl From<Entry> for EntryRange {
+    fn from(entry: Entry) -> Self {
+        Self { entries: Arc::new([entry]), indexes: 0..1 }
     }
 }
 

@@ -77,6 +77,7 @@ fn create_samples() -> Vec<Message> {
         supported_version: 3,
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
+        body_sources: ReplicaSet(4),
         successor: ReplicaSet(2),
         distance_us: 8,
         standing,
@@ -97,7 +98,7 @@ fn create_samples() -> Vec<Message> {
         is_checkpoint_captured: true,
         is_state_independent: true,
         configured_rollback_tolerance: 1,
-        reserved: [0; 1],
+        reserved: [0; 5],
         history: Default::default(),
         lacks_history: true,
     };
@@ -132,11 +133,30 @@ fn create_samples() -> Vec<Message> {
         Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
         Payload::RequestChunk(ChunkRequest { id }),
         Payload::Chunk(ChunkRequest { id }, body.clone()),
-        Payload::RequestPart(
-            RequestPart { id: 1, checksum: body.get_checksum(), size: 2, offset: 3 },
+        Payload::ForwardedRequest(
+            ForwardedRequest {
+                token: 1,
+                identity: ClientIdentity::new(2, false),
+                request: Request {
+                    session: SessionId(3),
+                    number: RequestNumber(5),
+                    acknowledged: RequestNumber(4),
+                },
+                holders: ReplicaSet(6),
+                reserved: [0; 4],
+            },
             body.clone(),
         ),
-        Payload::ForwardedPrepare(ForwardedPrepare { commit: OpNumber(1), id: 2 }, body.clone()),
+        Payload::PrepareHeader(
+            PrepareHeader {
+                prepare: Prepare { commit: op, transfer_id: 0 },
+                entry_point: ReplicaId(2),
+                reserved: [0; 7],
+            },
+            body.clone(),
+        ),
+        Payload::RequestBodyFence(BodyFence { boot_id, requested_at: Instant(1) }),
+        Payload::BodyFence(BodyFence { boot_id, requested_at: Instant(1) }),
         Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::RequestMembership(NoFields {}),
         Payload::ConfirmEpoch(NoFields {}),

@@ -2,7 +2,7 @@
 
 use vsrlog_core::TraceEvent;
 use vsrlog_core::message::{Payload, Standing};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_core::types::View;
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, Stage};
 
 #[test]
@@ -116,32 +116,6 @@ fn acknowledgement_of_an_earlier_view_does_not_count() {
 
     assert!(commit < old_op);
     assert_eq!(cluster.get_status(A).commit, commit);
-}
-
-#[test]
-fn backup_relays_entries_in_its_zone_while_it_has_a_link() {
-    let mut options = ClusterOptions::default();
-    options.protocol.relays_in_zones = true;
-    let mut cluster = Cluster::start(options);
-    let client = cluster.add_client();
-    cluster.commit_request(client);
-    let mut assert_hops = |cut_sources: &[ReplicaId], expected: &[(ReplicaId, ReplicaId)]| {
-        cluster.cut_links(cut_sources, &[D]);
-        cluster.run_for(3 * cluster.get_suspicion_timeout());
-        let prepares =
-            cluster.copy_packets(|it| matches!(it.message.payload, Payload::Prepare(..)));
-        cluster.commit_request(client);
-        cluster.wait_for_convergence();
-        let packets = cluster.get_matched_packets(prepares);
-        assert_eq!(packets.len(), expected.len());
-        for &(source, destination) in expected {
-            let hop = (source.into(), destination.into());
-            assert!(packets.iter().any(|it| (it.source, it.destination) == hop), "no hop {hop:?}");
-        }
-        cluster.remove_rule(prepares);
-    };
-    assert_hops(&[], &[(A, B), (A, C), (C, D), (A, E), (E, F)]);
-    assert_hops(&[C], &[(A, B), (A, C), (A, D), (A, E), (E, F)]);
 }
 
 #[test]

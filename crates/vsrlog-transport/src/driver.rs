@@ -174,7 +174,6 @@ impl Driver {
                 reassembly_budget: create_budget(MAX_CLIENT_REASSEMBLY_BYTES),
                 body_pool,
                 awaiting_connection_count: 0,
-                forwards_requests: options.forwards_requests && profile == Profile::ClientAcceptor,
             },
             mailbox,
             acceptor,

@@ -39,18 +39,11 @@ pub struct NetworkOptions {
     pub socket_buffer_size: usize,
     /// The algorithm that limits what this end sends.
     pub congestion_control: CongestionControl,
-    /// Whether a replica also delivers a large `Request` in `RequestPart`s while it arrives, for its
-    /// sink to send to the backups. Off by default, because only a sink that runs the protocol does.
-    pub forwards_requests: bool,
 }
 
 impl Default for NetworkOptions {
     fn default() -> Self {
-        Self {
-            socket_buffer_size: 4 * MIB,
-            congestion_control: CongestionControl::Delay,
-            forwards_requests: false,
-        }
+        Self { socket_buffer_size: 4 * MIB, congestion_control: CongestionControl::Delay }
     }
 }
 

@@ -118,6 +118,8 @@ impl Message {
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
             Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
+            Payload::ForwardedRequest(fields, _) => is_zero(&fields.reserved),
+            Payload::PrepareHeader(fields, _) => is_zero(&fields.reserved),
             _ => true,
         };
         if !has_zero_reserved_bytes {
@@ -134,7 +136,8 @@ impl Message {
                     entries.compute_encoded_size()
                 }
                 Payload::Chunk(_, body)
-                | Payload::RequestPart(_, body)
+                | Payload::ForwardedRequest(_, body)
+                | Payload::PrepareHeader(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
                 | Payload::Relay(_, body)
@@ -146,13 +149,6 @@ impl Message {
                 | Payload::StatusReply(_, body) => body.get_bytes().len(),
                 _ => 0,
             }
-    }
-}
-
-impl Header {
-    /// Returns the checksum of the body if this is the header of a `Request`.
-    pub fn find_request_checksum(&self) -> Option<Checksum> {
-        (self.command == OpaqueCommand::Request as u8).then_some(self.body_checksum)
     }
 }
 
@@ -181,10 +177,6 @@ macro_rules! define_commands {
         pub(super) fn is_header_only(command: u8) -> bool {
             matches!(command, $($plain_command)|*)
         }
-
-        /// The numbers of the commands whose body is not interpreted.
-        #[expect(dead_code, reason = "only some commands are recognized before their body arrives")]
-        enum OpaqueCommand { $($opaque = $opaque_command,)* }
 
         fn split_payload(payload: &Payload) -> (u8, &[u8], BodySource<'_>) {
             let concatenate = |parts: &[&[u8]]| BodySource::Owned(Body::new(parts.concat()));
@@ -245,6 +237,8 @@ define_commands! {
         RangeUnavailable = 11,
         ReplicationFence = 30,
         BulkFence = 31,
+        RequestBodyFence = 32,
+        BodyFence = 33,
         ConfirmView = 12,
         ConfirmViewOk = 13,
         RequestReadIndex = 14,
@@ -272,8 +266,8 @@ define_commands! {
         Membership = 41,
         MembershipNotice = 140,
         Relay = 19,
-        RequestPart = 24,
-        ForwardedPrepare = 25,
+        ForwardedRequest = 24,
+        PrepareHeader = 25,
         Request = 65,
         Read = 67,
         StaleRead = 70,

@@ -44,8 +44,10 @@ pub enum Payload {
     // Between replicas.
     Heartbeat(Box<Heartbeat>),
     Prepare(Prepare, EntryRange),
-    RequestPart(RequestPart, Body),
-    ForwardedPrepare(ForwardedPrepare, Body),
+    ForwardedRequest(ForwardedRequest, Body),
+    PrepareHeader(PrepareHeader, Body),
+    RequestBodyFence(BodyFence),
+    BodyFence(BodyFence),
     PrepareOk(PrepareOk),
     DoViewChange(Box<DoViewChange>, ViewHistory),
     ConfirmVote(VoteConfirmation),
@@ -125,9 +127,10 @@ impl Payload {
             {
                 Lane::Replication
             }
-            Self::Relay(..) | Self::RequestPart(..) | Self::ForwardedPrepare(..) => {
-                Lane::Replication
-            }
+            Self::Relay(..)
+            | Self::ForwardedRequest(..)
+            | Self::PrepareHeader(..)
+            | Self::BodyFence(_) => Lane::Replication,
             Self::ReplicationFence(_) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
             Self::PrepareOk(_)
@@ -138,6 +141,7 @@ impl Payload {
             | Self::Recovery(_)
             | Self::RecoveryResponse(_)
             | Self::RequestRange(_)
+            | Self::RequestBodyFence(_)
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
             | Self::ChunkUnavailable(_)

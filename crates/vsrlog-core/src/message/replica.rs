@@ -9,7 +9,7 @@ use crate::entry::LogHead;
 use crate::history_store::HistorySummary;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{
-    BootId, Checksum, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet, Timestamp, View,
+    BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, Timestamp, View,
 };
 
 /// How far a replica's state can be relied on.
@@ -188,6 +188,8 @@ define_wire_struct! {
         heard: ReplicaSet,
         /// The replicas that the sender has recently heard and that hear it.
         linked: ReplicaSet,
+        /// The entry points from which the sender wants the bodies of large requests.
+        body_sources: ReplicaSet,
         /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
         successor: ReplicaSet,
         /// Twice the sender's round trip to a replication quorum, plus that to its farthest peer.
@@ -231,7 +233,7 @@ define_wire_struct! {
         /// Whether the sender may lack a segment of the history that it has not left to the archive.
         lacks_history: bool,
         /// Zero.
-        reserved: [u8; 1],
+        reserved: [u8; 5],
     }
 }
 
@@ -246,28 +248,43 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Bytes of a large request that the primary is still receiving. The protocol only passes these
-    /// on: the transport creates them, and joins them to a [`ForwardedPrepare`].
-    RequestPart {
-        /// Identifies one arrival of the request at the primary.
-        id: u64,
-        /// The checksum of the whole request.
-        checksum: Checksum,
-        /// The size of the whole request in bytes.
-        size: u32,
-        /// Where in the request this part starts.
-        offset: u32,
+    /// A large request, from its entry point to every other replica. The primary admits it, and a backup
+    /// keeps its body for the [`PrepareHeader`].
+    ForwardedRequest {
+        /// Stands for the client's connection to the entry point.
+        token: u64,
+        /// The identity that the entry point has authenticated.
+        identity: ClientIdentity,
+        /// The client's fields.
+        request: super::Request,
+        /// The entry point, and the replicas to which it sends this message.
+        holders: ReplicaSet,
+        /// Zero.
+        reserved: [u8; 4],
     }
 }
 
 define_wire_struct! {
-    /// The transport's encoding of a [`Prepare`] of one new entry whose body it has already sent in
-    /// [`RequestPart`]s. Its body is the entry's header.
-    ForwardedPrepare {
-        /// See [`Prepare::commit`].
-        commit: OpNumber,
-        /// See [`RequestPart::id`].
-        id: u64,
+    /// A [`Prepare`] of one new entry whose body the receiver gets in a [`ForwardedRequest`]. Its own body
+    /// is the entry's header.
+    PrepareHeader {
+        /// The fields of that `Prepare`.
+        prepare: Prepare,
+        /// The sender of that `ForwardedRequest`.
+        entry_point: ReplicaId,
+        /// Zero.
+        reserved: [u8; 7],
+    }
+}
+
+define_wire_struct! {
+    /// Asks an entry point (`RequestBodyFence`) to return these fields behind the bodies that it has queued
+    /// (`BodyFence`).
+    BodyFence {
+        /// The backup's boot.
+        boot_id: BootId,
+        /// The backup's running time.
+        requested_at: Instant,
     }
 }
 

@@ -161,6 +161,14 @@ define_trace_events! {
     DroppedEarlyEntries,
     /// The primary stopped sending new entries to a backup that trails the quorum.
     SkippedLaggingBackup,
+    /// A header from the primary was joined to a body from its entry point.
+    JoinedBody,
+    /// A header from the primary was dropped, because its body was lost or late.
+    MissedBody,
+    /// A body was dropped, because too many had no entry yet.
+    DroppedBody,
+    /// A backup stopped taking bodies from an entry point, because one was too late.
+    RefusedSlowEntryPoint,
     /// A transfer of entries failed or timed out.
     AbandonedTransfer,
     /// A read found damaged entries.

@@ -88,10 +88,6 @@ impl Admission {
         !self.queue.is_empty()
     }
 
-    pub(super) fn get_queued_bytes(&self) -> usize {
-        self.queue.get_bytes()
-    }
-
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
     pub(super) fn forget_session_request(&mut self) {
         self.has_requested_sessions = self.sessions.is_some();
@@ -295,8 +291,8 @@ impl Replica {
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
             self.record_timestamp_used();
+            self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
             self.send_prepare(&entries);
-            self.log.append_entries(entries, self.known_commit, &mut self.actions);
         }
     }
 

@@ -72,10 +72,6 @@ impl<T> FairQueue<T> {
         self.queue.is_empty()
     }
 
-    pub(super) fn get_bytes(&self) -> usize {
-        self.total_bytes
-    }
-
     /// Returns whether an item of `connection` may be pushed. A connection may defer only as many bytes
     /// as remain free, so `n` that flood leave room of `max_queue_bytes / (n + 1)` to the others.
     pub(super) fn has_room(&self, connection: ConnectionId, config: &ProtocolConfig) -> bool {
@@ -215,7 +211,7 @@ mod tests {
                 self.queue.release_through(self.now, OpNumber(self.applied_op), &self.config);
                 self.admit_items();
             }
-            assert!(self.queue.get_bytes() == 0 && self.queue.accounts.is_empty());
+            assert!(self.queue.total_bytes == 0 && self.queue.accounts.is_empty());
             applied
         }
     }

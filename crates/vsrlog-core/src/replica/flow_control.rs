@@ -11,7 +11,6 @@
 //!
 //! Nothing here affects safety. See `journal/flow-control.md`.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::action::TraceEvent;
@@ -19,7 +18,7 @@ use super::drain_window::DrainWindow;
 use super::window::ByteWindow;
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::EntryRange;
-use crate::message::{Fence, Payload, RequestPart};
+use crate::message::{Fence, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -29,10 +28,6 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 const MIN_WINDOW_RANGE_COUNT: usize = 2;
 /// A backup is skipped when its link trails the quorum's by a window and by this many suspicion timeouts.
 const MAX_LAG_TIMEOUTS: u32 = 8;
-/// The transport keeps this many forwarded bodies for their `Prepare`.
-const MAX_FORWARDED_COUNT: usize = 16;
-/// A forwarded request that has not been admitted after this long was a duplicate, or is lost.
-const FORWARDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct FlowControl {
@@ -43,8 +38,6 @@ pub(super) struct FlowControl {
     /// A backup is skipped until this op, or a fence after it, has reached it.
     horizon_op: OpNumber,
     skipped: ReplicaSet,
-    /// The first part and the expiry of each request that was forwarded and not yet admitted.
-    forwarded: VecDeque<(RequestPart, Instant)>,
     fence_timer: ResendTimer,
     /// The head, and the op that each backup had received, when `fence_timer` was last due.
     checked_ops: (OpNumber, [OpNumber; MAX_REPLICA_COUNT]),
@@ -74,30 +67,8 @@ impl Replica {
     pub(super) fn record_entries_sent(&mut self, entries: &EntryRange) {
         let now = self.get_now();
         let Phase::Primary(primary) = &mut self.phase else { return };
-        let FlowControl { window, forwarded, .. } = &mut primary.flow_control;
+        let window = &mut primary.flow_control.window;
         window.record_sent(now, entries.get_last_op(), entries.compute_encoded_size());
-        forwarded.retain(|(part, _)| {
-            entries.iter().all(|entry| entry.get_header().body_checksum != part.checksum)
-        });
-    }
-
-    /// Returns whether `part` of an arriving request is sent ahead of its entry. A request that will wait
-    /// is not: it may be a retry, and would take the links from the entries before it.
-    pub(super) fn admit_request_part(&mut self, part: RequestPart) -> bool {
-        let (now, room_bytes) = (self.get_now(), self.get_send_room_bytes());
-        let Phase::Primary(primary) = &mut self.phase else { return false };
-        let forwarded = &mut primary.flow_control.forwarded;
-        if part.offset > 0 {
-            return forwarded.iter().any(|(first_part, _)| first_part.id == part.id);
-        }
-        forwarded.retain(|&(_, expires_at)| now < expires_at);
-        let forwarded_bytes: usize = forwarded.iter().map(|(it, _)| it.size as usize).sum();
-        let has_room = forwarded.len() < MAX_FORWARDED_COUNT
-            && forwarded_bytes + primary.admission.get_queued_bytes() < room_bytes;
-        if has_room {
-            forwarded.push_back((part, now + FORWARDING_TIMEOUT));
-        }
-        has_room
     }
 
     /// Returns the op up to which `replica` is known to have received the entries of this view.
@@ -179,12 +150,12 @@ impl Replica {
             let op = received_ops[backup.to_index()];
             op < previous_head_op && op <= previous_ops[backup.to_index()]
         };
-        let skipped_routes = flow_control.skipped.iter().map(|backup| (backup, backup));
-        let stalled_routes = (self.list_prepare_routes().into_iter())
-            .filter(|&(next_hop, receiver)| is_stalled(next_hop) || is_stalled(receiver));
-        let fence = Payload::ReplicationFence(Fence { transfer_id: 0, op: head_op });
-        for route in stalled_routes.chain(skipped_routes) {
-            self.send_on_route(route, fence.clone());
+        let skipped = flow_control.skipped;
+        for backup in self.peers.get_heard().iter() {
+            if skipped.contains(backup) || is_stalled(backup) {
+                let fence = Fence { transfer_id: 0, op: head_op };
+                self.send_to_replica(backup, Payload::ReplicationFence(fence));
+            }
         }
     }
 }

@@ -59,6 +59,7 @@ impl Replica {
             supported_version: self.epochs.supported_version,
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
+            body_sources: self.get_body_sources(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
             distance_us: self
                 .peers
@@ -84,7 +85,7 @@ impl Replica {
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
-            reserved: [0; 1],
+            reserved: [0; 5],
         }
     }
 

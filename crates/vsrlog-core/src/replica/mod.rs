@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
 //! | `admission`, `sessions`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
+//! | `bodies` | Large bodies, which their entry point sends to every replica |
 //! | `flow_control`, `drain_window` | How fast the primary sends new entries, and to which backups |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
@@ -27,6 +28,7 @@
 mod action;
 mod admission;
 mod apply;
+mod bodies;
 mod cache;
 mod candidate;
 mod checkpoint_schedule;
@@ -82,6 +84,7 @@ pub use view_reason::ViewChangeReport;
 
 use self::action::Actions;
 use self::apply::ApplyFeed;
+use self::bodies::Bodies;
 use self::checkpoints::Checkpoints;
 use self::chunks::ChunkFetcher;
 use self::clock::Clock;
@@ -112,13 +115,14 @@ use self::view_change::Voter;
 use self::view_reason::ViewReason;
 use crate::config::ProtocolConfig;
 use crate::message::ViewChangeReason;
-use crate::message::{CLIENT, Lane, Message, Payload, Rejection, RejectionReason, Role, Standing};
+use crate::message::{
+    CLIENT, Fence, Lane, Message, Payload, Prepare, Rejection, RejectionReason, Role, Standing,
+};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::state_machine::RequestValidator;
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
-    BootId, ClientAddress, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet,
-    SessionId, View,
+    BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, View,
 };
 
 /// The identity and settings of one boot of a replica.
@@ -173,6 +177,7 @@ pub struct Replica {
     /// The highest op that any replica has reported as committed. The log may not hold it yet.
     known_commit: OpNumber,
     acknowledgements: Acknowledgements,
+    bodies: Bodies,
     log: Log,
     clock: Clock,
     log_time: LogTime,
@@ -228,6 +233,7 @@ impl Replica {
             has_space: true,
             known_commit: stored.commit,
             acknowledgements: Acknowledgements::default(),
+            bodies: Bodies::default(),
             log: Log::new(stored, &config),
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             log_time: LogTime::default(),
@@ -312,18 +318,11 @@ impl Replica {
             return;
         }
         if receiver != self.id {
-            let is_prepare =
-                matches!(message.payload, Payload::Prepare(..) | Payload::ReplicationFence(_));
-            if self.membership.contains(receiver)
-                && (is_prepare || message.payload.get_lane() == Lane::Control)
-            {
+            if self.membership.contains(receiver) && message.payload.get_lane() == Lane::Control {
                 self.trace_event(TraceEvent::RelayedMessage);
-                self.actions.push_back(Action::SendToReplica(receiver, message.clone()));
+                self.actions.push_back(Action::SendToReplica(receiver, message));
             }
-            // Entries are also for the backup that relays them.
-            if !is_prepare {
-                return;
-            }
+            return;
         }
         self.has_new_events = true;
         // Only a quorum of complaints creates a view, so a higher view is proof of one.
@@ -333,6 +332,18 @@ impl Replica {
         match message.payload {
             // These are valid whatever view the sender was in.
             Payload::Heartbeat(heartbeat) => self.handle_heartbeat(sender, view, &heartbeat),
+            Payload::Prepare(Prepare { transfer_id: 0, .. }, _)
+            | Payload::PrepareHeader(..)
+            | Payload::ReplicationFence(Fence { transfer_id: 0, .. }) => {
+                self.handle_stream_message(message)
+            }
+            Payload::ForwardedRequest(fields, body) => {
+                self.handle_forwarded_request(sender, view, fields, body)
+            }
+            Payload::RequestBodyFence(fence) => {
+                self.send_to_replica(sender, Payload::BodyFence(fence))
+            }
+            Payload::BodyFence(fence) => self.handle_body_fence(sender, fence),
             Payload::Prepare(prepare, entries) => {
                 self.handle_prepare(sender, view, prepare, &entries)
             }
@@ -382,9 +393,6 @@ impl Replica {
                 } else {
                     self.relay_to_primary(client, &message)
                 }
-            }
-            Payload::RequestPart(part, body) if client.identity.get_role() > ClientRole::Reader => {
-                self.forward_request_part(part, body)
             }
             Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
             Payload::OperatorRequest(query, command) => {
@@ -452,6 +460,7 @@ impl Replica {
             self.advance_epoch();
             self.advance_election();
             self.advance_checkpoints();
+            self.advance_bodies();
             self.advance_log();
             self.advance_view_change();
             self.advance_recovery();

@@ -9,14 +9,13 @@
 //! A backup in the client's zone then answers a round trip earlier than the
 //! primary could.
 
-use super::action::Action;
 use super::admission::Admission;
 use super::flow_control::FlowControl;
 use super::target::{TargetLog, find_authentic_prefix};
 use super::{Phase, Replica, ResendTimer};
-use crate::entry::{Body, EntryRange};
+use crate::entry::EntryRange;
 use crate::history::ViewHistory;
-use crate::message::{Payload, Prepare, PrepareOk, RequestPart, Standing, StartView};
+use crate::message::{Payload, Prepare, PrepareOk, Standing, StartView};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
@@ -73,46 +72,8 @@ impl Replica {
     /// Sends the primary's new `entries` to the backups.
     pub(super) fn send_prepare(&mut self, entries: &EntryRange) {
         let prepare = Prepare { commit: self.log.get_commit(), transfer_id: 0 };
-        for route in self.list_prepare_routes() {
-            self.send_on_route(route, Payload::Prepare(prepare, entries.clone()));
-        }
+        self.stream_entries(prepare, entries);
         self.record_entries_sent(entries);
-    }
-
-    pub(super) fn send_on_route(&mut self, route: (ReplicaId, ReplicaId), payload: Payload) {
-        let (next_hop, receiver) = route;
-        let message = self.create_message(receiver, payload);
-        self.actions.push_back(Action::SendToReplica(next_hop, message));
-    }
-
-    /// Returns each backup to which the primary sends new entries, and the one that it passes them to,
-    /// or itself.
-    pub(super) fn list_prepare_routes(&self) -> Vec<(ReplicaId, ReplicaId)> {
-        let find_zone = |replica| self.membership.find_zone(replica);
-        let mut routes: Vec<(ReplicaId, ReplicaId)> = Vec::new();
-        for backup in self.iter_streamed_backups() {
-            let can_relay = |relay| {
-                find_zone(relay) == find_zone(backup)
-                    && !self.is_in_own_zone(relay)
-                    && self.peers.get_linked().contains(relay)
-                    && self.peers.find_heartbeat(relay).is_some_and(|it| it.linked.contains(backup))
-            };
-            let mut unpaired = routes.iter_mut().filter(|(relay, receiver)| relay == receiver);
-            match unpaired.find(|(relay, _)| self.config.relays_in_zones && can_relay(*relay)) {
-                Some((_, receiver)) => *receiver = backup,
-                None => routes.push((backup, backup)),
-            }
-        }
-        routes
-    }
-
-    /// Sends the backups a part of a request that is still arriving, unless the request will wait.
-    pub(super) fn forward_request_part(&mut self, part: RequestPart, body: Body) {
-        if self.admit_request_part(part) {
-            for (backup, _) in self.list_prepare_routes() {
-                self.send_to_replica(backup, Payload::RequestPart(part, body.clone()));
-            }
-        }
     }
 
     pub(super) fn handle_prepare(

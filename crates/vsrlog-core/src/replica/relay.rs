@@ -7,8 +7,8 @@
 use super::action::{Action, TraceEvent};
 use super::{Phase, Replica};
 use crate::entry::Body;
-use crate::message::{Lane, MAX_BODY_SIZE, Message, Payload, Relay};
-use crate::types::{ClientAddress, ClientIdentity, ClusterId, ConnectionId, ReplicaId};
+use crate::message::{ForwardedRequest, Lane, MAX_BODY_SIZE, Message, Payload, Relay};
+use crate::types::{ClientAddress, ClientIdentity, ClusterId, ConnectionId, ReplicaId, View};
 
 /// The top byte of a relayed connection's id is one more than the id of the backup.
 const RELAY_SHIFT: u32 = 56;
@@ -42,6 +42,12 @@ impl Replica {
         {
             self.trace_event(TraceEvent::RelayedClientMessage);
             let token = self.convert_token(client.connection.0);
+            if let Payload::Request(request, body) = &message.payload
+                && body.get_bytes().len() >= self.config.large_request_bytes
+            {
+                let client = ClientAddress { connection: ConnectionId(token), ..client };
+                return self.forward_large_request(client, *request, body.clone());
+            }
             self.send_relayed(
                 message.receiver,
                 Relay { token, identity: client.identity },
@@ -71,10 +77,27 @@ impl Replica {
             let connection = ConnectionId(self.convert_token(relay.token));
             self.route_to_client(connection, Message { sender: self.id, ..message });
         } else {
-            let relay_bits = u64::from(sender.0 + 1) << RELAY_SHIFT;
-            let connection = ConnectionId(relay_bits | relay.token & TOKEN_MASK);
-            let client = ClientAddress { connection, identity: relay.identity };
-            self.handle_submission(client, message.payload);
+            self.handle_relayed_submission(sender, relay, message.payload);
         }
+    }
+
+    pub(super) fn handle_forwarded_request(
+        &mut self,
+        sender: ReplicaId,
+        view: View,
+        fields: ForwardedRequest,
+        body: Body,
+    ) {
+        self.store_body(sender, &fields, body.clone());
+        if self.membership.get_primary(view) == self.id {
+            let relay = Relay { token: fields.token, identity: fields.identity };
+            self.handle_relayed_submission(sender, relay, Payload::Request(fields.request, body));
+        }
+    }
+
+    fn handle_relayed_submission(&mut self, sender: ReplicaId, relay: Relay, payload: Payload) {
+        let relay_bits = u64::from(sender.0 + 1) << RELAY_SHIFT;
+        let connection = ConnectionId(relay_bits | relay.token & TOKEN_MASK);
+        self.handle_submission(ClientAddress { connection, identity: relay.identity }, payload);
     }
 }

@@ -11,14 +11,14 @@ use crate::cluster::Stage;
 use crate::network::{LinkState, Node, Packet, RuleId};
 use crate::random::RngExt;
 
-const COMMAND_CLASS_COUNT: u32 = 12;
+const COMMAND_CLASS_COUNT: u32 = 13;
 const MAX_REPLAY_COUNT: usize = 256;
 
 /// Groups the commands that a fault affects together.
 fn get_command_class(payload: &Payload) -> u32 {
     match payload {
         Payload::Heartbeat(_) => 0,
-        Payload::Prepare(..) => 1,
+        Payload::Prepare(..) | Payload::PrepareHeader(..) => 1,
         Payload::PrepareOk(_) => 2,
         Payload::DoViewChange(..) => 3,
         Payload::ConfirmVote(_) => 4,
@@ -34,6 +34,7 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::RequestReadIndex(_)
         | Payload::ReadIndex(_) => 9,
         Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
+        Payload::ForwardedRequest(..) | Payload::RequestBodyFence(_) | Payload::BodyFence(_) => 12,
         _ => 11,
     }
 }
@@ -136,8 +137,8 @@ impl Driver {
     /// Draws a bit mask of command classes.
     fn draw_command_classes(&mut self) -> u32 {
         match self.rng.u8(..4) {
-            // Heartbeats, entries or acknowledgements.
-            0 => 1 << self.rng.u32(..3),
+            // Heartbeats, entries, acknowledgements or bodies.
+            0 => 1 << self.rng.draw_element(&[0, 1, 2, 12]),
             1 => 1 << self.rng.u32(..COMMAND_CLASS_COUNT),
             2 => self.rng.u32(..) & self.rng.u32(..),
             _ => self.rng.u32(..),

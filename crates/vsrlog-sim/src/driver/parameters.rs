@@ -266,7 +266,6 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),
         max_request_bytes: rng.draw_scaled(64, 10_000) as usize,
         light_load_ops_per_s: rng.draw_element(&[0, 50, 2_000]),
-        relays_in_zones: rng.draw_element(&[false, false, false, true]),
         large_request_bytes: draw_limit(rng, 1, 1 << 10),
         max_sessions: draw_limit(rng, 2, 16),
         max_requests_in_flight: rng.draw_scaled(1, 64) as u16,

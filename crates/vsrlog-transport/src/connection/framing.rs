@@ -9,7 +9,6 @@ use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, La
 use vsrlog_core::types::ClusterId;
 
 use super::Context;
-use super::forwarding::{ReceivedBodies, RequestSplitter, SentBodies};
 use super::reassembly::{PartialMessage, STALL_TIMEOUT, StallTimer};
 use crate::mailbox::SendGuard;
 use crate::profile::get_lane_limits;
@@ -52,7 +51,6 @@ pub(super) struct StreamWriter {
     /// The size of `encoder` and `chunks`; that of `encoder` is an estimate.
     encoder_bytes: usize,
     chunk_bytes: usize,
-    sent_bodies: SentBodies,
     /// The total that has moved from `chunks` into a stream.
     written_bytes: u64,
     /// Each is dropped when `written_bytes` reaches its value.
@@ -68,7 +66,6 @@ impl StreamWriter {
             chunks: VecDeque::new(),
             encoder_bytes: 0,
             chunk_bytes: 0,
-            sent_bodies: SentBodies::default(),
             written_bytes: 0,
             guards: VecDeque::new(),
         }
@@ -82,10 +79,8 @@ impl StreamWriter {
     pub(super) fn push_message(&mut self, message: &Message, cluster_id: ClusterId) -> bool {
         let has_room = self.get_queued_bytes() < get_lane_limits(self.lane).outbound_bytes;
         if has_room {
-            self.sent_bodies.elide_bodies(message, |message| {
-                self.encoder_bytes += message.estimate_size();
-                self.encoder.push_message(message, cluster_id);
-            });
+            self.encoder_bytes += message.estimate_size();
+            self.encoder.push_message(message, cluster_id);
         }
         has_room
     }
@@ -154,7 +149,6 @@ impl StreamWriter {
             self.chunks.clear();
             self.guards.clear();
             self.chunk_bytes = 0;
-            self.sent_bodies = SentBodies::default();
         }
     }
 
@@ -177,9 +171,6 @@ pub(super) struct StreamDecoder {
     header_size: usize,
     pub(super) partial_message: Option<PartialMessage>,
     pub(super) stall_timer: StallTimer,
-    /// Present while `partial_message` is a request that is forwarded.
-    splitter: Option<RequestSplitter>,
-    received_bodies: ReceivedBodies,
 }
 
 impl StreamDecoder {
@@ -190,8 +181,6 @@ impl StreamDecoder {
             header_size: 0,
             partial_message: None,
             stall_timer: StallTimer::default(),
-            splitter: None,
-            received_bodies: ReceivedBodies::default(),
         }
     }
 
@@ -201,16 +190,6 @@ impl StreamDecoder {
 
     pub(super) fn has_partial_message(&self) -> bool {
         self.partial_message.is_some() || self.header_size > 0
-    }
-
-    /// Returns whether the remainder of a message or of a forwarded request is expected.
-    pub(super) fn is_awaiting_remainder(&self) -> bool {
-        self.has_partial_message() || self.received_bodies.is_awaiting_part()
-    }
-
-    /// Returns the next part of a large request that is arriving.
-    pub(super) fn split_request_part(&mut self) -> Option<Message> {
-        self.splitter.as_mut()?.split_part(&self.partial_message.as_ref()?.body)
     }
 
     /// Consumes `bytes`, and appends the messages that they complete to `messages`. Returns the
@@ -244,9 +223,6 @@ impl StreamDecoder {
                     }
                     self.header_size = 0;
                     let header = Header::decode(&self.header_bytes, cluster_id)?;
-                    if context.forwards_requests {
-                        self.splitter = RequestSplitter::new(&header);
-                    }
                     self.partial_message.insert(PartialMessage::new(header, context))
                 }
             };
@@ -256,15 +232,12 @@ impl StreamDecoder {
                 return Ok(());
             }
             let body = Bytes::from(mem::take(body));
-            let last_part = self.splitter.take().and_then(|splitter| splitter.finish(&body));
             let message = require_lane(Message::decode_body(header, body)?, lane)?;
             let wire_size = HEADER_SIZE + header.get_body_size();
             self.partial_message = None;
             self.stall_timer.stop_timer();
-            if let Some(message) = self.received_bodies.restore_bodies(message, context)? {
-                *message_bytes += wire_size.max(message.estimate_size());
-                messages.extend(last_part.into_iter().chain([message]));
-            }
+            *message_bytes += wire_size.max(message.estimate_size());
+            messages.push(message);
         }
     }
 }

@@ -6,7 +6,6 @@
 
 mod answers;
 mod credit;
-mod forwarding;
 mod framing;
 mod greeting;
 mod prober;
@@ -26,7 +25,7 @@ use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 use rustls::pki_types::CertificateDer;
-use vsrlog_core::message::{Lane, Message, Payload};
+use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
@@ -60,7 +59,6 @@ pub(crate) struct Context {
     pub(crate) body_pool: Option<BodyPool>,
     /// The number of connections for which [`Connection::is_awaiting_ack`] holds.
     pub(crate) awaiting_connection_count: u32,
-    pub(crate) forwards_requests: bool,
 }
 
 impl Context {
@@ -113,8 +111,6 @@ pub(crate) struct Connection {
     /// Whether the last quantum of sending did not suffice.
     is_sending: bool,
     deferred_ack_at: Option<Instant>,
-    /// Whether a part of a request was queued since the last quantum.
-    has_queued_part: bool,
 }
 
 impl Connection {
@@ -142,7 +138,6 @@ impl Connection {
             is_next_packet_urgent: false,
             is_sending: false,
             deferred_ack_at: None,
-            has_queued_part: false,
         }
     }
 
@@ -171,9 +166,9 @@ impl Connection {
         self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
     }
 
-    /// Returns whether more of a large message is about to arrive or to be forwarded.
+    /// Returns whether more of a large message is about to arrive.
     pub(crate) fn poll_burst(&mut self) -> bool {
-        self.receiver.is_inside_burst || mem::take(&mut self.has_queued_part)
+        self.receiver.is_inside_burst
     }
 
     pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {
@@ -201,7 +196,6 @@ impl Connection {
             self.is_next_packet_urgent = true;
             return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
         }
-        self.has_queued_part = matches!(message.payload, Payload::RequestPart(..));
         let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
             self.writers.push(StreamWriter::new(lane));
             self.writers.len() - 1

@@ -154,11 +154,7 @@ impl Receiver {
         {
             state = StreamState::Failed(FramingError::Stalled);
         }
-        self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.is_awaiting_remainder();
-        if let Some(part) = decoder.split_request_part() {
-            message_bytes += part.estimate_size();
-            messages.push(part);
-        }
+        self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.has_partial_message();
         if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
             let budget = self.get_budget(lane, context);
             deliver(MessageBatch::new(messages, message_bytes, budget, self.count_budget.clone()));

@@ -4,7 +4,6 @@ mod authentication;
 mod certificates;
 mod damage;
 mod delivery;
-mod forwarding;
 mod limits;
 mod path_mtu;
 mod raw_client;

@@ -460,7 +460,6 @@ fn start_transport(
         credentials,
     );
     config.network.apply_to(&mut transport_config.network);
-    transport_config.network.forwards_requests = true;
     transport_config.state_machine = state_machine;
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
