@@ -18,8 +18,10 @@ pub mod records;
 pub mod report;
 pub mod runner;
 pub mod scenario;
+mod small_file_system;
 pub mod verifier;
 
 pub use faults::NEXT_VERSION_ARGUMENT;
 pub use injector::DelayedDisk;
 pub use load::{Arrival, Schedule};
+pub use small_file_system::SmallFileSystem;

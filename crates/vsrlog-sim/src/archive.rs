@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use vsrlog_core::checkpoint::block::decode_block;
 use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
 
 use crate::random::RngExt;
@@ -32,7 +33,17 @@ pub(crate) struct ArchiveState {
     pub(crate) has_had_damage: bool,
     /// The segments that were uploaded after their deletion.
     pub(crate) late_uploads: BTreeSet<SegmentId>,
+    /// The segments that were uploaded without some blocks, since the last check.
+    pub(crate) incomplete_uploads: BTreeSet<SegmentId>,
     rng: Rng,
+}
+
+/// Returns the indexes of the blocks of `object` that belong to segment `id`.
+pub(crate) fn list_intact_blocks(id: SegmentId, object: &[u8]) -> BTreeSet<usize> {
+    let blocks = object.as_chunks().0.iter().enumerate();
+    blocks
+        .filter_map(|(index, it)| decode_block(id.to_chunk_id(), index, it).map(|_| index))
+        .collect()
 }
 
 impl ArchiveState {
@@ -72,6 +83,7 @@ impl SimulatedArchive {
             deleted_end: 0,
             has_had_damage: false,
             late_uploads: BTreeSet::new(),
+            incomplete_uploads: BTreeSet::new(),
             rng: Rng::with_seed(seed),
         })))
     }
@@ -88,11 +100,14 @@ pub(crate) struct ArchiveClient {
     pub(crate) is_in_background: AtomicBool,
     /// The numbers of the segments that this boot has read whole and intact.
     pub(crate) verified_numbers: Mutex<BTreeSet<u64>>,
+    /// The segments that it has read whole and damaged since the last check, with their intact blocks.
+    pub(crate) damaged_reads: Mutex<BTreeMap<SegmentId, BTreeSet<usize>>>,
 }
 
 impl ArchiveClient {
     pub(crate) fn new(archive: SimulatedArchive) -> Self {
-        Self { archive, is_in_background: false.into(), verified_numbers: Mutex::default() }
+        let (is_in_background, verified_numbers, damaged_reads) = Default::default();
+        Self { archive, is_in_background, verified_numbers, damaged_reads }
     }
 
     fn begin_request(&self) -> Result<MutexGuard<'_, ArchiveState>, ArchiveError> {
@@ -112,8 +127,16 @@ impl Archive for ArchiveClient {
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
-        assert!(id.decode_object(&object).is_some(), "segment {id} is uploaded with wrong content");
         let state = &mut *self.begin_request()?;
+        let blocks = list_intact_blocks(id, &object);
+        let previous = state.objects.get(&id).map(|it| list_intact_blocks(id, it));
+        assert!(
+            blocks.is_superset(&previous.unwrap_or_default()),
+            "an upload damages segment {id}"
+        );
+        if id.decode_object(&object).is_none() {
+            state.incomplete_uploads.insert(id);
+        }
         state.objects.insert(id, object);
         state.late_uploads.extend((id.number < state.deleted_end).then_some(id));
         if state.rng.draw_chance(state.faults.bad_upload_probability) {
@@ -133,6 +156,10 @@ impl Archive for ArchiveClient {
                 .lock()
                 .expect("a violation ends the simulation")
                 .insert(id.number);
+        } else if range == (0..id.get_object_size()) {
+            let blocks = state.objects.get(&id).map(|it| list_intact_blocks(id, it));
+            let mut reads = self.damaged_reads.lock().expect("a violation ends the simulation");
+            reads.insert(id, blocks.unwrap_or_default());
         }
         Ok(state.objects.get(&id).map(|object| {
             object

@@ -64,6 +64,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
         ("history_copies", "The replicas that lack no part of the history", history.copy_count as u64),
         ("history_damaged_segments", "The segments on its disk that await repair", history.damaged_segment_count as u64),
+        ("history_lost_segments", "The segments of which no intact copy is left", history.lost_segment_count),
         ("archive_bytes", "The part of the history that is verified in the archive", history.archived_bytes.unwrap_or(0)),
         ("archive_damaged_objects", "The objects that it found missing or damaged", history.damaged_object_count as u64),
         ("archive_failing", "Whether its last request to the archive failed", history.archive_error.is_some().into()),

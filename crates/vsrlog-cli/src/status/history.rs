@@ -29,6 +29,12 @@ pub(super) fn list_notes(history: &HistoryStatus) -> Vec<String> {
     if let count @ 1.. = history.damaged_segment_count {
         notes.push(format!("warning: {count} damaged segments of the history await repair"));
     }
+    if let Some(number) = history.first_lost_number {
+        let count = history.lost_segment_count;
+        notes.push(format!(
+            "error: {count} segments of the history have no intact copy left; the first is {number:012x}"
+        ));
+    }
     if let count @ 1.. = history.damaged_object_count {
         notes.push(format!("warning: {count} objects in the archive are missing or damaged"));
     }

@@ -109,6 +109,13 @@ pub trait ChunkStore: Send + Sync {
         self.read_ranges(ranges)
     }
 
+    /// Returns whether `id`, which a read has found unavailable, is part of a segment of the history that
+    /// neither a peer nor the archive can repair. Does no I/O.
+    fn is_lost(&self, id: ChunkId) -> bool {
+        let _ = id;
+        false
+    }
+
     /// Makes every chunk that has been written survive a crash.
     fn sync_chunks(&self) -> Result<(), CheckpointError>;
 

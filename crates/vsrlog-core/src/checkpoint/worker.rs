@@ -96,7 +96,11 @@ impl ChunkWorker {
                 ChunkEvent::Served { replica, id, body: None }
             }
             ChunkCommand::Serve { replica, id } => {
-                let body = separate_fatal(self.store.read_chunk(id))?.ok().map(Body::new);
+                let result = match id.is_piece() {
+                    true => self.segments.store.read_surviving_blocks(id),
+                    false => self.store.read_chunk(id),
+                };
+                let body = separate_fatal(result)?.ok().map(Body::new);
                 ChunkEvent::Served { replica, id, body }
             }
             ChunkCommand::Reread { id } => ChunkEvent::Reread {

@@ -76,6 +76,12 @@ pub enum CallError {
     /// The query exceeds the request size limit, or its result 8 MiB.
     #[error("the query or its result exceeds the replica's size limit")]
     ReadTooLarge,
+    /// The read needs a part of the history of which no intact copy is left. Other parts stay readable.
+    #[error(
+        "the read needs a part of the history that is damaged or missing on every replica, and in the \
+         archive if there is one; restore it from a backup, or read after it"
+    )]
+    DataDamaged,
     /// A subscription's position is no longer retained. It can start again at `first_op`.
     #[error("the requested position is trimmed; the first available op is {first_op}")]
     Trimmed { first_op: OpNumber },
@@ -100,6 +106,7 @@ impl CallError {
             | Self::NotPermitted { .. }
             | Self::Trimmed { .. }
             | Self::LostHistory { .. }
+            | Self::DataDamaged
             | Self::ReadTooLarge => Execution::NotExecuted,
             Self::SessionExpired | Self::LimitsChanged => Execution::Unknown,
             Self::ReplyUnavailable => Execution::Executed,

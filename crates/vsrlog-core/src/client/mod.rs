@@ -343,6 +343,9 @@ impl Client {
                 RejectionReason::ReadTooLarge => {
                     self.complete_query(rejection.id, Err(CallError::ReadTooLarge));
                 }
+                RejectionReason::DataDamaged => {
+                    self.complete_query(rejection.id, Err(CallError::DataDamaged));
+                }
                 RejectionReason::OpNotReached
                     if !self.queries.iter().any(|it| it.is_linearizable_read(rejection.id)) =>
                 {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::replies::ClientSender;
 use super::{Executor, ExecutorEvent, ExecutorOutput};
-use crate::checkpoint::CheckpointError;
+use crate::checkpoint::{CheckpointError, ChunkStore};
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{Payload, ReadReply, Rejection, RejectionReason};
 use crate::state_machine::{ReadJob, StateMachine};
@@ -101,6 +101,7 @@ impl ReadRoute {
 pub struct DeferredRead {
     route: ReadRoute,
     job: ReadJob,
+    store: Arc<dyn ChunkStore>,
     pending_jobs: Arc<Mutex<PendingJobs>>,
 }
 
@@ -119,6 +120,9 @@ impl DeferredRead {
     pub fn run_job(self, emit: &mut impl FnMut(ExecutorOutput)) -> Result<(), String> {
         let result = match (self.job)() {
             Err(CheckpointError::Fatal(message)) => return Err(message),
+            Err(CheckpointError::Unavailable(id)) if self.store.is_lost(id) => {
+                Err(RejectionReason::DataDamaged)
+            }
             result => result.map_err(|_| RejectionReason::ReadUnavailable),
         };
         lock_jobs(&self.pending_jobs).remove_read(&self.route);
@@ -179,7 +183,8 @@ impl<S: StateMachine> Executor<S> {
         match insertion {
             Insertion::Inserted => {
                 let pending_jobs = Arc::clone(&self.pending_jobs);
-                emit(ExecutorOutput::RunRead(DeferredRead { route, job, pending_jobs }));
+                let store = Arc::clone(&self.checkpoint.store);
+                emit(ExecutorOutput::RunRead(DeferredRead { route, job, store, pending_jobs }));
             }
             Insertion::Duplicate => route.release_query(emit),
             Insertion::LimitReached => {

@@ -2,21 +2,32 @@
 //!
 //! The primary uploads each segment and reads it back, and its heartbeats tell the others how far it is.
 //! A replica that frees its own copy reads the object once more, and replaces it if it is damaged.
+//! Both advance one segment at a time, and the lookahead lanes do the slow part for the next ones.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::archive::{Archive, ArchiveError};
-use super::holdings::Holdings;
 use super::piece::Piece;
 use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
 use super::store::SharedState;
 use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
+use crate::checkpoint::block::BLOCK_SIZE;
 
 /// The scrubber repeats the last deletion after so many objects, and after each pass.
 const DELETION_REPEAT_COUNT: u64 = 256;
+/// The lookahead lanes stay within this many segments of the archive lane.
+const LOOKAHEAD_COUNT: u64 = 16;
+
+impl SharedState {
+    fn get_next_uploaded_number(&self) -> u64 {
+        self.holdings.archive.archived_end.max(self.holdings.start).number
+    }
+
+    fn get_next_verified_number(&self) -> u64 {
+        self.verified_end_number.max(self.holdings.unlinked_end).max(self.holdings.start.number)
+    }
+}
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
     state.holdings.archive.fingerprint ^ id.get_lineage().hash
@@ -83,18 +94,17 @@ impl HistoryWorker {
     fn verify_evicted_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
         let (first_number, limit) = {
             let state = self.store.lock_state();
-            let Holdings { unlinked_end, start, .. } = state.holdings;
             if state.verified_end >= state.get_eviction_limit() {
                 return Ok(StepOutcome::Idle);
             }
-            let first_number = state.verified_end_number.max(unlinked_end).max(start.number);
-            (first_number, state.get_eviction_limit())
+            (state.get_next_verified_number(), state.get_eviction_limit())
         };
         let end_number = limit.number.min(first_number + MAX_PROBED_COUNT as u64);
         let mut end = (end_number, (end_number == limit.number).then_some(limit));
         for number in first_number..end_number {
             if self.store.files.get_size(number)? > 0 {
-                let Some(entry) = self.ensure_archived(step, Some(number))? else {
+                let is_done = |state: &mut SharedState| state.verified_numbers.contains(&number);
+                let Some(entry) = self.archive_in_order(step, number, is_done)? else {
                     return Ok(StepOutcome::Idle);
                 };
                 self.update_state(step, |state| state.verified_numbers.insert(number..number + 1))?;
@@ -110,34 +120,105 @@ impl HistoryWorker {
 
     fn replace_damaged_object(&mut self, step: &mut Step<'_>) -> TaskResult {
         let damaged = self.store.lock_state().damaged_in_archive.clone();
-        let number = self.choose_segment(|end| damaged.range(..end).next_back().copied());
-        Ok(self
-            .ensure_archived(step, number)?
-            .map_or(StepOutcome::Idle, |_| StepOutcome::Progressed))
-    }
-
-    fn upload_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let number = {
-            let holdings = &self.store.lock_state().holdings;
-            holdings.archive.archived_end.max(holdings.start).number
-        };
-        let Some(entry) = self.ensure_archived(step, step.command.is_primary.then_some(number))?
+        let Some(number) = self.choose_segment(|end| damaged.range(..end).next_back().copied())
         else {
             return Ok(StepOutcome::Idle);
         };
-        self.update_state(step, |state| record_archived(state, &entry))
+        let entry = self.ensure_archived(step, number, false)?;
+        Ok(entry.map_or(StepOutcome::Idle, |_| StepOutcome::Progressed))
+    }
+
+    fn upload_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
+        if !step.command.is_primary {
+            return Ok(StepOutcome::Idle);
+        }
+        let number = self.store.lock_state().get_next_uploaded_number();
+        let is_done = |state: &mut SharedState| state.uploaded_numbers.remove(&number);
+        let Some(entry) = self.archive_in_order(step, number, is_done)? else {
+            return Ok(StepOutcome::Idle);
+        };
+        self.update_state(step, |state| {
+            record_archived(state, &entry);
+            if state.holdings.lost.contains(&number) {
+                state.record_damaged_object(number);
+            }
+        })
+    }
+
+    /// Like `ensure_archived`, unless a lookahead lane `is_done` with segment `number`. Returns `None` while
+    /// one is working on it.
+    fn archive_in_order(
+        &self,
+        step: &mut Step<'_>,
+        number: u64,
+        is_done: impl FnOnce(&mut SharedState) -> bool,
+    ) -> Result<Option<SegmentEntry>, StepOutcome> {
+        let (is_claimed, is_done, is_lost) = {
+            let state = &mut *self.store.lock_state();
+            let is_claimed = state.claimed_numbers.contains(&number);
+            (is_claimed, !is_claimed && is_done(state), state.holdings.lost.contains(&number))
+        };
+        match (is_claimed, is_done) {
+            (true, _) => Ok(None),
+            (_, true) => Ok(step.history.find_segment(number)?),
+            _ => self.ensure_archived(step, number, is_lost),
+        }
+    }
+
+    /// The task of a lookahead lane. The archive lane repeats whatever fails here.
+    pub(super) fn archive_ahead(&self, step: &mut Step<'_>) -> TaskResult {
+        let (uploads, verifications) = {
+            let state = &mut *self.store.lock_state();
+            let list_after = |next: u64, end: u64| next + 1..end.min(next + LOOKAHEAD_COUNT);
+            let next_number = state.get_next_uploaded_number();
+            state.uploaded_numbers.retain(|&number| number >= next_number);
+            let end = if step.command.is_primary { step.command.root.count_segments() } else { 0 };
+            let limit = state.get_eviction_limit().number;
+            (list_after(next_number, end), list_after(state.get_next_verified_number(), limit))
+        };
+        let (uploads, verifications) =
+            (uploads.map(|number| (number, true)), verifications.map(|number| (number, false)));
+        for (number, is_upload) in verifications.chain(uploads) {
+            if !is_upload && self.store.files.get_size(number)? == 0 {
+                continue;
+            }
+            {
+                let state = &mut *self.store.lock_state();
+                let is_done = match is_upload {
+                    true => state.uploaded_numbers.contains(&number),
+                    false => state.verified_numbers.contains(&number),
+                };
+                if is_done || !state.claimed_numbers.insert(number) {
+                    continue;
+                }
+            }
+            let result = self.ensure_archived(step, number, false);
+            self.update_state(step, |state| {
+                state.claimed_numbers.remove(&number);
+                match result {
+                    Ok(Some(_)) if is_upload => _ = state.uploaded_numbers.insert(number),
+                    Ok(Some(_)) => state.verified_numbers.insert(number..number + 1),
+                    _ => {}
+                }
+            })?;
+            return match result {
+                Ok(Some(_)) => Ok(StepOutcome::Progressed),
+                Ok(None) | Err(StepOutcome::Missing(_)) => Ok(StepOutcome::Idle),
+                Err(outcome) => Err(outcome),
+            };
+        }
+        Ok(StepOutcome::Idle)
     }
 
     /// The status has only the errors of this lane, so this makes it show a reader's, and their end.
     fn repeat_failed_read(&mut self, step: &mut Step<'_>) -> TaskResult {
         let Some(id) = self.store.lock_state().unread_segment else { return Ok(StepOutcome::Idle) };
-        self.is_piece_archived(step, id, &Piece::new(id, 0..1))?;
+        self.read_object(step, id, &Piece::new(id, 0..1))?;
         self.store.lock_state().unread_segment.take_if(|it| *it == id);
         Ok(StepOutcome::Progressed)
     }
 
-    /// Reads only the last block of an object, because an archive charges for each byte. That finds
-    /// missing and truncated objects; the archive's own checksums, and each read, guard the rest.
+    /// Reads one whole object. The replica then pauses the scrubber in proportion to its size.
     fn scrub_object(&mut self, step: &mut Step<'_>) -> TaskResult {
         if !step.command.may_scrub || !step.command.is_primary {
             return Ok(StepOutcome::Idle);
@@ -158,62 +239,80 @@ impl HistoryWorker {
         })?;
         let entry = if number < end { step.history.find_segment(number)? } else { None };
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
-        let block_count = Piece::cover_segment(id).blocks.end;
-        if !self.is_piece_archived(step, id, &Piece::new(id, block_count - 1..block_count))? {
+        let whole = Piece::cover_segment(id);
+        if !whole.matches_bytes(&self.read_object(step, id, &whole)?) {
             self.store.lock_state().record_damaged_object(number);
         }
         Ok(StepOutcome::Scrubbed(Some(id.get_object_size())))
     }
 
-    /// Reads the object of segment `number`, after an upload if it is missing or damaged. Returns `None`
-    /// if there is no such segment.
+    /// Reads the object of segment `number`, after an upload if it is missing or damaged. If `is_lost`, it
+    /// needs only the blocks that this replica has. Returns `None` if there is no such segment.
     fn ensure_archived(
         &self,
         step: &mut Step<'_>,
-        number: Option<u64>,
+        number: u64,
+        is_lost: bool,
     ) -> Result<Option<SegmentEntry>, StepOutcome> {
-        let Some(number) = number else { return Ok(None) };
         let Some(entry) = step.history.find_segment(number)? else { return Ok(None) };
         let (id, whole) = (entry.id, Piece::cover_segment(entry.id));
-        if !self.is_piece_archived(step, id, &whole)? {
+        let mut object = self.read_object(step, id, &whole)?;
+        let damaged = whole.find_invalid_parts(&object);
+        let mut missing = Vec::new();
+        if !damaged.is_empty() {
             self.store.lock_state().record_damaged_object(number);
-            self.get_archive().put_segment(id, self.assemble_object(step, id)?)?;
-            if !self.is_piece_archived(step, id, &whole)? {
+            self.complete_object(step, &damaged, &mut object)?;
+            missing = whole.find_invalid_parts(&object);
+        }
+        if !missing.is_empty() && !is_lost {
+            // The archive has just answered, so it is no reason to doubt a loss.
+            self.store.lock_state().has_archive_failed = false;
+            return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
+        }
+        if missing != damaged {
+            self.get_archive().put_segment(id, object.into())?;
+            let invalid = whole.find_invalid_parts(&self.read_object(step, id, &whole)?);
+            if !invalid.is_empty() && invalid != missing {
                 let location = self.get_archive().get_location();
                 let message = format!("object {id} in {location} differs from what was uploaded");
                 return Err(ArchiveError(message).into());
             }
         }
-        self.store.lock_state().damaged_in_archive.remove(&number);
+        if missing.is_empty() {
+            let state = &mut *self.store.lock_state();
+            state.damaged_in_archive.remove(&number);
+            state.holdings.lost.remove(number..number + 1);
+        }
         Ok(Some(entry))
     }
 
-    fn is_piece_archived(
+    /// Returns the blocks of `piece` in the archive. Those that it lacks, even in part, are zeros.
+    fn read_object(
         &self,
         step: &mut Step<'_>,
         id: SegmentId,
         piece: &Piece,
-    ) -> Result<bool, ArchiveError> {
+    ) -> Result<Vec<u8>, ArchiveError> {
         let range = piece.get_byte_range();
         let bytes = self.get_archive().read_segment(id, range.start as u64..range.end as u64)?;
         step.has_reached_archive = true;
-        Ok(bytes.is_some_and(|bytes| piece.matches_bytes(&bytes)))
+        let mut bytes = bytes.map(Vec::from).unwrap_or_default();
+        bytes.truncate(bytes.len() - bytes.len() % BLOCK_SIZE);
+        bytes.resize(piece.get_size(), 0);
+        Ok(bytes)
     }
 
-    /// Takes each block from the local disk, from a peer, or from the damaged object.
-    fn assemble_object(&self, step: &mut Step<'_>, id: SegmentId) -> Result<Bytes, StepOutcome> {
-        let whole = Piece::cover_segment(id);
-        let mut object = Vec::with_capacity(whole.get_size());
-        for part in whole.iter_parts() {
+    /// Replaces the `damaged` parts of `object` with what the local disk has, or peers have sent.
+    fn complete_object(
+        &self,
+        step: &mut Step<'_>,
+        damaged: &[Piece],
+        object: &mut [u8],
+    ) -> Result<(), StepOutcome> {
+        for part in damaged {
             (step.pace)(part.get_size());
-            object.extend(self.store.read_piece(&part)?.0);
+            object[part.get_byte_range()].copy_from_slice(&self.store.read_piece(part)?.0);
         }
-        if !whole.matches_bytes(&object) {
-            let missing = self.store.complete_from_archive(id, &whole, &mut object);
-            if !missing.is_empty() {
-                return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
-            }
-        }
-        Ok(object.into())
+        Ok(())
     }
 }

@@ -33,9 +33,12 @@ pub(super) struct Holdings {
     /// The first segment that a deletion up to `deleted_stamp` leaves.
     pub(super) start: Position,
     pub(super) deleted_stamp: u64,
-    /// The segments whose files were complete when they were last read or written.
+    /// The segments whose files were complete when they were last read or written, apart from lost blocks.
     #[serde(skip)]
     pub(super) local: RangeSet<Position>,
+    /// The numbers of the segments with a block that neither the peers nor the archive could supply.
+    #[serde(skip)]
+    pub(super) lost: RangeSet<u64>,
     /// No segment below this number has a file.
     pub(super) unlinked_end: u64,
     pub(super) next_scrubbed_number: u64,
@@ -82,11 +85,21 @@ impl Holdings {
         }
     }
 
+    /// A loss that is forgotten for lack of room is found again by a reader or the scrubber.
+    pub(super) fn insert_lost(&mut self, number: u64) {
+        self.lost.insert(number..number + 1);
+        if self.lost.len() > MAX_RANGE_COUNT {
+            let forgotten = self.lost.iter().find(|range| !range.contains(&number)).cloned();
+            self.lost.remove(forgotten.expect("there are several ranges"));
+        }
+    }
+
     /// Returns the block to write for version `sequence` of the file, and its index. Versions alternate
     /// between two blocks.
     pub(super) fn encode(&self, sequence: u64) -> (usize, [u8; BLOCK_SIZE]) {
-        let ranges: Vec<_> = self.local.iter().collect();
-        let bytes = postcard::to_stdvec(&(sequence, self, ranges)).expect("integers are encodable");
+        let (local, lost) = (Vec::from_iter(self.local.iter()), Vec::from_iter(self.lost.iter()));
+        let bytes =
+            postcard::to_stdvec(&(sequence, self, local, lost)).expect("integers are encodable");
         let mut block = [0; BLOCK_SIZE];
         encode_block(FILE_ID, &bytes, 0, &mut block);
         ((sequence % 2) as usize, block)
@@ -95,9 +108,14 @@ impl Holdings {
     /// Returns the latest intact version in `file`, and its sequence number.
     pub(super) fn decode(file: &[u8]) -> (u64, Self) {
         let decode_version = |block| {
-            let (sequence, holdings, ranges): (u64, Self, Vec<Range<Position>>) =
-                postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
-            Some((sequence, Self { local: ranges.into_iter().collect(), ..holdings }))
+            let (sequence, holdings, local, lost): (
+                u64,
+                Self,
+                Vec<Range<Position>>,
+                Vec<Range<u64>>,
+            ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
+            let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
+            Some((sequence, Self { local, lost, ..holdings }))
         };
         let versions = file.as_chunks().0.iter().filter_map(decode_version);
         versions.max_by_key(|&(sequence, _)| sequence).unwrap_or_default()

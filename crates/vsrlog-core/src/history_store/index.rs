@@ -17,6 +17,8 @@ pub(super) struct Item {
     pub(super) height: u32,
     /// Within a stored node, a size of zero stands for the segment of that node.
     pub(super) segment: SegmentId,
+    /// For a node of the tree of segments, another segment with the same content.
+    pub(super) mirror: Option<SegmentId>,
     pub(super) offset: u32,
     pub(super) size: u32,
 }

@@ -74,6 +74,9 @@ impl HistoryWorker {
             (state.holdings.start, state.holdings.deleted_stamp) = (start, deleted_stamp);
             state.remove_local_before(start);
             state.damaged_in_archive.retain(|&number| number >= start.number);
+            if start.number > 0 {
+                state.holdings.lost.remove(0..start.number);
+            }
         }
         Ok(StepOutcome::Idle)
     }
@@ -195,9 +198,11 @@ impl HistoryWorker {
             missing = self.store.list_missing_pieces(entry.id, step.pace)?;
         }
         if !missing.is_empty() {
+            self.incomplete_segment = Some(entry);
             return Err(StepOutcome::Missing(missing));
         }
         let state = &mut *self.store.lock_state();
+        state.holdings.lost.remove(number..number + 1);
         state.damaged.remove(&number);
         state.holdings.insert_local(entry.range);
         Ok(StepOutcome::Progressed)

@@ -1,5 +1,8 @@
 //! A *piece* is a run of blocks of a segment, with their checksums. It is what replicas fetch from each
 //! other, so a repair moves only the damaged blocks, and a receiver verifies them as a reader does.
+//!
+//! A peer sends a piece if it has any of its blocks. So a refusal concerns every block, and the intact
+//! neighbors of a lost block are copied too.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -92,6 +95,11 @@ impl Piece {
         bytes.len() == self.get_size() && self.find_invalid_parts(bytes).is_empty()
     }
 
+    /// Returns the blocks of `part`, which is within this piece, from the `bytes` of this piece.
+    pub(super) fn slice_part<'a>(&self, bytes: &'a [u8], part: &Self) -> &'a [u8] {
+        &bytes[(part.blocks.start - self.blocks.start) * BLOCK_SIZE..][..part.get_size()]
+    }
+
     /// Copies the blocks that this piece shares with `target` from `bytes` to `target_bytes`.
     pub(super) fn copy_into(&self, bytes: &[u8], target: &Self, target_bytes: &mut [u8]) {
         let (source_range, target_range) = (self.get_byte_range(), target.get_byte_range());
@@ -111,10 +119,18 @@ impl ChunkId {
         Piece::from_chunk_id(*self).is_some()
     }
 
-    /// Returns whether `bytes`, which a peer has sent, are the chunk or the piece with this name.
+    /// Returns the number of the segment of which this names a piece.
+    pub(crate) fn find_segment_number(&self) -> Option<u64> {
+        Piece::from_chunk_id(*self).map(|piece| piece.get_number())
+    }
+
+    /// Returns whether `bytes`, which a peer has sent, are the chunk with this name, or have a block of
+    /// the piece with this name.
     pub(crate) fn matches_bytes(&self, bytes: &[u8]) -> bool {
         match Piece::from_chunk_id(*self) {
-            Some(piece) => piece.matches_bytes(bytes),
+            Some(piece) => {
+                bytes.len() == piece.get_size() && !piece.find_valid_parts(bytes).is_empty()
+            }
             None => Self::compute(bytes) == *self,
         }
     }

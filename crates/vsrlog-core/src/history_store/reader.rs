@@ -147,13 +147,23 @@ impl History {
         if let Some(node) = self.cache.find_node(item) {
             return Ok(node);
         }
-        let bytes = self.read_chunk(&HistoryChunk(*item))?;
+        let bytes = match (self.read_chunk(&HistoryChunk(*item)), item.mirror) {
+            (Err(CheckpointError::Unavailable(id)), Some(segment)) => {
+                match self.read_chunk(&HistoryChunk(Item { segment, ..*item })) {
+                    Err(CheckpointError::Unavailable(_)) if !self.store.is_lost(id) => {
+                        return Err(CheckpointError::Unavailable(id));
+                    }
+                    result => result?,
+                }
+            }
+            (result, _) => result?,
+        };
         let mut items: Vec<Item> = postcard::from_bytes(&bytes).map_err(|error| {
             let Item { segment, offset, .. } = item;
             CheckpointError::Fatal(format!("segment {segment} has no node at {offset}: {error}"))
         })?;
         for child in items.iter_mut().filter(|child| child.segment.size == 0) {
-            child.segment = item.segment;
+            (child.segment, child.mirror) = (item.segment, item.mirror);
         }
         let node: Arc<[Item]> = items.into();
         self.cache.insert_node(item, Arc::clone(&node));

@@ -61,6 +61,10 @@ pub(super) struct SharedState {
     pub(super) verified_end_number: u64,
     /// The numbers of those segments, until their files are deleted.
     pub(super) verified_numbers: RangeSet<u64>,
+    /// The segments after `archived_end` that a lookahead lane has uploaded and read back.
+    pub(super) uploaded_numbers: BTreeSet<u64>,
+    /// The segments on which the lookahead lanes are working.
+    pub(super) claimed_numbers: BTreeSet<u64>,
     /// The numbers of the segments that should be in `holdings.local` or the archive, and failed a read.
     pub(super) damaged: BTreeSet<u64>,
     pub(super) damaged_in_archive: BTreeSet<u64>,
@@ -83,6 +87,16 @@ impl SharedState {
         let Holdings { start, archive, .. } = self.holdings;
         if (start.number..archive.archived_end.number).contains(&number) {
             record_damage(&mut self.damaged_in_archive, number);
+            self.verified_numbers.remove(number..number + 1);
+        }
+    }
+
+    /// Records that no source has some block of segment `number`. Its repair is still attempted.
+    pub(super) fn record_loss(&mut self, number: u64) {
+        self.holdings.insert_lost(number);
+        self.record_damaged_object(number);
+        if self.holdings.is_local(number) {
+            record_damage(&mut self.damaged, number);
         }
     }
 
@@ -142,8 +156,12 @@ impl TieredStore {
         if holdings.archive.fingerprint != fingerprint {
             holdings.archive = ArchiveHoldings { fingerprint, ..Default::default() };
         }
-        let state = Mutex::new(SharedState { holdings, ..Default::default() });
-        let (fetched_pieces, saved_holdings) = (Mutex::default(), Mutex::new(saved));
+        let lost: Vec<u64> =
+            holdings.lost.iter().cloned().flatten().take(MAX_DAMAGED_COUNT).collect();
+        let mut state = SharedState { holdings, ..Default::default() };
+        lost.into_iter().for_each(|number| state.record_loss(number));
+        let (state, fetched_pieces, saved_holdings) =
+            (Mutex::new(state), Mutex::default(), Mutex::new(saved));
         Ok(Self { chunks, files, archive, state, fetched_pieces, saved_holdings })
     }
 
@@ -267,8 +285,7 @@ impl TieredStore {
             self.lock_state().record_damaged_object(id.number);
         }
         for part in &invalid {
-            let range = part.get_byte_range();
-            part.copy_into(&archived[range.start - start..range.end - start], piece, bytes);
+            part.copy_into(piece.slice_part(&archived, part), piece, bytes);
         }
         piece.find_invalid_parts(bytes)
     }
@@ -306,13 +323,24 @@ impl TieredStore {
         Ok(Bytes::from(bytes).slice(start..start + range.len()))
     }
 
-    /// Keeps a piece from a peer in memory, and in its segment's file if there is one.
+    /// Returns the blocks of piece `id` for a peer, if any of them is intact.
+    pub(crate) fn read_surviving_blocks(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
+        let piece = Piece::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
+        let (bytes, invalid) = self.read_piece(&piece)?;
+        let invalid_size: usize = invalid.iter().map(Piece::get_size).sum();
+        (invalid_size < bytes.len()).then(|| bytes.into()).ok_or(CheckpointError::Unavailable(id))
+    }
+
+    /// Keeps the intact blocks of a piece from a peer in memory, and in its segment's file if there is one.
     fn write_piece(&self, piece: Piece, bytes: &[u8]) -> Result<(), CheckpointError> {
-        match self.files.write_blocks(piece.get_number(), piece.blocks.start, bytes) {
-            Ok(()) | Err(CheckpointError::DiskFull) => {}
-            Err(error) => return Err(error),
+        for part in piece.find_valid_parts(bytes) {
+            let bytes = piece.slice_part(bytes, &part);
+            match self.files.write_blocks(part.get_number(), part.blocks.start, bytes) {
+                Ok(()) | Err(CheckpointError::DiskFull) => {}
+                Err(error) => return Err(error),
+            }
+            lock(&self.fetched_pieces).insert_piece(part, Bytes::copy_from_slice(bytes));
         }
-        lock(&self.fetched_pieces).insert_piece(piece, Bytes::copy_from_slice(bytes));
         Ok(())
     }
 
@@ -375,6 +403,10 @@ impl ChunkStore for TieredStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         ranges.iter().map(|range| self.read_range(range, true)).collect()
+    }
+
+    fn is_lost(&self, id: ChunkId) -> bool {
+        id.find_segment_number().is_some_and(|it| self.lock_state().holdings.lost.contains(&it))
     }
 
     /// A segment is durable when it is written.

@@ -29,11 +29,13 @@ const MAX_VERIFIED_COUNT: usize = 4;
 pub struct SegmentSources {
     pub(crate) membership: Membership,
     pub(crate) summaries: Vec<(ReplicaId, HistorySummary)>,
+    /// The segment of which the previous attempt has found a piece lost.
+    pub(crate) lost_number: Option<u64>,
 }
 
 pub(crate) struct SegmentTransfer {
     history: History,
-    store: Arc<TieredStore>,
+    pub(crate) store: Arc<TieredStore>,
     /// The segments of `history` that were found complete.
     complete: Range<u64>,
     /// The size of the segments after the one whose pieces were last returned.
@@ -63,6 +65,9 @@ impl SegmentTransfer {
             (self.history.root, self.history.lowest_stamp) = (Arc::clone(root), root.deleted_stamp);
             self.complete = 0..0;
         }
+        if let Some(number) = sources.lost_number {
+            self.store.lock_state().record_loss(number);
+        }
         let first_number = self.find_first_required_number(sources)?;
         if !self.complete.contains(&first_number) {
             self.complete = first_number..first_number;
@@ -72,6 +77,11 @@ impl SegmentTransfer {
                 return Ok(None);
             }
             let id = id?;
+            let is_lost = self.store.lock_state().holdings.lost.contains(&id.number);
+            if is_lost && !self.is_resident(id.number)? {
+                self.complete.end = id.number + 1;
+                continue;
+            }
             let missing = self.store.prepare_copy(id, &mut drop)?;
             if !missing.is_empty() {
                 let entry = self.history.find_segment(id.number)?;
@@ -81,6 +91,11 @@ impl SegmentTransfer {
             self.complete.end = id.number + 1;
         }
         Ok(Some(Vec::new()))
+    }
+
+    fn is_resident(&self, number: u64) -> Result<bool, CheckpointError> {
+        let lowest_stamp = self.history.root.released_stamp;
+        Ok(History { lowest_stamp, ..self.history.clone() }.find_segment(number)?.is_some())
     }
 
     fn find_first_required_number(&self, sources: &SegmentSources) -> Result<u64, CheckpointError> {

@@ -1,9 +1,12 @@
 //! The background work on the history, one segment at a time.
 //!
-//! It runs in two *lanes*, each meant for its own thread, so that a slow archive does not delay the copy
+//! It runs in *lanes*, each meant for its own thread, so that a slow archive does not delay the copy
 //! from peers. A step performs the first task of its lane that has something to do. A task that lacks
 //! pieces returns them; the replica fetches them and asks for another step. A task that fails is passed
 //! over for a while, so that it does not block the others.
+//!
+//! A segment with a block that no source has is *lost*. A replica that has its other blocks counts as its
+//! holder, exactly like the replicas on which it was damaged, so nothing waits for it but its readers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,6 +21,7 @@ use super::index::HistoryRoot;
 use super::node_cache::NodeCache;
 use super::reader::History;
 use super::segment::{Lineage, SegmentId};
+use super::segment_table::SegmentEntry;
 use super::store::{PaceFn, TieredStore};
 use crate::checkpoint::{CheckpointError, ChunkId};
 
@@ -26,13 +30,31 @@ const RETRY_STEP_COUNT: u32 = 64;
 /// A step that frees one file looks for it under this many numbers.
 pub(super) const MAX_PROBED_COUNT: usize = 4096;
 
-/// One of the two sequences of background work.
+/// One of the sequences of background work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HistoryLane {
     /// Copies, repairs, scrubs and frees the segments on the local disk.
     Local,
     /// Uploads, verifies and deletes the objects in the archive.
     Archive,
+    /// Uploads and verifies the segments that the archive lane needs next, because one request at a time
+    /// gets a fraction of an object store's throughput. There are several, from index 0.
+    Lookahead(usize),
+}
+
+impl HistoryLane {
+    /// All lanes, in the order of their indexes.
+    pub const ALL: [Self; 5] =
+        [Self::Local, Self::Archive, Self::Lookahead(0), Self::Lookahead(1), Self::Lookahead(2)];
+
+    /// Returns the index of the lane in [`HistoryLane::ALL`].
+    pub fn to_index(self) -> usize {
+        match self {
+            Self::Local => 0,
+            Self::Archive => 1,
+            Self::Lookahead(index) => 2 + index,
+        }
+    }
 }
 
 /// What a replica tells its peers about its history, in numbers of segments.
@@ -69,6 +91,10 @@ pub struct HistoryStatus {
     pub archived_bytes: Option<u64>,
     /// The number of segments on the replica's disk that are damaged and not yet repaired.
     pub damaged_segment_count: usize,
+    /// The number of segments with a part that neither a replica nor the archive has.
+    pub lost_segment_count: u64,
+    /// The number of the first of them, which is its file's name in hexadecimal.
+    pub first_lost_number: Option<u64>,
     /// The number of objects that it found missing or damaged in the archive, and has not yet replaced.
     pub damaged_object_count: usize,
     /// The error of its last request to the archive, if that failed.
@@ -93,6 +119,8 @@ pub struct HistoryCommand {
     pub(crate) may_scrub: bool,
     /// Whether no peer has supplied the pieces that the previous step lacked.
     pub(crate) has_fetch_failed: bool,
+    /// The segment of such a piece, if the peers have lost it, and are not merely unreachable.
+    pub(crate) lost_number: Option<u64>,
 }
 
 /// How a step ended.
@@ -167,6 +195,8 @@ pub struct HistoryWorker {
     /// The segment on which the running task works, and the last one on which each task has failed.
     pub(super) attempted_number: Option<u64>,
     failed_numbers: BTreeMap<usize, u64>,
+    /// The segment whose file lacked the pieces of the previous step.
+    pub(super) incomplete_segment: Option<SegmentEntry>,
     /// The root for which the budget was last divided, and the first position that the replica copies.
     pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
 }
@@ -184,6 +214,7 @@ impl HistoryWorker {
             prefers_archive: false,
             attempted_number: None,
             failed_numbers: BTreeMap::new(),
+            incomplete_segment: None,
             plan: None,
         }
     }
@@ -198,8 +229,10 @@ impl HistoryWorker {
             self.last_missing.clear();
             if !self.prefers_archive {
                 self.record_failure();
+                command.lost_number.into_iter().for_each(|number| self.record_loss(number));
             }
         }
+        self.incomplete_segment = None;
         let history = History {
             store: Arc::clone(&self.store) as _,
             root: Arc::clone(&command.root),
@@ -211,10 +244,9 @@ impl HistoryWorker {
         let mut step = Step { command, history, pace, generation, has_reached_archive: false };
         let mut outcome = match command.lane {
             HistoryLane::Local => self.run_first_task(&Self::LOCAL_TASKS, &mut step),
-            HistoryLane::Archive if has_archive && self.has_adopted(&command.root) => {
-                self.run_first_task(&Self::ARCHIVE_TASKS, &mut step)
-            }
-            HistoryLane::Archive => StepOutcome::Idle,
+            _ if !has_archive || !self.has_adopted(&command.root) => StepOutcome::Idle,
+            HistoryLane::Archive => self.run_first_task(&Self::ARCHIVE_TASKS, &mut step),
+            HistoryLane::Lookahead(_) => self.archive_ahead(&mut step).unwrap_or_else(|it| it),
         };
         if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_holdings() {
             outcome = error.into();
@@ -265,6 +297,18 @@ impl HistoryWorker {
         self.failed_numbers.extend(self.attempted_number.map(|it| (self.last_task_index, it)));
     }
 
+    /// Records that the peers have lost a piece of segment `number`, unless the archive may have it.
+    fn record_loss(&mut self, number: u64) {
+        let state = &mut *self.store.lock_state();
+        let has_archive_failed = self.store.archive.is_some() && state.has_archive_failed;
+        if !has_archive_failed && number >= state.holdings.start.number {
+            if let Some(entry) = self.incomplete_segment.take_if(|it| it.id.number == number) {
+                state.holdings.insert_local(entry.range);
+            }
+            state.record_loss(number);
+        }
+    }
+
     /// Returns whether the running task has failed since failures were last forgotten.
     pub(super) fn has_task_failed(&self) -> bool {
         self.failed_task_indexes.contains(&self.last_task_index)
@@ -311,6 +355,8 @@ impl HistoryWorker {
             archived_bytes: (self.store.archive.as_ref())
                 .map(|_| count_bytes(holdings.start..archive.archived_end)),
             damaged_segment_count: state.damaged.len(),
+            lost_segment_count: holdings.lost.iter().map(|range| range.end - range.start).sum(),
+            first_lost_number: holdings.lost.first().map(|range| range.start),
             damaged_object_count: state.damaged_in_archive.len(),
             ..Default::default()
         };

@@ -5,6 +5,9 @@
 //! the range of a released node cuts that node's item in two, so a checkpoint never needs the archive.
 //! The tree gains height only when its root is full: the longest run of items of equal height then moves
 //! into new nodes.
+//!
+//! The new nodes of the tree of segments get a segment of their own, which is stored twice. Otherwise one
+//! lost segment could take the names of a thousand intact ones with it, and no replica could copy those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -82,12 +85,6 @@ impl HistoryWriter {
         let chunks = self.insert_items(&old_chunks, &new_chunks)?;
         let mut chunks = self.shrink_root(chunks)?;
 
-        let mut segments = std::mem::take(&mut self.root.segments);
-        let listed_count = self.new_segments.len();
-        if !new_chunks.is_empty() {
-            segments.extend_from_slice(&self.new_segments);
-            segments = self.shrink_root(segments)?;
-        }
         // An empty chunk needs a segment too.
         if self.content.is_empty() && chunks.iter().any(|item| self.is_open(item)) {
             self.content.push(0);
@@ -95,10 +92,14 @@ impl HistoryWriter {
         if !self.content.is_empty() {
             self.store_segment()?;
         }
-        segments.extend_from_slice(&self.new_segments[listed_count..]);
-        segments.retain(|item| item.stamp >= deleted_stamp);
         self.resolve_segments(&mut chunks);
-        self.resolve_segments(&mut segments);
+
+        let mut segments = std::mem::take(&mut self.root.segments);
+        segments.extend_from_slice(&self.new_segments);
+        segments.retain(|item| item.stamp >= deleted_stamp);
+        if !new_chunks.is_empty() && segments.len() > self.limits.root_item_count {
+            segments = self.shrink_segment_root(segments)?;
+        }
         Ok(Arc::new(HistoryRoot { chunks, segments, ..self.root }))
     }
 
@@ -150,6 +151,22 @@ impl HistoryWriter {
         Ok(items)
     }
 
+    /// Stores the new nodes in two equal segments, and returns the new root, which lists those too.
+    fn shrink_segment_root(&mut self, items: Vec<Item>) -> Result<Vec<Item>, CheckpointError> {
+        self.limits.segment_bytes = usize::MAX;
+        let mut items = self.shrink_root(items)?;
+        let content = self.content.clone();
+        self.store_segment()?;
+        self.content = content;
+        self.store_segment()?;
+        let copies = *self.new_segments.last_chunk::<2>().expect("two segments were stored");
+        for item in items.iter_mut().filter(|item| item.segment.size == 0) {
+            (item.segment, item.mirror) = (copies[0].segment, Some(copies[1].segment));
+        }
+        items.extend(copies.into_iter().filter(|item| item.stamp >= self.root.deleted_stamp));
+        Ok(items)
+    }
+
     /// Stores `items` in as few nodes as possible, of even sizes.
     fn store_nodes(&mut self, mut items: Vec<Item>) -> Result<Vec<Item>, CheckpointError> {
         let node_count = items.len().div_ceil(self.limits.node_item_count).max(1);
@@ -178,7 +195,16 @@ impl HistoryWriter {
         if self.content.len() >= self.limits.segment_bytes {
             self.store_segment()?;
         }
-        Ok(Item { first_key: 0, key_span: 0, stamp: 0, height: 0, segment, offset, size })
+        Ok(Item {
+            first_key: 0,
+            key_span: 0,
+            stamp: 0,
+            height: 0,
+            segment,
+            mirror: None,
+            offset,
+            size,
+        })
     }
 
     fn store_segment(&mut self) -> Result<(), CheckpointError> {
@@ -190,6 +216,7 @@ impl HistoryWriter {
             stamp: self.root.highest_stamp,
             height: 0,
             segment,
+            mirror: None,
             offset: 0,
             size: 0,
         });

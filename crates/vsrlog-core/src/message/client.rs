@@ -195,6 +195,8 @@ pub enum RejectionReason {
     OpNotReached = 9,
     /// [`Register`] or [`Request`]: the connection has a reader's certificate.
     NotPermitted = 10,
+    /// [`Read`] or [`StaleRead`]: it needs a part of the history of which no intact copy is left.
+    DataDamaged = 11,
 }
 
 define_wire_struct! {

@@ -64,6 +64,8 @@ pub(super) struct ChunkFetcher {
     progress_at: Instant,
     /// Whether a source has lacked a chunk, or a chunk could not be stored, since `progress_at`.
     is_refused: bool,
+    /// The sources that have said that they lack each missing piece of the history.
+    refusals: BTreeMap<ChunkId, ReplicaSet>,
     /// Rises when a chunk arrives after its timeout. The link is then too slow for the window, and
     /// each repeated request would slow it further.
     backoff_exponent: u32,
@@ -88,6 +90,16 @@ impl ChunkFetcher {
 
     pub(super) fn is_refused(&self) -> bool {
         self.is_refused
+    }
+
+    pub(super) fn iter_missing(&self) -> impl Iterator<Item = ChunkId> {
+        self.missing.iter().copied()
+    }
+
+    /// Iterates over the missing pieces that sources have refused. Yields the number of the segment, and
+    /// those sources.
+    pub(super) fn iter_refusals(&self) -> impl Iterator<Item = (u64, ReplicaSet)> {
+        self.refusals.iter().filter_map(|(id, &sources)| Some((id.find_segment_number()?, sources)))
     }
 
     /// Returns for how long chunks have been missing and none has been stored.
@@ -165,6 +177,7 @@ impl ChunkFetcher {
                 self.queue.retain(|&other| other != id);
             }
             self.missing_bytes -= id.size;
+            self.refusals.remove(&id);
             self.restart_idle_time(now);
         }
     }
@@ -318,6 +331,9 @@ impl Replica {
             {
                 request.fail_source(sender, now);
                 fetcher.is_refused = true;
+                if id.is_piece() {
+                    fetcher.refusals.entry(id).or_default().insert(sender);
+                }
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSource
 use crate::message::Role;
 use crate::operator::ChangeRefusal;
 use crate::quorum::Membership;
-use crate::types::{Instant, OpNumber, ReplicaId};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The pause of a lane without work, and after an error, in suspicion timeouts.
 const IDLE_TIMEOUTS: u32 = 2;
@@ -31,6 +31,7 @@ struct Lane {
     next_scrub_at: Instant,
     fetcher: ChunkFetcher,
     has_fetch_failed: bool,
+    lost_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,7 +41,7 @@ pub(super) struct HistoryUpkeep {
     is_restoring: bool,
     /// Whether `status` describes a checkpoint from before the last restore.
     is_outdated: bool,
-    lanes: [Lane; 2],
+    lanes: [Lane; HistoryLane::ALL.len()],
     /// What readers wait for. They give up, and what they ask for may have been freed everywhere.
     demanded: ChunkFetcher,
     pub(super) summary: HistorySummary,
@@ -61,7 +62,7 @@ impl HistoryUpkeep {
         self.is_restoring = false;
         self.is_outdated &= root.count_segments() > 0;
         self.root = root;
-        self.lanes[HistoryLane::Local as usize].next_step_at = Instant(0);
+        self.lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
     }
 }
 
@@ -71,10 +72,13 @@ impl Replica {
         self.has_new_events = true;
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
         let history = &mut self.history;
-        let lane = &mut history.lanes[event.lane as usize];
+        let lane = &mut history.lanes[event.lane.to_index()];
         let root = lane.running_root.take().expect("each step has one event");
         let is_current = Arc::ptr_eq(&root, &history.root);
+        let mut has_archive_work =
+            event.lane != HistoryLane::Local && event.outcome == StepOutcome::Progressed;
         if let Some(report) = event.report {
+            has_archive_work |= report.0.lineage != history.summary.lineage;
             (history.summary, history.status) = report;
             history.is_outdated &= !is_current || history.is_restoring;
         }
@@ -82,6 +86,11 @@ impl Replica {
             history.archive_error = None;
         }
         match event.outcome {
+            StepOutcome::Idle | StepOutcome::ArchiveFailed(_)
+                if matches!(event.lane, HistoryLane::Lookahead(_)) =>
+            {
+                lane.next_step_at = Instant(u64::MAX);
+            }
             StepOutcome::Idle if is_current => lane.next_step_at = now + timeout * IDLE_TIMEOUTS,
             StepOutcome::Idle | StepOutcome::Progressed => {}
             StepOutcome::Scrubbed(bytes) => {
@@ -102,6 +111,10 @@ impl Replica {
                 self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
             }
         }
+        if has_archive_work && self.history.archive_error.is_none() {
+            let lanes = &mut self.history.lanes[HistoryLane::Archive.to_index()..];
+            lanes.iter_mut().for_each(|lane| lane.next_step_at = Instant(0));
+        }
     }
 
     /// Fetches a chunk or a piece for a reader, which polls the store for it.
@@ -113,51 +126,71 @@ impl Replica {
 
     pub(super) fn advance_history(&mut self) {
         if self.history.demanded.count_missing() > 0 {
-            let fetcher = std::mem::take(&mut self.history.demanded);
-            let window_bytes = self.config.transfer_window_bytes;
-            self.history.demanded = self.advance_fetcher(fetcher, window_bytes).unwrap_or_default();
+            let mut fetcher = std::mem::take(&mut self.history.demanded);
+            if self.advance_fetcher(&mut fetcher, self.config.transfer_window_bytes) {
+                self.history.demanded = fetcher;
+            }
         }
         if self.history.root.count_segments() > 0 {
-            self.advance_lane(HistoryLane::Local);
-            self.advance_lane(HistoryLane::Archive);
+            let has_archive = self.history.status.archived_bytes.is_some();
+            let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
+            lanes.iter().for_each(|&lane| self.advance_lane(lane));
         }
     }
 
-    /// Returns `fetcher`, unless it has failed.
-    fn advance_fetcher(
-        &mut self,
-        mut fetcher: ChunkFetcher,
-        window_bytes: usize,
-    ) -> Option<ChunkFetcher> {
+    /// Returns false if `fetcher` has failed.
+    fn advance_fetcher(&mut self, fetcher: &mut ChunkFetcher, window_bytes: usize) -> bool {
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
         let is_alone = self.peers.get_linked().count_replicas() == 0;
         if fetcher.has_failed(now, timeout) || is_alone && fetcher.get_idle_time(now) > timeout {
             self.trace_event(TraceEvent::AbandonedHistoryFetch);
-            return None;
+            return false;
         }
-        self.request_chunks(&mut fetcher, self.log.get_checkpoint().head.op, window_bytes);
-        Some(fetcher)
+        self.request_chunks(fetcher, self.log.get_checkpoint().head.op, window_bytes);
+        true
+    }
+
+    /// Returns a segment of which the failed `fetcher` has shown a piece to be lost: every other member has
+    /// refused it, or R voters that count as its holders have.
+    ///
+    /// Otherwise an unreachable member may have the last copy, and replacing disks must wait for it.
+    pub(super) fn find_lost_segment(&self, fetcher: &ChunkFetcher) -> Option<u64> {
+        let own_history = [(self.id, self.history.summary)];
+        let iter_histories = || self.iter_peer_histories().chain(own_history);
+        let is_alone = self.membership.get_members().len() == 1;
+        let unrequested = fetcher.iter_missing().filter(|_| is_alone);
+        let unrequested =
+            unrequested.filter_map(|id| Some((id.find_segment_number()?, ReplicaSet::default())));
+        fetcher.iter_refusals().chain(unrequested).find_map(|(number, mut refusers)| {
+            refusers.insert(self.id);
+            let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
+            let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
+            let is_lost = self.membership.iter_replicas().all(|it| refusers.contains(it))
+                || self.membership.find_replicated_value(ends) > number;
+            (is_lost && iter_histories().all(|(_, it)| it.deleted_end <= number)).then_some(number)
+        })
     }
 
     fn advance_lane(&mut self, name: HistoryLane) {
-        let (now, index) = (self.get_now(), name as usize);
+        let (now, index) = (self.get_now(), name.to_index());
         if self.history.lanes[index].fetcher.count_missing() > 0 {
-            let fetcher = std::mem::take(&mut self.history.lanes[index].fetcher);
+            let mut fetcher = std::mem::take(&mut self.history.lanes[index].fetcher);
             let window_bytes = self.config.transfer_window_bytes.div_ceil(LANE_WINDOW_DIVISOR);
-            match self.advance_fetcher(fetcher, window_bytes) {
-                Some(fetcher) => return self.history.lanes[index].fetcher = fetcher,
-                None => self.history.lanes[index].has_fetch_failed = true,
+            if self.advance_fetcher(&mut fetcher, window_bytes) {
+                return self.history.lanes[index].fetcher = fetcher;
             }
+            self.history.lanes[index].has_fetch_failed = true;
+            self.history.lanes[index].lost_number = self.find_lost_segment(&fetcher);
         }
         let Lane { running_root: None, next_step_at, next_scrub_at, has_fetch_failed, .. } =
             self.history.lanes[index]
         else {
             return;
         };
-        let has_archive = self.history.status.archived_bytes.is_some();
-        if now < next_step_at || name == HistoryLane::Archive && !has_archive {
+        if now < next_step_at {
             return;
         }
+        let lost_number = self.history.lanes[index].lost_number.take();
         let root = Arc::clone(&self.history.root);
         let hints = self.iter_peer_histories().map(|(_, summary)| summary);
         let hint = hints.filter(|it| it.archived_end <= root.count_segments());
@@ -172,6 +205,7 @@ impl Replica {
                 .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
             may_scrub: now >= next_scrub_at,
             has_fetch_failed,
+            lost_number,
             root: Arc::clone(&root),
         };
         let lane = &mut self.history.lanes[index];
@@ -202,18 +236,24 @@ impl Replica {
             let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
             (replica, HistorySummary { lineage, ..summary })
         });
-        SegmentSources { membership: self.membership.clone(), summaries: summaries.collect() }
+        SegmentSources {
+            membership: self.membership.clone(),
+            summaries: summaries.collect(),
+            lost_number: self.state_transfer.lost_number,
+        }
     }
 
     /// Returns whether this replica may lack a segment that it has not left to the archive.
     pub(super) fn lacks_history(&self) -> bool {
-        let HistoryStatus { missing_bytes, damaged_segment_count, .. } = self.history.status;
+        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
+            self.history.status;
         self.history.is_outdated
             || self.checkpoints.is_installing()
             || self.state_transfer.is_active()
             || !self.log.is_complete()
             || missing_bytes > 0
             || damaged_segment_count > 0
+            || lost_segment_count > 0
     }
 
     /// Iterates over the linked replicas, this one included, that hold a prefix of a history. Yields their

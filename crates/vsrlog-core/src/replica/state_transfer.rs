@@ -76,6 +76,8 @@ pub(super) struct StateTransfer {
     /// The checkpoint of the last transfer if that failed, and the highest op that was ever pinned.
     abandoned: Option<CheckpointDescriptor>,
     highest_op: OpNumber,
+    /// The segment of the history on which that transfer failed, if it is lost. Later transfers omit it.
+    pub(super) lost_number: Option<u64>,
     /// The number of different checkpoints that this boot has begun to fetch.
     pub(super) begun_count: u64,
 }
@@ -121,6 +123,7 @@ impl Replica {
         if transfer.fetcher.has_failed(now, self.peers.get_timeout()) {
             // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
             self.state_transfer.abandoned = Some(transfer.checkpoint);
+            self.state_transfer.lost_number = self.find_lost_segment(&transfer.fetcher);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);
         }
         for (replica, heartbeat) in self.peers.iter_linked() {
@@ -301,6 +304,7 @@ impl Replica {
                 return;
             }
             self.state_transfer.transfer = None;
+            self.state_transfer.lost_number = None;
             // This replica may have finished a later checkpoint by itself meanwhile.
             if checkpoint.head.op >= self.log.get_lowest_checkpoint_op() {
                 self.trace_event(TraceEvent::InstalledCheckpoint);

@@ -168,6 +168,10 @@ impl ChunkStore for ObservedStore {
         self.store.read_cold_ranges(ranges)
     }
 
+    fn is_lost(&self, id: ChunkId) -> bool {
+        self.store.is_lost(id)
+    }
+
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
         self.store.sync_chunks()
     }

@@ -57,6 +57,10 @@ impl FileActivity {
         self.erased_numbers.retain(|&number| list.segments.iter().all(|id| id.number != number));
     }
 
+    pub(crate) fn has_written(&self, number: u64) -> bool {
+        self.owned_numbers.contains(&number)
+    }
+
     pub(crate) fn is_owner(&self, number: u64) -> bool {
         self.owned_numbers.contains(&number) || self.erased_numbers.contains(&number)
     }

@@ -7,7 +7,7 @@ use vsrlog_core::FatalError;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
 use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::history_store::{HistoryWorker, TieredStore};
+use vsrlog_core::history_store::{HistoryLane, HistoryWorker, TieredStore};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
 
@@ -36,14 +36,14 @@ pub(super) struct Workers {
     chunk_worker: ChunkWorker,
     pub(super) chunk_commands: VecDeque<ChunkCommand>,
     /// By lane.
-    pub(super) history_workers: [HistoryWorker; 2],
+    pub(super) history_workers: [HistoryWorker; HistoryLane::ALL.len()],
 }
 
 impl Workers {
     pub(super) fn new(store: Arc<dyn ChunkStore>, tiers: &Arc<TieredStore>) -> Self {
         let (checkpointer, jobs, chunk_commands) = Default::default();
         let chunk_worker = ChunkWorker::new(store, Arc::clone(tiers));
-        let history_workers = [(); 2].map(|()| HistoryWorker::new(Arc::clone(tiers)));
+        let history_workers = HistoryLane::ALL.map(|_| HistoryWorker::new(Arc::clone(tiers)));
         Self { checkpointer, jobs, chunk_worker, chunk_commands, history_workers }
     }
 }

@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::host::{Input, Task};
 use super::{BootFailure, Cluster};
-use crate::archive::{ArchiveClient, ArchiveFaults, SimulatedArchive};
+use crate::archive::{ArchiveClient, ArchiveFaults, SimulatedArchive, list_intact_blocks};
 use crate::checker::segments::{FileActivity, ObservedFiles};
 use crate::network::Node;
 
@@ -56,6 +56,19 @@ impl Cluster {
     pub fn damage_object(&mut self, id: SegmentId) {
         self.trace("archive", format_args!("gets a damaged segment {id}"));
         self.history_state.archive.lock_state().damage_object(id);
+    }
+
+    /// Inverts a bit of the byte at `offset` of the object of segment `id`.
+    pub fn corrupt_object(&mut self, id: SegmentId, offset: usize) {
+        let objects = &mut self.history_state.archive.lock_state().objects;
+        let mut object = Vec::from(objects[&id].clone());
+        object[offset] ^= 1;
+        objects.insert(id, object.into());
+    }
+
+    /// Returns the indexes of the intact blocks of segment `id` on the disk of `replica`.
+    pub fn list_intact_blocks(&self, replica: ReplicaId, id: SegmentId) -> BTreeSet<usize> {
+        list_intact_blocks(id, &self.read_segment_file(replica, id.number).unwrap_or_default())
     }
 
     /// Inverts a bit of segment `number` on the disk of `replica`. Returns false if it has no such file.
@@ -206,7 +219,7 @@ impl Cluster {
         let request_count = self.history_state.archive.lock_state().request_count;
         let event = Box::new(self.run_in_background(replica, |cluster| {
             let workers = &mut cluster.get_process(replica).workers.history_workers;
-            workers[command.lane as usize].handle_command(command, &mut drop)
+            workers[command.lane.to_index()].handle_command(command, &mut drop)
         }));
         self.trace(Node::from(replica), format_args!("reports {event:?}"));
         self.check_freed_segments(replica);
@@ -219,7 +232,20 @@ impl Cluster {
 
     fn check_freed_segments(&mut self, replica: ReplicaId) {
         let archive = Arc::clone(&self.get_process(replica).tiers.archive);
-        let verified_numbers = archive.verified_numbers.lock().expect("no holder panics");
+        let mut verified_numbers = archive.verified_numbers.lock().expect("no holder panics");
+        // The file of a lost segment may be freed once the object has every block that the file has.
+        for (id, archived) in std::mem::take(&mut *archive.damaged_reads.lock().expect("no panic"))
+        {
+            let file = self.read_segment_file(replica, id.number);
+            if file.is_some_and(|file| list_intact_blocks(id, &file).is_subset(&archived)) {
+                verified_numbers.insert(id.number);
+            }
+        }
+        let incomplete =
+            std::mem::take(&mut self.history_state.archive.lock_state().incomplete_uploads);
+        for id in incomplete {
+            assert!(self.is_beyond_repair(id), "segment {id} is uploaded with wrong content");
+        }
         let list =
             self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
         self.lock_file_activity(replica).check_freed_files(replica, list, &verified_numbers);
@@ -231,6 +257,19 @@ impl Cluster {
             deleted_end <= state.deleted_end,
             "the archive lost the segments below {deleted_end}"
         );
+    }
+
+    /// Returns whether faults have left segment `id` no intact copy, or have damaged the copy of an owner
+    /// and left fewer than a quorum.
+    fn is_beyond_repair(&self, id: SegmentId) -> bool {
+        let is_intact =
+            |&replica: &ReplicaId| !self.select_stored_segments(replica, &[id]).is_empty();
+        let (intact, others): (Vec<_>, Vec<_>) = self.iter_replicas().partition(is_intact);
+        let membership = self.get_membership();
+        let intact_count = intact.into_iter().filter(|&it| membership.contains(it)).count();
+        let is_damaged = |&it: &ReplicaId| self.lock_file_activity(it).has_written(id.number);
+        intact_count == 0
+            || intact_count < membership.get_replication_quorum() && others.iter().any(is_damaged)
     }
 
     /// Records that the disk of `replica` has been replaced with an old copy.
@@ -268,7 +307,8 @@ impl Cluster {
             epochs.map(|it| self.protocol.log.epochs.get_membership(it).get_replication_quorum());
         let (quorum, state) = (quorums.min().expect("there is an epoch"), &self.history_state);
         let mut has_deferred = false;
-        for number in list.segments.iter().map(|id| id.number) {
+        for &segment in &list.segments {
+            let number = segment.number;
             if number < state.deleted_end
                 || state.archived_numbers.contains(&number)
                 || self.lock_file_activity(replica).is_owner(number)
@@ -279,7 +319,7 @@ impl Cluster {
             let is_owner = |&id: &ReplicaId| self.lock_file_activity(id).is_owner(number);
             let owner_count = self.iter_replicas().filter(is_owner).count();
             assert!(
-                owner_count >= quorum,
+                owner_count >= quorum || self.is_beyond_repair(segment),
                 "{} saves a checkpoint without segment {number}, which has {owner_count} copies",
                 Node::from(replica)
             );
@@ -305,12 +345,12 @@ impl Cluster {
     }
 
     /// Returns whether each segment of `checkpoint` is intact in `stored` or in the archive, or is released
-    /// and below `evicted_end`.
+    /// and either below `evicted_end` or, if `tolerates_loss`, not the last copy of a part of the segment table.
     pub(crate) fn has_all_segments(
         &self,
         checkpoint: &CheckpointDescriptor,
         stored: &BTreeSet<SegmentId>,
-        evicted_end: u64,
+        (evicted_end, tolerates_loss): (u64, bool),
     ) -> bool {
         let archive = self.history_state.archive.lock_state();
         let list = self.protocol.checkpoints.get_segments(checkpoint);
@@ -318,8 +358,15 @@ impl Cluster {
         // needs, which only damage to the disks can leave in the archive alone.
         let has_damage = self.iter_replicas().any(|id| self.get_disk(id).may_have_lost_chunks());
         let is_down = archive.faults.error_probability > 0.0;
+        let is_mirrored_by = |id: SegmentId, other: &SegmentId| {
+            id.number.abs_diff(other.number) == 1 && id.hash[..8] == other.hash[..8]
+        };
+        let has_lost_mirror = |id| {
+            list.segments.iter().any(|other| is_mirrored_by(id, other) && !stored.contains(other))
+        };
         list.segments.iter().all(|&id| {
             stored.contains(&id)
+                || tolerates_loss && id.number < list.first_resident_number && !has_lost_mirror(id)
                 || id.number < evicted_end.min(list.first_resident_number)
                 || archive.contains_segment(id)
                     && !(is_down && (has_damage || id.number >= list.first_resident_number))

@@ -31,6 +31,8 @@ pub(super) struct Premise {
     commit: OpNumber,
     /// A holder has left the segments below this number to the archive, so no commit depends on them.
     evicted_end: u64,
+    /// Every member is a holder, so they can tell a lost segment from one whose holder is down.
+    has_all_members: bool,
 }
 
 /// What one running replica can read.
@@ -88,14 +90,20 @@ impl Driver {
         }
         let evicted_ends = holders.iter().map(|it| self.cluster.get_evicted_end(it.replica));
         let evicted_end = evicted_ends.max().unwrap_or_default();
-        self.premise = Premise { holders, commit: self.cluster.get_commit(), evicted_end };
+        let has_all_members = (self.cluster.get_membership().iter_replicas())
+            .all(|member| holders.iter().any(|holder| holder.replica == member));
+        let commit = self.cluster.get_commit();
+        self.premise = Premise { holders, commit, evicted_end, has_all_members };
         self.derive_expectation(&self.premise)
     }
 
-    /// Returns whether the last expectation of progress held only because evicted segments do not count.
-    pub(super) fn has_lost_evicted_segment(&self) -> bool {
-        self.derive_expectation(&Premise { evicted_end: 0, ..self.premise.clone() })
-            != Expectation::Progress
+    /// Returns whether the last expectation of progress held only because released segments do not count.
+    pub(super) fn has_lost_released_segment(&self) -> bool {
+        self.derive_expectation(&Premise {
+            evicted_end: 0,
+            has_all_members: false,
+            ..self.premise.clone()
+        }) != Expectation::Progress
     }
 
     /// Returns whether the last expectation for `group` relied on entries that a replica has since
@@ -117,12 +125,13 @@ impl Driver {
 
     fn derive_expectation(
         &self,
-        Premise { holders, commit, evicted_end }: &Premise,
+        Premise { holders, commit, evicted_end, has_all_members }: &Premise,
     ) -> Expectation {
         if !self.is_vote_quorum(holders.iter()) || !self.is_replication_quorum(holders) {
             return Expectation::WaitForReplicas;
         }
-        let Some(base_op) = self.find_restorable_op(holders, *evicted_end) else {
+        let Some(base_op) = self.find_restorable_op(holders, (*evicted_end, *has_all_members))
+        else {
             return Expectation::WaitForIntactCopy;
         };
         let is_usable = |holder: &&Holder| {
@@ -171,7 +180,7 @@ impl Driver {
 
     /// Returns the op of the latest checkpoint, or of the initial state, of which every chunk has
     /// an intact copy and which some replica's log can continue.
-    fn find_restorable_op(&self, holders: &[Holder], evicted_end: u64) -> Option<OpNumber> {
+    fn find_restorable_op(&self, holders: &[Holder], exemption: (u64, bool)) -> Option<OpNumber> {
         let list_chunks = |holder: &Holder| self.cluster.list_checkpoint_chunks(&holder.checkpoint);
         let mut intact_chunks = BTreeSet::new();
         for holder in holders {
@@ -180,7 +189,7 @@ impl Driver {
         }
         let intact_segments = holders.iter().flat_map(|it| it.segments.iter().copied()).collect();
         let has_segments = |holder: &Holder| {
-            self.cluster.has_all_segments(&holder.checkpoint, &intact_segments, evicted_end)
+            self.cluster.has_all_segments(&holder.checkpoint, &intact_segments, exemption)
         };
         let is_restorable = |holder: &&Holder| {
             let op = holder.checkpoint.head.op;

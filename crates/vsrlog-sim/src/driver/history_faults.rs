@@ -97,7 +97,7 @@ impl Driver {
             |&id: &ReplicaId| checker.checkpoints.is_deviant(&checker.get_saved_checkpoint(id));
         if self.cluster.get_options().history.is_none()
             || group.iter().any(is_deviant)
-            || self.has_lost_evicted_segment()
+            || self.has_lost_released_segment()
         {
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::history_store::HistoryStatus;
+use vsrlog_core::history_store::{HistoryStatus, SegmentId};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
@@ -131,7 +131,8 @@ fn lagging_replica_keeps_the_quorum_of_a_segment_whose_entries_it_discards() {
 #[test]
 fn segment_that_is_lost_everywhere_blocks_neither_commits_nor_the_copy_of_the_others() {
     let (mut cluster, client) = start_with_history(create_options(false));
-    let (segments, lost_number) = (cluster.list_segments(A), 15);
+    let segments = cluster.list_segments(A);
+    let lost_number = find_record_segment(&cluster).number;
     for replica in ALL {
         let name = vsrlog_storage::format_history_file_name(lost_number);
         cluster.get_disk(replica).remove_file(&name);
@@ -143,8 +144,163 @@ fn segment_that_is_lost_everywhere_blocks_neither_commits_nor_the_copy_of_the_ot
         |cluster: &Cluster| !cluster.select_stored_segments(F, &segments[..1]).is_empty();
     assert!(cluster.run_until(Duration::from_secs(20), is_copied));
     assert!(!cluster.read_whole_history(F));
-    assert!(get_history(&cluster, F).missing_bytes > 0);
+    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, F, 1)));
     assert_eq!(get_history(&cluster, F).copy_count, 0);
+}
+
+fn has_only_lost_segments(cluster: &Cluster, replica: ReplicaId, count: u64) -> bool {
+    let history = get_history(cluster, replica);
+    (history.lost_segment_count, history.missing_bytes) == (count, 0)
+}
+
+/// Returns an old segment of several blocks, which only records fill.
+fn find_record_segment(cluster: &Cluster) -> SegmentId {
+    *cluster.list_segments(A)[10..].iter().find(|id| id.get_object_size() > 8 << 10).unwrap()
+}
+
+fn lose_block(cluster: &mut Cluster, replicas: &[ReplicaId]) -> SegmentId {
+    let id = find_record_segment(cluster);
+    for &replica in replicas {
+        cluster
+            .get_disk(replica)
+            .flip_bit(&vsrlog_storage::format_history_file_name(id.number), 99);
+    }
+    id
+}
+
+#[test]
+fn every_disk_is_replaced_although_a_block_is_lost_everywhere() {
+    let cases = [(&ALL[..], true), (&ALL[..], false), (&ALL[..5], true)];
+    for (replicas, waits_for_copy) in cases {
+        let (mut cluster, client) = start_with_history(create_options(false));
+        let id = lose_block(&mut cluster, &ALL);
+        ALL[replicas.len()..].iter().for_each(|&replica| cluster.crash_replica(replica));
+        for &replica in replicas {
+            if !waits_for_copy {
+                cluster.stall_stage(replica, Stage::History);
+            }
+            cluster.erase_disk(replica);
+            cluster.restart_replica(replica);
+            let is_replaced = |cluster: &Cluster| {
+                cluster.has_converged(replicas)
+                    && (!waits_for_copy || has_only_lost_segments(cluster, replica, 1))
+            };
+            assert!(cluster.run_until(Duration::from_secs(20), is_replaced), "{cluster}");
+            cluster.commit_request(client);
+        }
+        if !waits_for_copy {
+            replicas.iter().for_each(|&replica| cluster.resume_stage(replica, Stage::History));
+            assert!(
+                cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 1))
+            );
+        }
+        assert_eq!(count_stored_segments(&cluster, A), cluster.list_segments(A).len() - 1);
+
+        // Every other block has survived.
+        cluster.restart_replica(A);
+        cluster.wait_until(|cluster| has_only_lost_segments(cluster, A, 1));
+        let block_count = id.get_object_size() as usize / vsrlog_storage::BLOCK_SIZE;
+        assert_eq!(cluster.list_intact_blocks(A, id), (1..block_count).collect());
+    }
+}
+
+#[test]
+fn loss_of_any_released_segment_hides_no_other_from_a_replacement() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..create_options(false) };
+    for number in 0..24 {
+        let (mut cluster, _) = start_with_history(options.clone());
+        for replica in [A, B, C] {
+            cluster
+                .get_disk(replica)
+                .remove_file(&vsrlog_storage::format_history_file_name(number));
+            cluster.stall_stage(replica, Stage::History);
+        }
+        for replica in [C, B, A] {
+            cluster.erase_disk(replica);
+            cluster.restart_replica(replica);
+            cluster.wait_for_convergence();
+            cluster.resume_stage(replica, Stage::History);
+        }
+        cluster.wait_until(|cluster| has_only_lost_segments(cluster, A, 1));
+        assert_eq!(count_stored_segments(&cluster, A), cluster.list_segments(A).len() - 1);
+    }
+}
+
+#[test]
+fn transfer_waits_for_the_unreachable_last_holders_of_a_segment() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::History));
+    [D, E, F].into_iter().for_each(|replica| replace_replica(&mut cluster, replica));
+    let is_from_holder = |packet: &vsrlog_sim::Packet| packet.source == A || packet.source == B;
+    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..), |it| is_from_holder(it)));
+
+    cluster.erase_disk(C);
+    cluster.restart_replica(C);
+    assert!(!cluster.run_until(Duration::from_secs(20), |it| it.get_status(C).is_ready()));
+
+    cluster.remove_rule(rule);
+    cluster.wait_for_convergence();
+    assert_eq!(count_stored_segments(&cluster, C), cluster.list_segments(A).len());
+}
+
+#[test]
+fn loss_ends_when_a_member_returns_with_a_copy() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    cluster.crash_replica(F);
+    lose_block(&mut cluster, &ALL[..5]);
+    assert!(!cluster.read_whole_history(A));
+    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 1)));
+
+    cluster.restart_replica(F);
+
+    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 0)));
+    assert_history_is_readable(&mut cluster, A);
+}
+
+#[test]
+fn segment_that_is_lost_before_its_upload_stops_neither_uploads_nor_eviction() {
+    let (mut cluster, client) = start_with_options(create_options(true));
+    cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
+    commit_checkpoints(&mut cluster, client, &ALL, 30);
+    let id = lose_block(&mut cluster, &ALL);
+
+    cluster.set_archive_faults(ArchiveFaults::default());
+
+    let is_evicted = |cluster: &Cluster| {
+        ALL.into_iter().all(|replica| cluster.list_segment_files(replica)[0] > id.number)
+    };
+    assert!(cluster.run_until(Duration::from_secs(60), is_evicted), "{cluster}");
+    let damaged = cluster.list_objects().into_iter().filter(|&(_, is_intact)| !is_intact);
+    assert_eq!(damaged.collect::<Vec<_>>(), [(id, false)]);
+    assert_eq!(get_history(&cluster, A).lost_segment_count, 1);
+}
+
+#[test]
+fn scrubber_finds_damage_in_any_block_of_an_object() {
+    let mut options = create_options(true);
+    (options.protocol.history_budget_bytes, options.protocol.scrub_interval_ms) = (None, 100);
+    let (mut cluster, _) = start_with_history(options);
+    let id = *cluster.list_segments(A).iter().max_by_key(|id| id.size).unwrap();
+    for offset in (0..id.get_object_size() as usize).step_by(vsrlog_storage::BLOCK_SIZE) {
+        cluster.corrupt_object(id, offset);
+        assert!(cluster.list_objects().contains(&(id, false)));
+        cluster.wait_until(|cluster| cluster.list_objects().contains(&(id, true)));
+    }
+}
+
+#[test]
+fn slow_archive_gets_several_uploads_at_a_time() {
+    let mut options = create_options(true);
+    options.protocol.history_budget_bytes = None;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
+    commit_checkpoints(&mut cluster, client, &ALL, 30);
+    let delay = Duration::from_secs(1);
+    cluster.set_archive_faults(ArchiveFaults { delay, ..Default::default() });
+
+    let segment_count = cluster.list_segments(A).len();
+    cluster.run_for(delay * segment_count as u32 / 2);
+    assert_eq!(cluster.list_objects().len(), segment_count);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! The background threads of checkpoints: one writes snapshots, one serves, stores, scrubs and frees
-//! chunks, and two keep the history. They are separate so that neither a paced checkpoint nor a slow
+//! chunks, and several keep the history. They are separate so that neither a paced checkpoint nor a slow
 //! archive delays a repair.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

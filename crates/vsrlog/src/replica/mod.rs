@@ -38,7 +38,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use crossbeam_channel::bounded;
 use vsrlog_core::FatalError;
-use vsrlog_core::history_store::TieredStore;
+use vsrlog_core::history_store::{HistoryLane, TieredStore};
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_core::{ReplicaStatus, WaitReason};
@@ -213,8 +213,8 @@ impl Replica {
         let (executions, execution_receiver) = channel();
         let (checkpointer_commands, checkpointer_receiver) = channel();
         let (chunk_commands, chunk_receiver) = channel();
-        let (local_lane, local_lane_receiver) = channel();
-        let (archive_lane, archive_lane_receiver) = channel();
+        let (history_commands, history_receivers): (_, Vec<_>) =
+            HistoryLane::ALL.iter().map(|_| channel()).unzip();
 
         let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
         let (view_changes, view_change_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
@@ -230,7 +230,7 @@ impl Replica {
             executions,
             checkpointer_commands: checkpointer_commands.clone(),
             chunk_commands,
-            history_commands: [local_lane, archive_lane],
+            history_commands,
             disk_load: Arc::clone(&disk_load),
             trace_events,
             view_changes,
@@ -265,9 +265,8 @@ impl Replica {
                 Ok(())
             })?;
         }
-        for (name, commands) in
-            [("history", local_lane_receiver), ("archive", archive_lane_receiver)]
-        {
+        for (lane, commands) in HistoryLane::ALL.into_iter().zip(history_receivers) {
+            let name = if lane == HistoryLane::Local { "history" } else { "archive" };
             let (store, runner) = (Arc::clone(&store), Arc::clone(&protocol));
             let pacer = Pacer::new(config.storage.transfer_rate_mib_s, &disk_load);
             workers.spawn_thread(name, ThreadClass::Background, move |lifecycle| {

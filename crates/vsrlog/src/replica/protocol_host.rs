@@ -73,7 +73,7 @@ pub(super) struct ProtocolHost {
     pub(super) checkpointer_commands: Sender<CheckpointerCommand>,
     pub(super) chunk_commands: Sender<ChunkCommand>,
     /// By lane.
-    pub(super) history_commands: [Sender<HistoryCommand>; 2],
+    pub(super) history_commands: Vec<Sender<HistoryCommand>>,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) trace_events: crossbeam_channel::Sender<TraceEvent>,
     pub(super) view_changes: crossbeam_channel::Sender<ViewChangeReport>,
@@ -191,7 +191,7 @@ impl ProtocolHost {
                 Action::Execute(command) => drop(self.executions.send(command)),
                 Action::Chunk(command) => drop(self.chunk_commands.send(command)),
                 Action::History(command) => {
-                    let _ = self.history_commands[command.lane as usize].send(command);
+                    let _ = self.history_commands[command.lane.to_index()].send(command);
                 }
                 Action::ResumeCheckpointer => {
                     let _ = self.checkpointer_commands.send(CheckpointerCommand::Resume);

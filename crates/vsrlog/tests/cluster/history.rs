@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, History};
-use vsrlog::{HistoryStatus, ReadJob, ReplicaId, Snapshot, StateMachine};
+use vsrlog::{CallError, ClientError, HistoryStatus, ReadJob, ReplicaId, Snapshot, StateMachine};
 use vsrlog_storage::format_history_file_name;
 
 use crate::fixture::wait_until;
@@ -214,6 +214,30 @@ async fn damaged_and_missing_segments_are_reported_and_repaired() {
         wait_until("the file is repaired", is_repaired).await;
     }
     journal.wait_for_copies(id, 3).await;
+}
+
+#[tokio::test]
+async fn lost_segment_fails_only_its_own_reads() {
+    let mut journal = JournalCluster::start(3).await;
+    let ids = [0, 1, 2].map(ReplicaId);
+    journal.wait_for_copies(ids[0], 3).await;
+    for id in ids {
+        let file = fs::File::options().write(true).open(journal.get_segment_path(id, 0)).unwrap();
+        file.write_all_at(b"xy", 99).unwrap();
+    }
+    for id in ids {
+        journal.cluster.erase_replica(id).unwrap();
+        journal.cluster.start_replica(id).unwrap();
+        journal.cluster.wait_until_ready().unwrap();
+        journal.append_record().await;
+
+        let result = journal.client.read_from(id, 0u64.to_le_bytes().to_vec()).await;
+        assert!(matches!(result, Err(ClientError::Call(CallError::DataDamaged))), "{result:?}");
+        let reply = journal.client.read_from(id, 1u64.to_le_bytes().to_vec()).await.unwrap();
+        assert!(reply.body == create_record(1));
+        wait_until("the loss is reported", || journal.get_history(id).lost_segment_count == 1)
+            .await;
+    }
 }
 
 #[tokio::test]

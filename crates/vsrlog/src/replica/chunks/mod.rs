@@ -199,6 +199,10 @@ impl ChunkStore for ManagedStore {
             .read_ranges(ranges, move |range| store.read_cold_range(range, &permit))
     }
 
+    fn is_lost(&self, id: ChunkId) -> bool {
+        self.context.store.is_lost(id)
+    }
+
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
         self.check_active()?;
         self.context.store.sync_chunks()
