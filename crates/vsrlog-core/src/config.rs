@@ -154,6 +154,13 @@ impl ProtocolConfig {
         Duration::from_millis(self.lag_timeout_ms.max(self.suspicion_timeout_ms)) * 5
     }
 
+    /// Returns the size of the history that a replica keeps under `history_budget_bytes`. The rest of the
+    /// budget is for the next two checkpoints, whose segments are written before they can be uploaded.
+    pub fn get_kept_history_bytes(&self) -> Option<u64> {
+        let headroom_bytes = 2 * self.checkpoint_interval_bytes as u64;
+        self.history_budget_bytes.map(|budget| budget - headroom_bytes.min(budget / 4))
+    }
+
     /// Checks that every value is in its range.
     pub fn validate(&self) -> Result<(), InvalidConfig> {
         macro_rules! check_ranges {

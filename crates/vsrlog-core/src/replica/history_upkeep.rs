@@ -198,7 +198,7 @@ impl Replica {
         let deleted_ends = self.iter_peer_histories().chain(own_history);
         let command = HistoryCommand {
             lane: name,
-            budget_bytes: self.config.history_budget_bytes,
+            budget_bytes: self.config.get_kept_history_bytes(),
             is_primary: self.get_role() == Role::Primary,
             archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
             deleted_end: (self.membership)

@@ -134,7 +134,7 @@ impl Cluster {
     pub(crate) fn list_evictable_segments(&self, replica: ReplicaId) -> &[SegmentId] {
         let list =
             self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
-        let (budget, mut newer_bytes) = (self.options.protocol.history_budget_bytes, 0);
+        let (budget, mut newer_bytes) = (self.options.protocol.get_kept_history_bytes(), 0);
         let last_index = list.segments.iter().rposition(|id| {
             newer_bytes += id.get_object_size();
             id.number < list.first_resident_number && budget.is_some_and(|it| newer_bytes > it)
