@@ -7,7 +7,7 @@ use crate::script::*;
 
 #[test]
 fn repairable_checkpoint_is_not_replaced_by_a_diverged_one_with_a_lost_segment() {
-    let mut history = HistoryOptions { has_archive: true, resident_count: 1, ..Default::default() };
+    let mut history = HistoryOptions { has_archive: true, resident_count: 2, ..Default::default() };
     // The last segment then holds records, and not the table of segments.
     history.limits.root_item_count = 64;
     let options =

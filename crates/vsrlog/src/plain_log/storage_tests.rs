@@ -155,7 +155,9 @@ fn state_stays_small_and_retention_stays_precise_in_a_long_log() {
         assert!((2_000_000..=2_040_000).contains(&bounds.size_bytes), "{bounds:?}");
         assert_eq!(bounds.size_bytes, bounds.last_op.count_since(bounds.first_op - 1) * 1_000);
         let segment_count = driver.checkpoint.get_history().iter_segments(0).count() as u64;
-        assert!(segment_count <= bounds.size_bytes / 1_000 + 1, "the others must be deleted");
+        // The table of segments takes two of its own after every 1,024.
+        let max_count = bounds.size_bytes / 1_000 + 1 + 2 * segment_count.div_ceil(1_024);
+        assert!(segment_count <= max_count, "the others must be deleted");
         driver.check_records();
         root
     };
