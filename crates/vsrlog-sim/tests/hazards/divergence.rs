@@ -7,11 +7,9 @@ use crate::script::*;
 
 #[test]
 fn repairable_checkpoint_is_not_replaced_by_a_diverged_one_with_a_lost_segment() {
-    let mut history = HistoryOptions { has_archive: true, resident_count: 2, ..Default::default() };
-    // The last segment then holds records, and not the table of segments.
-    history.limits.root_item_count = 64;
-    let options =
-        ClusterOptions { zones: vec![0, 1, 2], history: Some(history), ..Default::default() };
+    let history =
+        Some(HistoryOptions { has_archive: true, resident_count: 2, ..Default::default() });
+    let options = ClusterOptions { zones: vec![0, 1, 2], history, ..Default::default() };
     let (mut cluster, client) = start_with_options(options.with_checkpoints());
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
