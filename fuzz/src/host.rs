@@ -116,6 +116,7 @@ impl Host {
             config,
             boot_id: BootId(now.monotonic.0 + 1),
             trust_disk: false,
+            restart_record: None,
         };
         Ok(Self {
             replica: Replica::new(options, storage.stored_state.clone(), now),

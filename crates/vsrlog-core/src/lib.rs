@@ -24,6 +24,7 @@ pub mod op_gaps;
 pub mod operator;
 pub mod quorum;
 pub mod replica;
+mod restart_record;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
@@ -38,3 +39,4 @@ pub use replica::{
     Action, CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, Now, Replica,
     ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
 };
+pub use restart_record::RestartRecord;

@@ -9,7 +9,7 @@ use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::quorum::Membership;
-use crate::types::{OpNumber, View};
+use crate::types::{BootId, OpNumber, View};
 
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct DurableState {
     pub is_empty: bool,
     /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.
     pub shared_op: OpNumber,
+    /// The only [`RestartRecord`](crate::RestartRecord) that may match this disk, or zero.
+    pub record_id: BootId,
 }
 
 /// What storage found on disk. Everything described here is synced.

@@ -44,11 +44,17 @@ fn create_samples() -> Vec<Message> {
     let entries = create_entries(&[0, 5]);
     let mut history = ViewHistory::default();
     history.record_append(&entries);
-    let confirmation =
-        VoteConfirmation { primary_boot_id: boot_id, voter_boot_id: BootId(1), nonce: 2 };
+    let confirmation = VoteConfirmation {
+        primary_boot_id: boot_id,
+        voter_boot_id: BootId(1),
+        nonce: 2,
+        unproven_replicas: ReplicaSet(5),
+        reserved: [0; 4],
+    };
     let read_index_request = RequestReadIndex { boot_id, round: 3 };
     let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
     let heartbeat = Heartbeat {
+        token: 77,
         boot_id,
         sent_at: Instant(1),
         echo: Instant(2),
@@ -121,7 +127,7 @@ fn create_samples() -> Vec<Message> {
             Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 15] }),
             history,
         ),
-        Payload::Recovery(Recovery { boot_id }),
+        Payload::Recovery(Recovery { boot_id, standing, reserved: [0; 7] }),
         Payload::RecoveryResponse(RecoveryResponse { boot_id, head_op: op }),
         Payload::RequestRange(RequestRange { transfer_id: 2, first_op: op, last_op: op + 1 }),
         Payload::RangeUnavailable(RangeUnavailable { transfer_id: 2, op }),

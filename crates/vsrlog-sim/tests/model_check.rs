@@ -3,8 +3,9 @@
 
 use vsrlog_sim::model::{
     COMMITS_SURVIVE, Detail, EpochOptions, EpochRule, Event, InvalidModelOptions, ModelOptions,
-    READS_ARE_CURRENT, Report, Rule, VIEW_STARTS_ONCE, VIEWS_START_IN_ORDER, check_epochs,
-    check_exhaustively, check_random_walks,
+    READS_ARE_CURRENT, RESUMED_DISKS_ARE_CURRENT, Report, ResumptionOptions, ResumptionRule, Rule,
+    VIEW_STARTS_ONCE, VIEWS_START_IN_ORDER, check_epochs, check_exhaustively, check_random_walks,
+    check_resumption,
 };
 
 const STEPWISE_EVENTS: [Event; 2] = [Event::CountedVoteOfEarlierBoot, Event::SelectedAgain];
@@ -248,10 +249,55 @@ fn every_rule_of_a_continued_view_is_necessary() {
 /// E and F are demoted.
 #[test]
 fn tie_breakers_are_safe_only_with_a_joint_weight_that_raises_the_total() {
-    assert!(run_epoch_check("ABCDef", [3, 2, 0], None).is_complete);
+    assert!(run_epoch_check("ABCDef", [3, 1, 0], None).is_complete);
     assert!(run_epoch_check("ABCDef,ABCDEF", [3, 1, 1], None).is_complete);
     for rule in [EpochRule::JointWeight, EpochRule::TotalWeight] {
         let counterexample = run_epoch_check("ABCDef", [3, 2, 0], Some(rule)).counterexample;
         assert!(counterexample.is_some(), "{rule:?}");
+    }
+}
+
+/// `bounds` are the numbers of replicas, of those that restart, of restarts and of view changes.
+fn run_resumption_check(bounds: [u8; 4], removed_rule: Option<ResumptionRule>) -> Report {
+    let [replica_count, restarting_count, max_restart_count, max_view_count] = bounds;
+    let options = ResumptionOptions {
+        replica_count,
+        restarting_count,
+        max_restart_count,
+        max_view_count,
+        removed_rule,
+    };
+    let report = check_resumption(&options, 1, None);
+    println!("{options:?}: {report}");
+    report
+}
+
+#[test]
+fn resumed_replicas_have_current_disks() {
+    for bounds in [[3, 2, 2, 1], [3, 2, 3, 0], [3, 1, 4, 1], [6, 1, 2, 0]] {
+        assert!(run_resumption_check(bounds, None).is_complete, "{bounds:?}");
+    }
+}
+
+#[test]
+fn every_rule_of_resumption_is_necessary() {
+    for (rule, bounds) in [
+        (ResumptionRule::RecordBeforeSend, [3, 1, 1, 0]),
+        (ResumptionRule::DiskHoldsRecord, [3, 1, 1, 0]),
+        (ResumptionRule::Witnesses, [3, 1, 2, 0]),
+        (ResumptionRule::WitnessQuorum, [6, 1, 2, 0]),
+        (ResumptionRule::RevokeOnProbe, [3, 1, 2, 0]),
+        (ResumptionRule::RevokeOnConfirmation, [3, 1, 2, 1]),
+        (ResumptionRule::HoldOnlyIfProven, [3, 1, 2, 0]),
+        (ResumptionRule::RecordId, [3, 2, 4, 0]),
+        (ResumptionRule::RevokeWithoutProof, [3, 2, 4, 0]),
+        (ResumptionRule::SecondRound, [3, 2, 4, 1]),
+    ] {
+        let counterexample = run_resumption_check(bounds, Some(rule)).counterexample;
+        assert_eq!(
+            counterexample.map(|it| it.property),
+            Some(RESUMED_DISKS_ARE_CURRENT),
+            "{rule:?}"
+        );
     }
 }

@@ -33,6 +33,9 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "host: BackupReplied",
         "host: InterruptedCheckpoint",
         "boot: DuringStateTransfer",
+        "boot: RolledBackWithRecord",
+        "fault: ReturnedToOldDisk",
+        "liveness: RestartedProcessesOfQuorum",
     ] {
         assert!(summary.coverage.count_mark(mark) > 0, "no seed reached {mark}");
     }

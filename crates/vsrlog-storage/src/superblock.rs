@@ -9,7 +9,9 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::DurableState;
-use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View};
+use vsrlog_core::types::{
+    BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
+};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
@@ -60,8 +62,9 @@ struct Header {
     /// Empty in version 1.
     state_machine: StateMachineName,
     shared_op: OpNumber,
+    record_id: BootId,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 176],
+    unassigned: [u8; 168],
 }
 
 /// A synced state of the log.
@@ -135,6 +138,7 @@ impl Superblock {
             is_empty: state.is_empty.into(),
             start: anchor.start,
             shared_op: state.shared_op,
+            record_id: state.record_id,
             state_machine: *state_machine,
             ..Header::new_zeroed()
         };
@@ -181,6 +185,7 @@ impl Superblock {
                 view,
                 is_empty: header.is_empty != 0,
                 shared_op: header.shared_op,
+                record_id: header.record_id,
             },
             salt,
             anchor: Anchor {

@@ -136,10 +136,14 @@ async fn old_ids_keep_their_answers_after_a_state_transfer_and_a_full_restart() 
 
 #[test]
 fn status_explains_a_waiting_cluster_and_trust_disk_resumes_it() {
-    let cluster = TestCluster::create(6);
+    let mut cluster = TestCluster::create(6);
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
     drop(processes);
+    // The machines reboot, which empties their runtime directories.
+    let runtime_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    cluster
+        .edit_config(|config| config.storage.runtime_directory = runtime_directory.path().into());
     expect_error(&mut cluster.build_command("status --timeout-ms 100"), "no replica answers");
 
     let start_four_replicas = |option: &str| {

@@ -14,5 +14,6 @@ mod fixture;
 mod history;
 mod ledger_fixture;
 mod positions;
+mod restarts;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

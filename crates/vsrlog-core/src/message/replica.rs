@@ -27,6 +27,15 @@ pub enum Standing {
     Trusted = 3,
     /// The replica has lost synced data.
     Empty = 4,
+    /// The replica is unverified, and has proved that only its process restarted and its disk is current.
+    Resumed = 5,
+}
+
+impl Standing {
+    /// Returns whether the replica has proved that it has forgotten no promise.
+    pub(crate) fn is_proven(self) -> bool {
+        matches!(self, Self::Verified | Self::Resumed)
+    }
 }
 
 /// How well a replica keeps up with the log.
@@ -144,6 +153,8 @@ define_wire_struct! {
         echo: Instant,
         /// The boot whose heartbeat `echo` refers to, or zero.
         echo_boot_id: BootId,
+        /// Changes before the sender helps to verify a boot of the receiver that is not resumed.
+        token: u64,
         /// The sender's wall clock.
         wall_time: Timestamp,
         /// `wall_time` without its forward jumps since the sender's boot or the last reset of log time.
@@ -323,6 +334,10 @@ define_wire_struct! {
         voter_boot_id: BootId,
         /// Identifies the set of votes within the primary's boot.
         nonce: u64,
+        /// Those of the voters and the primary that are neither verified nor resumed.
+        unproven_replicas: ReplicaSet,
+        /// Zero.
+        reserved: [u8; 4],
     }
 }
 
@@ -341,6 +356,10 @@ define_wire_struct! {
     Recovery {
         /// The boot that probes.
         boot_id: BootId,
+        /// Its standing.
+        standing: Standing,
+        /// Zero.
+        reserved: [u8; 7],
     }
 }
 

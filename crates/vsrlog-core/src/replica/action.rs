@@ -13,7 +13,8 @@ use crate::storage::{ReadCommand, WriteCommand};
 use crate::types::{ConnectionId, Epoch, ReplicaId};
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
-/// caller may send it at once. Only the order among writes, and among executor commands, matters.
+/// caller may send it at once. Only the order among writes, among executor commands, and after
+/// [`Action::SaveRestartRecord`], matters.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Send the message to this replica, which is its receiver or a relay.
@@ -24,6 +25,9 @@ pub enum Action {
     SendToAllClients(Message),
     /// Perform this write after all earlier ones.
     Write(WriteCommand),
+    /// Copy [`Replica::get_restart_record`](crate::Replica) to memory that outlives the process, before
+    /// any later action. A host that skips one must not pass an earlier record to the next boot.
+    SaveRestartRecord,
     /// Perform this read.
     Read(ReadCommand),
     /// Pass this command to the executor after all earlier ones.
@@ -135,6 +139,8 @@ define_trace_events! {
     VerifiedByViewChange,
     /// The replica became verified through recovery.
     VerifiedByRecovery,
+    /// The replica proved that its disk is current, after a restart of only its process.
+    Resumed,
     /// An empty replica completed recovery.
     RecoveredFromEmpty,
     /// A replica that started without a membership received one.

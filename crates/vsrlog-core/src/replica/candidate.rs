@@ -47,6 +47,8 @@ pub(super) struct Candidate {
     excluded: ReplicaSet,
     first_quorum_at: Option<Instant>,
     nonce: u64,
+    /// If this nonce repeats a confirmed round, the voters that confirmed that one.
+    first_round: Option<ReplicaSet>,
     stage: Stage,
 }
 
@@ -72,7 +74,7 @@ impl Candidate {
     }
 
     fn begin_confirmation(&mut self, votes: Votes) {
-        self.nonce += 1;
+        (self.nonce, self.first_round) = (self.nonce + 1, None);
         let (confirmed, resend_timer) = Default::default();
         self.stage = Stage::Confirming { votes, confirmed, resend_timer };
     }
@@ -180,10 +182,22 @@ impl Replica {
         };
         confirmed.insert(self.id);
         let mut confirmed_votes = votes.clone();
-        confirmed_votes.retain(|&replica, _| confirmed.contains(replica));
+        let first_round = candidate.first_round.unwrap_or(*confirmed);
+        confirmed_votes.retain(|&it, _| confirmed.contains(it) && first_round.contains(it));
+        let unproven_replicas = self.select_unproven(votes);
         if self.is_vote_quorum(&confirmed_votes) {
+            self.revoke_tokens(unproven_replicas);
+            // A voter that revokes a token may return to an old record, and pass as resumed until its
+            // own tokens are revoked. A second round shows a moment at which all revocations held.
+            if unproven_replicas.count_replicas() > 1 && candidate.first_round.is_none() {
+                let votes = std::mem::take(votes);
+                candidate.begin_confirmation(votes);
+                candidate.first_round = Some(first_round);
+                return self.confirm_votes(candidate);
+            }
             return candidate.stage = self.select_log(confirmed_votes);
         }
+        let is_resend = resend_timer.due_at > Instant(0);
         if !resend_timer.poll_due(now, interval) {
             return;
         }
@@ -193,7 +207,7 @@ impl Replica {
                     .get(replica)
                     .is_some_and(|known| known.fields.boot_id == vote.fields.boot_id)
         };
-        if !candidate.votes.iter().all(is_current) {
+        if is_resend && !candidate.votes.iter().all(is_current) {
             self.trace_event(TraceEvent::RestartedConfirmation);
             candidate.begin_confirmation(candidate.copy_votes_except(candidate.excluded));
             return self.confirm_votes(candidate);
@@ -203,9 +217,19 @@ impl Replica {
                 primary_boot_id: self.boot_id,
                 voter_boot_id: vote.fields.boot_id,
                 nonce: candidate.nonce,
+                unproven_replicas,
+                reserved: [0; 4],
             };
             self.send_to_replica(voter, Payload::ConfirmVote(confirmation));
         }
+    }
+
+    /// Returns the replicas that a view with `votes` would verify, and that are not resumed.
+    fn select_unproven(&self, votes: &Votes) -> ReplicaSet {
+        let standings = votes.iter().map(|(&replica, vote)| (replica, vote.fields.standing));
+        (standings.chain([(self.id, self.standing)]))
+            .filter_map(|(replica, standing)| (!standing.is_proven()).then_some(replica))
+            .collect()
     }
 
     /// Selects the log with the highest head viewstamp. It holds every committed entry: some voter

@@ -37,6 +37,7 @@ impl Replica {
             sent_at: Instant(0),
             echo: Instant(0),
             echo_boot_id: BootId(0),
+            token: 0,
             wall_time: Timestamp(0),
             start_time: Timestamp(0),
             steady_time: Timestamp(0),
@@ -119,13 +120,17 @@ impl Replica {
         let sent_at = machine_time.monotonic.max(Instant(self.heartbeats.last_sent_at.0 + 1));
         self.heartbeats.last_sent_at = sent_at;
         for replica in self.iter_other_replicas() {
-            if is_for_all || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent) {
+            if is_for_all
+                || self.resumption.is_token_due(replica)
+                || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent)
+            {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
                 let (wall_time, steady_time) = (machine_time.wall, self.describe_steady_time());
                 let heartbeat = Heartbeat {
                     sent_at,
                     echo,
                     echo_boot_id,
+                    token: self.resumption.issue_token(replica, self.boot_id),
                     wall_time,
                     start_time: self.clock.get_start_time(),
                     steady_time,
@@ -147,6 +152,7 @@ impl Replica {
             return;
         }
         self.learn_commit(heartbeat.commit);
+        self.handle_token(sender, heartbeat);
         self.record_time_reset_count(heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.
         self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;

@@ -18,12 +18,12 @@ use crate::load::LoadMeter;
 use crate::quorum::Membership;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
-use crate::types::{OpNumber, ReplicaId, View};
+use crate::types::{Epoch, OpNumber, ReplicaId, View};
 
 /// What a write changes once it is synced.
 #[derive(Clone, Debug)]
 enum PendingWrite {
-    State { view: View },
+    State { view: View, epoch: Option<Epoch> },
     Append { last_op: OpNumber, bytes: usize },
     Repair { first_op: OpNumber, last_op: OpNumber },
     Checkpoint(CheckpointDescriptor),
@@ -70,6 +70,7 @@ pub(super) struct Log {
     pending_checkpoint_count: usize,
     synced_op: OpNumber,
     synced_view: View,
+    synced_epoch: Epoch,
     unsaved_membership: Option<Membership>,
     unsynced_bytes: usize,
     cache: EntryCache,
@@ -91,7 +92,7 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub(super) fn new(stored: StoredState, config: &ProtocolConfig) -> Self {
+    pub(super) fn new(stored: StoredState, epoch: Epoch, config: &ProtocolConfig) -> Self {
         assert!(stored.is_consistent(), "storage must refuse to open {stored:?}");
         let damaged_ops: RangeInclusiveSet<u64> =
             stored.damaged_ranges.iter().map(|ops| ops.start().0..=ops.end().0).collect();
@@ -107,6 +108,7 @@ impl Log {
             pending_checkpoint_count: 0,
             synced_op: stored.head.op,
             synced_view: stored.durable_state.view,
+            synced_epoch: epoch,
             unsaved_membership: None,
             unsynced_bytes: 0,
             load: LoadMeter::default(),
@@ -182,6 +184,10 @@ impl Log {
         self.synced_view
     }
 
+    pub(super) fn get_synced_epoch(&self) -> Epoch {
+        self.synced_epoch
+    }
+
     pub(super) fn get_unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }
@@ -228,7 +234,8 @@ impl Log {
     }
 
     pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) {
-        let pending = PendingWrite::State { view: state.view };
+        let epoch = self.unsaved_membership.as_ref().map(Membership::get_epoch);
+        let pending = PendingWrite::State { view: state.view, epoch };
         let operation = match self.unsaved_membership.take() {
             Some(membership) => WriteOperation::SaveMembership(membership, state),
             None => WriteOperation::SaveState(state),
@@ -372,7 +379,10 @@ impl Log {
     pub(super) fn complete_writes(&mut self, last_id: u64) {
         while let Some((_, write)) = self.pending_writes.pop_front_if(|(id, _)| *id <= last_id) {
             match write {
-                PendingWrite::State { view } => self.synced_view = view,
+                PendingWrite::State { view, epoch } => {
+                    (self.synced_view, self.synced_epoch) =
+                        (view, epoch.unwrap_or(self.synced_epoch));
+                }
                 PendingWrite::Append { last_op, bytes } => {
                     self.synced_op = self.synced_op.max(last_op);
                     self.unsynced_bytes -= bytes;

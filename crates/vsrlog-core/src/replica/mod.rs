@@ -14,7 +14,7 @@
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `reconfiguration`, `epoch`, `continuation` | Proposing a membership, and entering its epoch with or without a view change |
-//! | `recovery` | How a restarted replica becomes verified |
+//! | `recovery`, `resumption` | How a restarted replica becomes verified, and how its vote counts in full before that |
 //! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
@@ -59,6 +59,7 @@ mod reconfiguration;
 mod recovery;
 mod relay;
 mod repair;
+mod resumption;
 mod rollback_tolerance;
 mod round_trips;
 mod salvage;
@@ -108,6 +109,7 @@ use self::reads::Reads;
 use self::reconfiguration::MemberHealth;
 use self::recovery::RecoveryProgress;
 use self::repair::Repair;
+use self::resumption::Resumption;
 use self::salvage::Salvage;
 use self::scrubber::Scrubber;
 use self::state_transfer::StateTransfer;
@@ -119,6 +121,7 @@ use crate::message::{
     CLIENT, Fence, Lane, Message, Payload, Prepare, Rejection, RejectionReason, Role, Standing,
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::restart_record::RestartRecord;
 use crate::state_machine::RequestValidator;
 use crate::storage::{DurableState, ReadOutcome, StoredState};
 use crate::types::{
@@ -145,6 +148,8 @@ pub struct ReplicaOptions {
     /// Whether an operator vouches that the disk is not an old copy. The replica's vote then counts
     /// like a verified one. It has no effect on an empty replica.
     pub trust_disk: bool,
+    /// The last record that was saved on this machine for this replica, if one is left.
+    pub restart_record: Option<RestartRecord>,
 }
 
 /// What a replica does in its current view. Entering a view discards this state.
@@ -188,6 +193,7 @@ pub struct Replica {
     placement: Placement,
     handover: Handover,
     recovery: RecoveryProgress,
+    resumption: Resumption,
     repair: Repair,
     salvage: Salvage,
     range_server: RangeServer,
@@ -220,6 +226,8 @@ impl Replica {
         assert!(id.to_index() < MAX_REPLICA_COUNT && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
         let determinism = Determinism::new(&stored);
+        let epoch = membership.get_epoch();
+        let resumption = Resumption::new(options.restart_record, &stored, epoch, boot_id);
         let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
             id,
@@ -234,7 +242,7 @@ impl Replica {
             known_commit: stored.commit,
             acknowledgements: Acknowledgements::default(),
             bodies: Bodies::default(),
-            log: Log::new(stored, &config),
+            log: Log::new(stored, epoch, &config),
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             log_time: LogTime::default(),
             peers: Peers::new(id, boot_id, Duration::from_millis(config.suspicion_timeout_ms)),
@@ -244,6 +252,7 @@ impl Replica {
             placement: Placement::default(),
             handover: Handover::default(),
             recovery: RecoveryProgress::default(),
+            resumption,
             repair: Repair::new(boot_id),
             salvage: Salvage::default(),
             range_server: RangeServer::default(),
@@ -458,6 +467,7 @@ impl Replica {
     pub fn poll_action(&mut self) -> Option<Action> {
         if std::mem::take(&mut self.has_new_events) {
             self.advance_epoch();
+            self.advance_resumption();
             self.advance_election();
             self.advance_checkpoints();
             self.advance_bodies();
@@ -481,6 +491,7 @@ impl Replica {
             self.advance_scrubber();
             self.advance_health();
             self.advance_heartbeat();
+            self.update_restart_record();
         }
         self.actions.pop_front()
     }
@@ -532,7 +543,8 @@ impl Replica {
     fn save_state(&mut self) {
         let (is_empty, shared_op) =
             (self.standing == Standing::Empty, self.determinism.saved_shared_op);
-        let state = DurableState { view: self.view, is_empty, shared_op };
+        let record_id = self.resumption.save_record_id();
+        let state = DurableState { view: self.view, is_empty, shared_op, record_id };
         self.log.save_state(state, &mut self.actions);
     }
 

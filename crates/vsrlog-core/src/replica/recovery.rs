@@ -36,6 +36,9 @@ pub(super) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Stand
 impl Replica {
     pub(super) fn handle_recovery(&mut self, sender: ReplicaId, recovery: Recovery) {
         if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
+            if !recovery.standing.is_proven() {
+                self.revoke_tokens([sender].into_iter().collect());
+            }
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
@@ -82,9 +85,11 @@ impl Replica {
         if self.standing == Standing::Verified {
             return;
         }
+        let is_id_synced = self.find_view_start().is_some() && self.sync_record_id();
         match self.find_verification_op() {
             Some((op, event))
-                if self.log.is_complete()
+                if is_id_synced
+                    && self.log.is_complete()
                     && self.log.get_synced_op() >= op
                     && self.get_matched_op() >= op =>
             {
@@ -98,6 +103,7 @@ impl Replica {
 
     fn become_verified(&mut self) {
         let was_empty = self.standing == Standing::Empty;
+        self.end_resumption();
         self.standing = Standing::Verified;
         self.has_discarded_tail = false;
         self.is_heartbeat_due = true;
@@ -110,12 +116,17 @@ impl Replica {
     fn send_probes(&mut self) {
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         if matches!(self.phase, Phase::Backup(_))
+            && !self.is_proof_pending()
             && self.recovery.resend_timer.poll_due(now, interval)
         {
             for replica in self.iter_awaited_replicas(self.recovery.responders) {
                 self.send_to_replica(
                     replica,
-                    Payload::Recovery(Recovery { boot_id: self.boot_id }),
+                    Payload::Recovery(Recovery {
+                        boot_id: self.boot_id,
+                        standing: self.standing,
+                        reserved: [0; 7],
+                    }),
                 );
             }
         }

@@ -211,7 +211,7 @@ impl SteadyClock {
             self.set_time(now, time_ns, SteadyState::Provisional);
         }
         if sample.count_agreeing_wall_clocks(time_ns) >= sample.majority
-            || sample.iter_readings().count() == sample.voter_count
+            || sample.readings[..sample.voter_count].iter().all(Option::is_some)
         {
             self.state = SteadyState::Confirmed;
         }

@@ -118,6 +118,7 @@ impl Replica {
         {
             let boot_id = confirmation.primary_boot_id;
             if *voter.confirmed_boot_id.get_or_insert(boot_id) == boot_id {
+                self.revoke_tokens(confirmation.unproven_replicas);
                 self.send_to_replica(sender, Payload::ConfirmVoteOk(confirmation));
             } else {
                 self.trace_event(TraceEvent::RefusedSecondPrimaryBoot);

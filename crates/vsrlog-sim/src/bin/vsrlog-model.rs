@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use vsrlog_sim::model::{
-    EpochOptions, ModelOptions, check_epochs, check_exhaustively, check_random_walks,
+    EpochOptions, ModelOptions, ResumptionOptions, check_epochs, check_exhaustively,
+    check_random_walks, check_resumption,
 };
 
 /// Model-checks the view change, recovery and vote confirmation of vsrlog.
@@ -34,6 +35,8 @@ struct Arguments {
 enum Command {
     /// Model-checks membership changes instead.
     Epochs(EpochOptions),
+    /// Model-checks the proof that a restarted process has a current disk instead.
+    Resumption(ResumptionOptions),
 }
 
 fn main() -> ExitCode {
@@ -44,12 +47,19 @@ fn main() -> ExitCode {
     let (timeout, started_at) = (timeout_s.map(Duration::from_secs), Instant::now());
     let result = match (&command, walk_count) {
         (Some(Command::Epochs(options)), _) => Ok(check_epochs(options, thread_count, timeout)),
+        (Some(Command::Resumption(options)), _) => {
+            Ok(check_resumption(options, thread_count, timeout))
+        }
         (None, Some(count)) => check_random_walks(&options, seed..seed.saturating_add(count)),
         (None, None) => check_exhaustively(&options, thread_count, timeout),
     };
     match result {
         Ok(report) => {
-            let subject = command.map_or_else(|| options.to_string(), |_| "epochs".to_owned());
+            let subject = match command {
+                Some(Command::Epochs(_)) => "epochs".to_owned(),
+                Some(Command::Resumption(_)) => "resumption".to_owned(),
+                None => options.to_string(),
+            };
             println!("{subject} ({:.1} s): {report}", started_at.elapsed().as_secs_f64());
             ExitCode::from(u8::from(!report.is_complete))
         }

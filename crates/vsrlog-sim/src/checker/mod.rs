@@ -6,6 +6,7 @@ pub(crate) mod epochs;
 pub(crate) mod health;
 pub(crate) mod history;
 pub(crate) mod log;
+pub(crate) mod promises;
 pub(crate) mod protocol;
 mod reconfiguration;
 mod restart;

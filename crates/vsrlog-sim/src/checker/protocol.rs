@@ -14,6 +14,7 @@ use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig, ReplicaStatus};
 use super::bounds::{QueueSizes, check_bound, is_exempt_from_limits};
 use super::checkpoints::CheckpointChecker;
 use super::log::LogChecker;
+use super::promises::PromiseChecker;
 use super::reconfiguration::ReconfigurationChecker;
 use super::restart::RestartChecker;
 use super::sessions::SessionChecker;
@@ -56,6 +57,7 @@ pub(crate) struct ProtocolChecker {
     pub(crate) log: LogChecker,
     pub(crate) checkpoints: CheckpointChecker,
     restarts: RestartChecker,
+    pub(crate) promises: PromiseChecker,
     pub(crate) reconfiguration: ReconfigurationChecker,
     pub(crate) sessions: SessionChecker,
     pub(crate) timestamps: TimestampChecker,
@@ -67,6 +69,7 @@ impl ProtocolChecker {
     pub(crate) fn new(membership: &Membership, config: ProtocolConfig) -> Self {
         Self {
             restarts: RestartChecker::new(config.rollback_tolerance),
+            promises: PromiseChecker::default(),
             reconfiguration: ReconfigurationChecker::new(&config),
             sessions: SessionChecker::new(&config),
             timestamps: TimestampChecker::new(membership, &config),
@@ -275,6 +278,7 @@ impl ProtocolChecker {
             }
         }
         self.check_status(status);
+        self.promises.check_step(status, actions, &self.log);
         self.reconfiguration.check_status(status, &self.log.epochs);
     }
 

@@ -48,7 +48,9 @@ impl RestartChecker {
             confirmed_at: 0,
             confirmed_primary: None,
         };
-        self.votes.entry((view, fields.boot_id)).or_insert(vote);
+        // A voter repeats its vote with a better standing once it is resumed.
+        let known = &mut self.votes.entry((view, fields.boot_id)).or_insert(vote).fields;
+        known.standing = fields.standing;
     }
 
     pub(super) fn record_confirmation(&mut self, view: View, voter: BootId, primary: BootId) {

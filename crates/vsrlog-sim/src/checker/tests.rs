@@ -183,6 +183,7 @@ fn create_status() -> ReplicaStatus {
         config,
         boot_id: BootId(1),
         trust_disk: false,
+        restart_record: None,
     };
     let now = Now { monotonic: Instant(0), wall: Timestamp(0) };
     Replica::new(options, StoredState::default(), now).get_status()

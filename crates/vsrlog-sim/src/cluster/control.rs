@@ -47,10 +47,35 @@ pub enum BootFailure {
 }
 
 impl Cluster {
-    /// Cuts the power of `replica`. Its pending writes are lost.
+    /// Cuts the power of `replica`. Its pending writes and its restart record are lost.
     pub fn crash_replica(&mut self, replica: ReplicaId) {
         self.kill_replica(replica);
         self.get_disk(replica).get_memory().cut_power();
+        self.hosts[replica.to_index()].restart_record = None;
+    }
+
+    /// Runs `fault`, which crashes `replica`, as if it hit only its process and its disk. The machine
+    /// keeps its restart record.
+    pub fn keep_machine_running(&mut self, replica: ReplicaId, fault: impl FnOnce(&mut Self)) {
+        let record = self.hosts[replica.to_index()].restart_record;
+        fault(self);
+        self.hosts[replica.to_index()].restart_record = record;
+    }
+
+    /// Ends the process of `replica`, and attaches its disk to the other of its two machines. Both keep
+    /// their restart records.
+    pub fn move_replica(&mut self, replica: ReplicaId) {
+        self.kill_replica(replica);
+        self.trace(Node::from(replica), format_args!("moves to its other machine"));
+        let host = &mut self.hosts[replica.to_index()];
+        std::mem::swap(&mut host.restart_record, &mut host.other_restart_record);
+    }
+
+    /// Ends the process of `replica`, if it has one, and starts another on the running machine.
+    #[track_caller]
+    pub fn restart_process(&mut self, replica: ReplicaId) {
+        self.kill_replica(replica);
+        self.boot_replica(replica, false).expect("the replica did not boot");
     }
 
     /// Cuts the power of `replica` at a random point of its next group commit, checkpoint or chunk
@@ -144,6 +169,7 @@ impl Cluster {
         self.protocol.reconfiguration.record_boot(id, epoch, stored.durable_state.is_empty);
         let boot_id = BootId(self.rng.u64(1..));
         self.protocol.record_boot(id, &stored, is_rolled_back);
+        self.protocol.promises.record_boot(id, &stored, epoch);
         for (is_reached, mark) in [
             (is_rolled_back, "boot: RolledBack"),
             (stored.durable_state.is_empty, "boot: Empty"),
@@ -151,6 +177,7 @@ impl Cluster {
             (!stored.damaged_ranges.is_empty(), "boot: DamagedEntries"),
             (stored.trimmed_op > stored.checkpoint.head.op, "boot: DuringStateTransfer"),
             (trust_disk, "boot: Trusted"),
+            (is_rolled_back && host.restart_record.is_some(), "boot: RolledBackWithRecord"),
         ] {
             if is_reached {
                 self.coverage.record_mark(mark);
@@ -158,6 +185,8 @@ impl Cluster {
         }
 
         host.boot_count += 1;
+        // An operator who vouches for a disk must not return to the machine that had it before.
+        host.other_restart_record.take_if(|_| trust_disk);
         self.health.record_boot(id, self.now);
         host.clock.set_monotonic_time(self.now, Instant(self.rng.draw_scaled(0, 1 << 50)));
         let (membership, config) = (storage.membership.clone(), self.options.protocol.clone());
@@ -182,6 +211,7 @@ impl Cluster {
             config,
             boot_id,
             trust_disk,
+            restart_record: host.restart_record,
         };
         let now = host.read_clocks(self.now);
         self.protocol.timestamps.record_boot(self.now, options.id, now.wall);

@@ -19,7 +19,7 @@ use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Now};
-use vsrlog_core::{FatalError, Replica, ReplicaStatus, TraceEvent};
+use vsrlog_core::{FatalError, Replica, ReplicaStatus, RestartRecord, TraceEvent};
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::checkpoints::{CheckpointerCommand, Workers};
@@ -107,6 +107,10 @@ pub(super) struct Host {
     pub(super) file_activity: Arc<Mutex<FileActivity>>,
     pub(super) clock: Clock,
     pub(super) boot_count: u64,
+    /// The record in the memory of the machine that runs the replica.
+    pub(super) restart_record: Option<RestartRecord>,
+    /// The record of the machine on which it ran before, which keeps running.
+    pub(super) other_restart_record: Option<RestartRecord>,
     /// The highest state machine version of the binary that boots next.
     pub(super) binary_version: u32,
     /// Whether a fault since the last boot explains a silent loss of synced data.
@@ -138,6 +142,8 @@ impl Host {
             file_activity: Arc::default(),
             clock: Clock::default(),
             boot_count: 0,
+            restart_record: None,
+            other_restart_record: None,
             binary_version: INITIAL_VERSION,
             has_undetectable_fault: false,
             is_stalled: [false; 6],
@@ -429,6 +435,10 @@ impl Cluster {
                 if writes.len() == 1 {
                     self.schedule_work(replica, Stage::Write, Task::Write);
                 }
+            }
+            Action::SaveRestartRecord => {
+                let host = &mut self.hosts[replica.to_index()];
+                host.restart_record = Some(*host.get_process().replica.get_restart_record());
             }
             Action::Read(command) => {
                 self.trace(Node::from(replica), format_args!("issues {command:?}"));

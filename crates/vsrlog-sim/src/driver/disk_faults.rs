@@ -49,7 +49,7 @@ impl Driver {
 
     pub(super) fn erase_disk(&mut self, replica: ReplicaId) {
         if self.reserve_empty_boot(replica) {
-            self.cluster.erase_disk(replica);
+            self.cluster.keep_machine_running(replica, |it| it.erase_disk(replica));
             self.schedule_boot(replica);
         }
     }
@@ -83,7 +83,11 @@ impl Driver {
         self.cluster.remove_rule(snapshot.rule);
         if self.cluster.get_protocol_checker().can_roll_back(replica) {
             snapshot.is_replay_due = self.rng.bool();
-            self.cluster.restore_disk(replica, &snapshot.image);
+            self.cluster
+                .keep_machine_running(replica, |it| it.restore_disk(replica, &snapshot.image));
+            if self.rng.draw_chance(0.3) {
+                self.cluster.crash_replica(replica);
+            }
             self.schedule_boot(replica);
             // Without its usual peers, the replica has only its old disk and old packets to go by.
             match self.rng.u8(..3) {

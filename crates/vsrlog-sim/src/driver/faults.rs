@@ -8,7 +8,7 @@ use vsrlog_core::types::ReplicaId;
 use super::membership_faults::LAST_VERSION;
 use super::{Driver, Step};
 use crate::cluster::{BootFailure, Stage};
-use crate::disk::DiskFaults;
+use crate::disk::{DiskFaults, DiskImage};
 use crate::network::{ClientId, LinkState, Node, RuleId};
 use crate::random::RngExt;
 
@@ -30,6 +30,10 @@ macro_rules! define_faults {
 
 define_faults! {
     Crash = 4,
+    /// The processes of a random group end at the same instant, and their machines keep running.
+    ProcessExit = 2,
+    /// One or more replicas move to other machines for a while, and may return to their old disks.
+    Relocation = 3,
     /// A zone, a random group or all replicas crash at the same instant.
     PowerLoss = 1,
     /// A replica stops in an orderly way, after a handover if it is the primary.
@@ -125,6 +129,8 @@ pub(super) enum FaultEnd {
     IsolateAndReplay(RuleId, ReplicaId),
     /// Restores the snapshot with this index.
     RollBack(usize),
+    /// Moves the replica back, perhaps to the disk that it left.
+    Return(ReplicaId, DiskImage),
     RepairDevice(ReplicaId),
     RepairArchive,
 }
@@ -136,6 +142,7 @@ impl FaultEnd {
             self,
             Self::ReplayPackets(_)
                 | Self::RollBack(_)
+                | Self::Return(..)
                 | Self::ResumeReads(_)
                 | Self::RestoreDeterminism(_)
                 | Self::RepairArchive
@@ -181,6 +188,8 @@ impl Driver {
         self.record_mark(fault.get_mark());
         match fault {
             Fault::Crash => self.crash_replica(replica),
+            Fault::ProcessExit => self.end_processes(replica),
+            Fault::Relocation => self.relocate_replicas(replica),
             Fault::PowerLoss => self.cut_power(replica),
             Fault::Shutdown => self.cluster.shut_down_replica(replica),
             Fault::Handover => self.request_handover(replica),
@@ -294,6 +303,7 @@ impl Driver {
             }
             FaultEnd::IsolateAndReplay(rule, primary) => self.isolate_and_replay(rule, primary),
             FaultEnd::RollBack(index) => self.restore_snapshot(index),
+            FaultEnd::Return(replica, image) => self.return_replica(replica, &image),
             FaultEnd::RepairArchive => self.cluster.set_archive_faults(Default::default()),
             FaultEnd::RepairDevice(replica) => {
                 let disk = self.cluster.get_disk(replica);
@@ -304,9 +314,10 @@ impl Driver {
     }
 
     pub(super) fn crash_replica(&mut self, replica: ReplicaId) {
-        match self.rng.u8(..4) {
+        match self.rng.u8(..5) {
             0 => self.cluster.kill_replica(replica),
             1 => self.cluster.crash_replica(replica),
+            2 => self.cluster.keep_machine_running(replica, |it| it.crash_during_write(replica)),
             _ => self.cluster.crash_during_write(replica),
         }
         self.schedule_boot(replica);

@@ -73,6 +73,10 @@ impl Driver {
             all.iter().for_each(|&replica| self.cluster.crash_during_write(replica));
             expectation = self.await_progress(&all, &[client]);
         }
+        if expectation == Expectation::Progress && self.rng.draw_chance(0.3) {
+            self.require_progress_after_process_restarts(client);
+            expectation = self.await_progress(&all, &[client]);
+        }
         if expectation == Expectation::Progress && self.rng.draw_chance(0.1) {
             self.impair_idle_replica();
             expectation = self.await_progress(&all, &[client]);
@@ -104,7 +108,9 @@ impl Driver {
         self.record_mark("liveness: StoppedFaults");
         while let Some((_, step)) = self.steps.pop_event(Instant(u64::MAX)) {
             match step {
-                Step::EndFault(FaultEnd::Boot(_) | FaultEnd::RollBack(_)) => {}
+                Step::EndFault(
+                    FaultEnd::Boot(_) | FaultEnd::RollBack(_) | FaultEnd::Return(..),
+                ) => {}
                 Step::EndFault(end) => self.end_fault(end),
                 _ => {}
             }
@@ -185,7 +191,11 @@ impl Driver {
     }
 
     /// Boots the members in `group`, and checks that they serve `clients` and converge if they must.
-    fn await_progress(&mut self, group: &[ReplicaId], clients: &[ClientId]) -> Expectation {
+    pub(super) fn await_progress(
+        &mut self,
+        group: &[ReplicaId],
+        clients: &[ClientId],
+    ) -> Expectation {
         loop {
             let membership = self.cluster.get_membership().clone();
             self.expected_epoch = membership.get_epoch();

@@ -16,6 +16,7 @@ mod liveness;
 mod membership_faults;
 mod network_faults;
 mod parameters;
+mod process_restarts;
 mod sessions;
 mod workload;
 

@@ -5,7 +5,7 @@
 //! does, and takes its quorums from the real [`Membership`]. A step is one choice of the scheduler
 //! (`step`, `view_change`, `faults`), followed by everything that needs no choice (`eager`).
 //! `coarse` abstracts further for larger bounds, and `real` runs real replicas for the smallest.
-//! `epochs` is a separate model of membership changes.
+//! `epochs` is a separate model of membership changes, and `resumption` of the proof that a disk is current.
 
 mod coarse;
 mod coverage;
@@ -16,6 +16,7 @@ mod identity;
 mod options;
 mod properties;
 mod real;
+mod resumption;
 mod search;
 mod state;
 mod step;
@@ -26,6 +27,9 @@ pub use coverage::Event;
 pub use epochs::{EpochOptions, EpochRule, VIEWS_START_IN_ORDER, VoterSet, check_epochs};
 pub use options::{Detail, InvalidModelOptions, ModelOptions, Rule};
 pub use properties::{COMMITS_SURVIVE, ONE_ORDER, READS_ARE_CURRENT, VIEW_STARTS_ONCE};
+pub use resumption::{
+    RESUMED_DISKS_ARE_CURRENT, ResumptionOptions, ResumptionRule, check_resumption,
+};
 pub use search::{Counterexample, Report, check_exhaustively, check_random_walks};
 use stateright::{Model, Property};
 use vsrlog_core::quorum::Membership;

@@ -237,7 +237,7 @@ impl fmt::Display for State {
             let standing = match standing {
                 Standing::Verified => 'V',
                 Standing::Unverified => 'U',
-                Standing::Trusted => 'T',
+                Standing::Trusted | Standing::Resumed => 'T',
                 Standing::Empty => 'E',
             };
             write!(formatter, "{}:v{view},{log},{standing} ", char::from(name))?;

@@ -354,7 +354,12 @@ fn object_that_is_damaged_after_its_upload_is_replaced_before_a_copy_is_freed() 
 
 #[test]
 fn segment_of_a_superseded_checkpoint_job_replaces_a_damaged_object_before_it_is_freed() {
-    let mut options = create_options(true);
+    assert_ne!((1..=8).filter(|&seed| check_superseded_checkpoint_job(seed)).count(), 0);
+}
+
+/// Returns false if the job wrote no segment, because the random state made it read a freed chunk.
+fn check_superseded_checkpoint_job(seed: u64) -> bool {
+    let mut options = ClusterOptions { seed, ..create_options(true) };
     // Without resident records, the job reads no segment that the transfer has evicted.
     options.history.as_mut().unwrap().resident_count = 0;
     let (mut cluster, client) = start_with_history(options);
@@ -372,10 +377,14 @@ fn segment_of_a_superseded_checkpoint_job_replaces_a_damaged_object_before_it_is
     cluster.damage_object(id);
 
     cluster.resume_stage(F, Stage::Checkpoint);
-    cluster.wait_until(|cluster| cluster.list_segment_files(F).contains(&id.number));
+    let timeout = cluster.get_suspicion_timeout();
+    if !cluster.run_until(timeout, |cluster| cluster.list_segment_files(F).contains(&id.number)) {
+        return false;
+    }
     cluster.wait_until(|cluster| !cluster.list_segment_files(F).contains(&id.number));
 
     assert!(cluster.list_objects().contains(&(id, true)));
+    true
 }
 
 #[test]

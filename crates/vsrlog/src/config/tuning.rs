@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
 use serde::ser::Error;
 use serde::{Deserialize, Serialize, Serializer};
@@ -33,6 +34,9 @@ pub struct StorageConfig {
     pub restore_rate_mib_s: u64,
     /// The number of threads that help with one `Checkpoint::read_ranges` call.
     pub chunk_read_thread_count: usize,
+    /// A directory on tmpfs that outlives the process. A file in it lets a restarted process prove that
+    /// its disk is current, so that its vote counts in full.
+    pub runtime_directory: PathBuf,
 }
 
 impl Default for StorageConfig {
@@ -48,6 +52,7 @@ impl Default for StorageConfig {
             transfer_rate_mib_s: 128,
             restore_rate_mib_s: 384,
             chunk_read_thread_count: 16,
+            runtime_directory: "/dev/shm".into(),
         }
     }
 }
@@ -63,6 +68,12 @@ impl StorageConfig {
         // At a lower rate, requests for chunks would time out while they wait.
         check_range("storage.transfer_rate_mib_s", self.transfer_rate_mib_s, 16..=1 << 20)?;
         check_range("storage.chunk_read_thread_count", self.chunk_read_thread_count, 0..=256)?;
+        if !self.runtime_directory.is_absolute() {
+            let path = &self.runtime_directory;
+            return Err(format!(
+                "storage.runtime_directory is {path:?}, expected an absolute path"
+            ));
+        }
         let Some(interval_mib) = self.checkpoint_interval_mib else { return Ok(()) };
         let interval_bytes = protocol.checkpoint_interval_bytes;
         if interval_bytes != ProtocolConfig::default().checkpoint_interval_bytes {

@@ -28,6 +28,7 @@ mod protocol_queries;
 mod protocol_runner;
 mod query_threads;
 mod read_queue;
+mod record_file;
 mod role_watcher;
 mod shared_status;
 mod storage_threads;
@@ -61,6 +62,7 @@ pub(crate) use self::paced_disk::limit_read_rate;
 use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use self::query_threads::QueryPool;
+use self::record_file::RecordFile;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use self::shared_status::{SharedStatus, mark_unready};
@@ -185,6 +187,8 @@ impl Replica {
 
         monitor::log_ignored_tolerance(replica, &membership, config.protocol.rollback_tolerance);
 
+        let record_file = RecordFile::open_configured(config, replica);
+
         let mut protocol_config = config.protocol.clone();
         config.storage.apply_to(&mut protocol_config);
         protocol_config.history_budget_bytes =
@@ -198,6 +202,7 @@ impl Replica {
             config: protocol_config.clone(),
             boot_id: BootId((crate::random::draw_unique_number() as u64).max(1)),
             trust_disk: options.trust_disk,
+            restart_record: record_file.as_ref().and_then(RecordFile::load_record),
         };
         let mut clock = Clock::new();
         let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
@@ -225,6 +230,7 @@ impl Replica {
             clients: clients.clone(),
             query_queues: Default::default(),
             role_publisher,
+            record_file,
             writes,
             reads,
             executions,

@@ -22,6 +22,7 @@ use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
 use super::client_output::ClientOutput;
 use super::protocol_queries::QueryQueues;
+use super::record_file::RecordFile;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
 use crate::clock::Clock;
@@ -67,6 +68,7 @@ pub(super) struct ProtocolHost {
     pub(super) transport: Arc<ReplicaTransport>,
     pub(super) query_queues: QueryQueues,
     pub(super) role_publisher: RolePublisher,
+    pub(super) record_file: Option<RecordFile>,
     pub(super) writes: Sender<WriteCommand>,
     pub(super) reads: Sender<ReadCommand>,
     pub(super) executions: Sender<ExecutorCommand>,
@@ -187,6 +189,11 @@ impl ProtocolHost {
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),
                 Action::ReportViewChange(report) => drop(self.view_changes.try_send(report)),
                 Action::Write(command) => drop(self.writes.send(command)),
+                Action::SaveRestartRecord => {
+                    if let Some(file) = &mut self.record_file {
+                        file.save_record(self.replica.get_restart_record());
+                    }
+                }
                 Action::Read(command) => drop(self.reads.send(command)),
                 Action::Execute(command) => drop(self.executions.send(command)),
                 Action::Chunk(command) => drop(self.chunk_commands.send(command)),

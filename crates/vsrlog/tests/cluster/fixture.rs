@@ -48,6 +48,15 @@ pub(crate) fn create_directory() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+/// Stops every replica as a power loss would, which also empties the runtime directory. The replicas
+/// use the returned directory from now on.
+pub(crate) fn reboot_machines<S>(cluster: &mut TestCluster<S>) -> TempDir {
+    cluster.stop_all_replicas().unwrap();
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    cluster.get_config_mut().storage.runtime_directory = directory.path().to_owned();
+    directory
+}
+
 /// Returns the checksum of every file below `directory`.
 pub(crate) fn compute_checksums(directory: &Path) -> BTreeMap<PathBuf, Checksum> {
     let mut checksums = BTreeMap::new();

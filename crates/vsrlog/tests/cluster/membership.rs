@@ -251,7 +251,7 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     wait_until("the membership stores the value", || have_all(&cluster, 2)).await;
 
     // With the configured value, five restarted replicas would start a view.
-    cluster.stop_all_replicas().unwrap();
+    let _runtime_directory = reboot_machines(&mut cluster);
     (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
     wait_until("a replica waits for six votes", || {
         let reasons = cluster.iter_replicas().filter_map(|(_, it)| it.get_status().wait_reason);
@@ -263,7 +263,7 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     cluster.start_replica(ReplicaId(5)).unwrap();
     cluster.connect_operator().await.unwrap().set_rollback_tolerance(1).await.unwrap();
     wait_until("every replica has the new value", || have_all(&cluster, 1)).await;
-    cluster.stop_all_replicas().unwrap();
+    let _runtime_directory = reboot_machines(&mut cluster);
     (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
     cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
 }

@@ -6,7 +6,8 @@ use vsrlog::testing::TestCluster;
 use vsrlog::{Execution, ReplicaId, ReplicaOptions, Standing};
 
 use crate::fixture::{
-    RequestCounter, assert_count, commit_requests, get_count, read_requests, wait_until,
+    RequestCounter, assert_count, commit_requests, get_count, read_requests, reboot_machines,
+    wait_until,
 };
 
 async fn check_commit_and_full_restart(replica_count: u8) {
@@ -115,12 +116,12 @@ async fn every_data_directory_can_be_erased_in_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restarted_majority_waits_unless_its_disks_are_trusted() {
+async fn rebooted_majority_waits_unless_its_disks_are_trusted() {
     let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     commit_requests(&client, 0, 10).await;
     assert_count(&cluster, &client, 10).await;
-    cluster.stop_all_replicas().unwrap();
+    let _runtime_directory = reboot_machines(&mut cluster);
 
     let majority = [ReplicaId(0), ReplicaId(1)];
     majority.iter().for_each(|&id| {

@@ -24,8 +24,15 @@ use super::search::DescribeStep;
 
 /// Fields of a replica that count events and decide nothing here. `random` advances with every
 /// duplicate of a message, which would make the state space infinite.
-const IGNORED_FIELDS: [&str; 4] =
-    ["random: ", "last_heartbeat_at: ", "write_count: ", "attempt_count: "];
+const IGNORED_FIELDS: [&str; 7] = [
+    "random: ",
+    "heartbeats: HeartbeatSchedule { last_sent_at: ",
+    "write_count: ",
+    "attempt_count: ",
+    "issued_tokens: ",
+    "token_count: ",
+    "is_record_changed: ",
+];
 
 /// Values that are equal if their `Debug` output is, each with a small index.
 #[derive(Debug)]

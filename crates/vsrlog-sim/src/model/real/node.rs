@@ -67,6 +67,7 @@ fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
         config,
         boot_id: BootId(1),
         trust_disk: false,
+        restart_record: None,
     }
 }
 

@@ -1,0 +1,180 @@
+//! Restarts of a process on a machine that keeps running: they cost no extra vote, and hide no rollback.
+
+use std::time::Duration;
+
+use vsrlog_core::message::Standing;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_sim::{A, Answer, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
+
+use crate::script::*;
+
+fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
+    start_with_options(ClusterOptions { zones: zones.to_vec(), ..Default::default() })
+}
+
+#[track_caller]
+fn assert_continues_after(cluster: &mut Cluster, client: ClientId, answer: &Answer) {
+    assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1);
+}
+
+/// Asserts that `replica` stays unverified, and that the running replicas wait for one more vote.
+#[track_caller]
+fn assert_extra_vote_is_needed(cluster: &mut Cluster, replica: ReplicaId) {
+    let view_count = cluster.count_started_views();
+    cluster.run_for(Duration::from_secs(2));
+    let status = cluster.get_status(replica);
+    assert_eq!(
+        (status.standing, cluster.count_started_views()),
+        (Standing::Unverified, view_count)
+    );
+    assert!(matches!(status.wait_reason, Some(WaitReason::VotesAfterRestart { .. })), "{cluster}");
+}
+
+/// Commits a request on only A, `second` and `third`, and crashes A and `third`.
+fn commit_on_three_and_crash_two(
+    cluster: &mut Cluster,
+    client: ClientId,
+    [second, third]: [ReplicaId; 2],
+) -> Answer {
+    assert_eq!(cluster.find_primary(), Some(A));
+    let others: Vec<_> = ALL.into_iter().filter(|id| ![A, second, third].contains(id)).collect();
+    let entries = cluster.drop_entries_to(&others);
+    let answer = cluster.commit_request(client);
+    [A, third].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.kill_replica(second);
+    cluster.run_for(Duration::from_millis(10));
+    cluster.remove_rule(entries);
+    answer
+}
+
+#[test]
+fn quorum_of_any_size_continues_after_restarts_of_its_processes() {
+    for replica_count in 2..=9 {
+        let zones: Vec<u8> = (0..replica_count).map(|index| index % 3).collect();
+        let (mut cluster, client) = start_with_zones(&zones);
+        let membership = cluster.get_membership();
+        let quorum = membership.get_view_change_quorum().max(membership.get_replication_quorum());
+        let mut group: Vec<_> = cluster.iter_replicas().collect();
+        group.drain(quorum..).for_each(|replica| cluster.crash_replica(replica));
+
+        for restarted in group.chunks(1).chain([&group[..]]) {
+            let answer = cluster.commit_request(client);
+            restarted.iter().for_each(|&replica| cluster.restart_process(replica));
+            assert_continues_after(&mut cluster, client, &answer);
+            cluster.run_for(Duration::from_millis(100));
+        }
+    }
+}
+
+#[test]
+fn process_that_crashes_at_any_time_of_its_recovery_is_still_resumed() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    cluster.crash_replica(C);
+    for uptime_ms in 0..150 {
+        cluster.submit_request(client);
+        cluster.restart_process([A, B, B][uptime_ms % 3]);
+        cluster.run_for(Duration::from_millis(uptime_ms as u64));
+    }
+    cluster.commit_request(client);
+}
+
+#[test]
+fn process_that_missed_view_changes_and_restarts_of_its_peers_is_resumed() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    cluster.kill_replica(C);
+    for replica in [A, B] {
+        cluster.restart_process(replica);
+        cluster.commit_request(client);
+    }
+    let answer = cluster.commit_request(client);
+
+    cluster.crash_replica(A);
+    cluster.restart_process(C);
+
+    assert_continues_after(&mut cluster, client, &answer);
+}
+
+#[test]
+fn process_that_missed_a_demotion_is_resumed() {
+    let (mut cluster, client) =
+        start_with_protocol(ProtocolConfig { demotion_timeout_ms: 300, ..Default::default() });
+    cluster.kill_replica(F);
+    run_load(&mut cluster, client, Duration::from_millis(200));
+    cluster.kill_replica(E);
+    cluster.wait_until(|cluster| cluster.get_membership().is_demoted(F));
+    let answer = cluster.commit_request(client);
+    assert!(cluster.get_membership().is_voter(E));
+
+    [A, B].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [E, F].into_iter().for_each(|replica| cluster.restart_process(replica));
+
+    assert_continues_after(&mut cluster, client, &answer);
+}
+
+#[test]
+fn reboot_still_needs_an_extra_vote() {
+    let (mut cluster, _) = start_with_zones(&[0, 1, 2]);
+    cluster.crash_replica(C);
+    cluster.restart_replica(A);
+    assert_extra_vote_is_needed(&mut cluster, A);
+}
+
+#[test]
+fn only_reachable_holder_is_resumed_with_its_disk_and_not_with_an_old_copy() {
+    for is_rolled_back in [false, true] {
+        let (mut cluster, client) = start_cluster();
+        let image = cluster.copy_disk(C);
+        let answer = commit_on_three_and_crash_two(&mut cluster, client, [C, E]);
+
+        if is_rolled_back {
+            cluster.keep_machine_running(C, |cluster| cluster.restore_disk(C, &image));
+            // The first start must not make the old copy current for the second.
+            for _ in 0..2 {
+                cluster.restart_process(C);
+                assert_extra_vote_is_needed(&mut cluster, C);
+            }
+            cluster.restart_replica(E);
+        } else {
+            cluster.restart_process(C);
+        }
+
+        assert_continues_after(&mut cluster, client, &answer);
+    }
+}
+
+#[test]
+fn return_to_the_old_disk_and_record_of_another_machine_is_not_resumed() {
+    let (mut cluster, client) = start_cluster();
+    cluster.move_replica(C);
+    let image = cluster.copy_disk(C);
+    cluster.restart_process(C);
+    cluster.wait_for_convergence();
+    let answer = commit_on_three_and_crash_two(&mut cluster, client, [C, E]);
+
+    cluster.move_replica(C);
+    cluster.keep_machine_running(C, |cluster| cluster.restore_disk(C, &image));
+    cluster.restart_process(C);
+
+    assert_extra_vote_is_needed(&mut cluster, C);
+    cluster.restart_replica(E);
+    assert_continues_after(&mut cluster, client, &answer);
+}
+
+/// The records of the first machines confirm each other, but the disks of the peers have moved on.
+#[test]
+fn old_records_of_peers_with_current_disks_are_no_witnesses() {
+    let (mut cluster, client) = start_cluster();
+    ALL.into_iter().for_each(|replica| cluster.move_replica(replica));
+    let image = cluster.copy_disk(C);
+    ALL.into_iter().for_each(|replica| cluster.restart_process(replica));
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+
+    ALL.into_iter().for_each(|replica| cluster.move_replica(replica));
+    cluster.keep_machine_running(C, |cluster| cluster.restore_disk(C, &image));
+    [B, C, D, F].into_iter().for_each(|replica| cluster.restart_process(replica));
+
+    assert_extra_vote_is_needed(&mut cluster, C);
+    assert_eq!(cluster.count_event(TraceEvent::Resumed), 0);
+}

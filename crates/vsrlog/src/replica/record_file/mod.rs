@@ -1,0 +1,194 @@
+//! Keeps a replica's [`RestartRecord`] in a memory-mapped file on tmpfs, so that an update needs no
+//! system call and survives the process.
+//!
+//! The file starts with its *binding*: the kernel's boot, and the identity and path of the data
+//! directory. Two slots follow, and then the index of the current one. An update fills the other slot
+//! and then switches the index, so a process that is killed at any instruction leaves a whole record.
+
+use std::ffi::OsStr;
+use std::fs::{self, DirEntry, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::atomic::{Ordering, compiler_fence, fence};
+use std::time::Duration;
+
+use memmap2::MmapMut;
+use rustix::fs::{FallocateFlags, FsWord, Mode, OFlags};
+use vsrlog_core::RestartRecord;
+use vsrlog_core::types::{Checksum, ReplicaId};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+use crate::config::Config;
+
+const FILE_NAME_PREFIX: &str = "vsrlog-restart-";
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+/// `PATH_MAX`, with the terminating zero.
+const MAX_PATH_SIZE: usize = 4096;
+/// A file that has no binding after this time was left by a process that ended while creating it.
+const MAX_CREATION_TIME: Duration = Duration::from_secs(60);
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Slot {
+    /// Covers the record and the binding.
+    checksum: Checksum,
+    record: RestartRecord,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Content {
+    /// The result of [`compute_binding`].
+    binding: u64,
+    /// The absolute path of the data directory, followed by zeros.
+    path: [u8; MAX_PATH_SIZE],
+    slots: [Slot; 2],
+    slot_index: u8,
+    reserved: [u8; 7],
+}
+
+/// The locked file of one replica and data directory.
+pub(super) struct RecordFile {
+    file: File,
+    mapping: MmapMut,
+}
+
+impl RecordFile {
+    /// Opens the file of `replica`, whose data directory is locked, or logs why it has none.
+    pub(super) fn open_configured(config: &Config, replica: ReplicaId) -> Option<Self> {
+        let directory = &config.storage.runtime_directory;
+        let owner = format!("{}-{replica}", config.cluster_id);
+        let data_directory = &config.replicas[replica.to_index()].data_directory;
+        let log_error = |error: &io::Error| {
+            tracing::warn!(
+                replica = replica.0,
+                "storage.runtime_directory {directory:?} is unusable, so a view change after a \
+                 restart of this process needs one more vote: {error}"
+            );
+        };
+        Self::open(directory, &owner, data_directory).inspect_err(log_error).ok()
+    }
+
+    fn open(directory: &Path, owner: &str, data_directory: &Path) -> io::Result<Self> {
+        let data_directory = fs::canonicalize(data_directory)?;
+        let (path, binding) =
+            (data_directory.as_os_str().as_bytes(), compute_binding(&data_directory)?);
+        // A disk could be rolled back together with a file on it.
+        if rustix::fs::statfs(directory)?.f_type != TMPFS_MAGIC {
+            return Err(io::Error::other("its file system is not tmpfs"));
+        }
+        remove_obsolete_files(directory)?;
+        let user = rustix::process::geteuid().as_raw();
+        let name = format!("{FILE_NAME_PREFIX}{user}-{owner}-{binding:016x}");
+        let file = open_private_file(&directory.join(name), OFlags::CREATE)?;
+        file.try_lock()?;
+        // A page that tmpfs could not allocate later would raise SIGBUS.
+        rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_of::<Content>() as u64)?;
+        #[expect(unsafe_code, reason = "only a mapping is written without a system call")]
+        // SAFETY: only this user can open the file, and its replicas change or remove it only while
+        // they hold its lock, which outlives the mapping.
+        let mapping = unsafe { MmapMut::map_mut(&file) }?;
+        let mut record_file = Self { file, mapping };
+        let content = record_file.get_content_mut();
+        if content.binding != binding {
+            content.zero();
+            content.path.iter_mut().zip(path).for_each(|(target, byte)| *target = *byte);
+            // Whoever sees the binding also sees the path.
+            fence(Ordering::Release);
+            content.binding = binding;
+        }
+        Ok(record_file)
+    }
+
+    fn get_content_mut(&mut self) -> &mut Content {
+        Content::mut_from_prefix(&mut self.mapping).expect("a mapping starts at a page").0
+    }
+
+    /// Returns the last saved record, if it is intact.
+    pub(super) fn load_record(&self) -> Option<RestartRecord> {
+        let (content, _) = Content::ref_from_prefix(&self.mapping).ok()?;
+        let Slot { checksum, record } = content.slots.get(usize::from(content.slot_index))?;
+        (*checksum == Checksum::compute_salted(content.binding, record.as_bytes()))
+            .then_some(*record)
+    }
+
+    pub(super) fn save_record(&mut self, record: &RestartRecord) {
+        let content = self.get_content_mut();
+        let index = u8::from(content.slot_index == 0);
+        let checksum = Checksum::compute_salted(content.binding, record.as_bytes());
+        content.slots[usize::from(index)] = Slot { checksum, record: *record };
+        // The next reader starts after this process has ended, so only the compiler could reorder.
+        compiler_fence(Ordering::SeqCst);
+        content.slot_index = index;
+        compiler_fence(Ordering::SeqCst);
+    }
+}
+
+impl Drop for RecordFile {
+    fn drop(&mut self) {
+        // A child process may share the descriptor, and would keep the lock.
+        let _ = self.file.unlock();
+    }
+}
+
+/// Returns a hash of the kernel's boot, and of the path and identity of `data_directory`.
+fn compute_binding(data_directory: &Path) -> io::Result<u64> {
+    // A sandbox may hide the boot id. tmpfs does not outlive the boot in any case.
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
+    let metadata = fs::metadata(data_directory)?;
+    let identity =
+        (boot_id, data_directory, metadata.dev(), metadata.ino(), metadata.created().ok());
+    let hash = Checksum::compute(format!("{identity:?}").as_bytes());
+    Ok(u128::from_le_bytes(hash.0) as u64)
+}
+
+/// Opens `path`, unless another user could have written it.
+fn open_private_file(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+    let (metadata, user) = (file.metadata()?, rustix::process::geteuid().as_raw());
+    let (owner, mode, link_count) = (metadata.uid(), metadata.mode() & 0o7777, metadata.nlink());
+    if !metadata.is_file() || owner != user || mode & 0o077 != 0 || link_count != 1 {
+        return Err(io::Error::other(format!(
+            "{path:?} has owner {owner}, mode {mode:o} and {link_count} links, expected a regular \
+             file with owner {user}, mode 600 and 1 link"
+        )));
+    }
+    Ok(file)
+}
+
+/// Removes this user's files whose data directory has been deleted or replaced, unless their replica
+/// runs. So each file that outlasts the next start belongs to an existing directory.
+fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
+    let is_record =
+        |entry: &DirEntry| entry.file_name().as_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
+    for path in fs::read_dir(directory)?.flatten().filter(is_record).map(|entry| entry.path()) {
+        // The lock comes last, so that it never keeps a starting replica from its file.
+        if let Ok(file) = open_private_file(&path, OFlags::empty())
+            && is_obsolete(&file)
+            && file.try_lock().is_ok()
+        {
+            // Another starting replica may have been faster.
+            let _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+fn is_obsolete(file: &File) -> bool {
+    let mut content = Content::new_zeroed();
+    if file.read_exact_at(content.as_mut_bytes(), 0).is_err() || content.binding == 0 {
+        let age = file.metadata().and_then(|it| it.modified()).map(|time| time.elapsed());
+        return matches!(age, Ok(Ok(age)) if age > MAX_CREATION_TIME);
+    }
+    let path = content.path.split(|&byte| byte == 0).next().unwrap_or_default();
+    match compute_binding(Path::new(OsStr::from_bytes(path))) {
+        Ok(binding) => binding != content.binding,
+        Err(error) => error.kind() != io::ErrorKind::PermissionDenied,
+    }
+}
+
+#[cfg(test)]
+mod tests;
