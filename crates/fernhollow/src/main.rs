@@ -45,6 +45,9 @@ enum Command {
     /// Run a scenario file: a load, a fault schedule and the figures to reach.
     #[cfg(feature = "bench")]
     Bench(bench::Arguments),
+    /// Measure the bare network between two machines: the round trip, and acknowledged bursts.
+    #[cfg(feature = "bench")]
+    BenchLink(vsrlog_harness::link::LinkOptions),
     #[command(flatten)]
     Operator(OperatorCommand),
     #[cfg(feature = "bench")]
@@ -85,6 +88,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => return demo::run_command(arguments),
         #[cfg(feature = "bench")]
         Command::Bench(arguments) => return bench::run_command(arguments),
+        #[cfg(feature = "bench")]
+        Command::BenchLink(options) => {
+            vsrlog_harness::link::measure_link(&options, &mut std::io::stdout())
+        }
         #[cfg(feature = "bench")]
         Command::BenchChild(child) => bench::run_child(child),
     };

@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use vsrlog::ReplicaId;
 
@@ -37,7 +38,7 @@ impl LookupReply {
 }
 
 /// A call that ended without a reply.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{message}")]
 pub struct DriverError {
     /// The client's description of the error.

@@ -9,6 +9,7 @@ pub mod emulator;
 mod faults;
 pub mod injector;
 pub mod launcher;
+pub mod link;
 mod load;
 mod metrics;
 mod monitor;

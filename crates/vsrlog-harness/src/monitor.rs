@@ -209,6 +209,7 @@ fn create_sample(status: &ReplicaStatus, queried: Duration, answered: Duration) 
         started_view: has_started_view(status).then_some(status.view.0),
         is_verified: status.standing == Standing::Verified,
         applied_op: status.applied_op.0,
+        processor_time: status.processor_time.unwrap_or_default(),
         checkpoints: CheckpointCounters {
             boot_id: status.boot_id,
             completed_count: status.checkpoint_count,

@@ -6,10 +6,10 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Processor time divided by the measured time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProcessorUsage {
     /// The cores that the run may use.
     pub core_count: usize,
@@ -80,10 +80,10 @@ impl fmt::Display for ProcessorUsage {
         )?;
         if let Some(highest) = self.replica_cores.iter().copied().reduce(f64::max) {
             let total: f64 = self.replica_cores.iter().sum();
-            write!(
-                formatter,
-                ", emulator {emulator_cores:.2}, replicas {total:.2} (busiest {highest:.2})"
-            )?;
+            if *emulator_cores > 0.0 {
+                write!(formatter, ", emulator {emulator_cores:.2}")?;
+            }
+            write!(formatter, ", replicas {total:.2} (busiest {highest:.2})")?;
         }
         Ok(())
     }

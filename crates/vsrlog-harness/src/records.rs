@@ -7,8 +7,9 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 /// An account's immutable fields.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {
     /// The account's id.
     pub id: u128,
@@ -131,7 +132,7 @@ define_result! {
 }
 
 /// An account and its totals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountState {
     /// The immutable fields.
     pub account: Account,
@@ -142,7 +143,7 @@ pub struct AccountState {
 }
 
 /// One item of a `lookup_accounts` request, with its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountLookup {
     /// The id that was looked up.
     pub id: u128,
@@ -214,7 +215,7 @@ pub struct ReplicaState {
 }
 
 /// A successful reply to a write, without its results.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acknowledgement {
     /// The op number in the reply.
     pub op: u64,
@@ -225,7 +226,7 @@ pub struct Acknowledgement {
 }
 
 /// A completed linearizable read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     /// When the client began the read.
     pub sent_at_ns: u64,
@@ -252,7 +253,7 @@ impl fmt::Display for RequestId {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     /// No answer, or an error after which the request may have executed.
     Unknown,
@@ -265,7 +266,7 @@ pub(crate) enum Outcome {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Write<D> {
     pub(crate) description: D,
     pub(crate) sent_at_ns: u64,
@@ -273,7 +274,7 @@ pub(crate) struct Write<D> {
 }
 
 /// Everything that one client did. A write costs 48 bytes, a `D`, and one byte per item.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientHistory<D> {
     pub(crate) writes: Vec<Write<D>>,
     pub(crate) result_codes: Vec<u8>,
@@ -342,6 +343,20 @@ impl<D> ClientHistory<D> {
         });
         let (writes, result_codes) = (writes.cloned().collect(), self.result_codes.clone());
         Self { writes, result_codes, reads: Vec::new() }
+    }
+
+    /// Replaces each send time by the first result of `convert_time`, and each reply time by the second.
+    pub(crate) fn convert_times(&mut self, convert_time: impl Fn(u64) -> [u64; 2]) {
+        for write in &mut self.writes {
+            write.sent_at_ns = convert_time(write.sent_at_ns)[0];
+            if let Outcome::Acknowledged { acknowledgement, .. } = &mut write.outcome {
+                acknowledgement.replied_at_ns = convert_time(acknowledgement.replied_at_ns)[1];
+            }
+        }
+        for read in &mut self.reads {
+            read.sent_at_ns = convert_time(read.sent_at_ns)[0];
+            read.replied_at_ns = convert_time(read.replied_at_ns)[1];
+        }
     }
 
     fn set_outcome(&mut self, index: usize, outcome: Outcome) {

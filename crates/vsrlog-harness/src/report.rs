@@ -151,6 +151,8 @@ pub struct Report {
     pub emulator: Counters,
     /// The steal time and the use of processors during the measured time.
     pub processors: ProcessorUsage,
+    /// The same for each process that sent a share of the load with `--join`.
+    pub worker_processors: Vec<ProcessorUsage>,
     /// One row per second.
     pub timeline: Vec<TimelineRow>,
     /// The last lines of each replica's output, if the run has `failures`.
@@ -258,6 +260,9 @@ impl fmt::Display for Report {
             )?;
         }
         writeln!(formatter, "\n{}", self.processors)?;
+        for (index, usage) in (1..).zip(&self.worker_processors) {
+            writeln!(formatter, "process {index}: {usage}")?;
+        }
         if let Some(Coverage { requests, reads, transfers, accepted_transfers, .. }) = self.coverage
         {
             writeln!(

@@ -1,10 +1,12 @@
 //! `fernhollow bench` against a cluster that the test runs.
 
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::process::{Child, ChildStderr, Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use vsrlog_harness::Schedule;
+use vsrlog_harness::scenario::Scenario;
 
 use crate::fixture::{TestCluster, expect_error, send_signal};
 
@@ -63,4 +65,96 @@ fn write_that_the_run_did_not_send_fails_the_verification() {
     let report = run_with_fault(&cluster, || drop(cluster.run_client("create-account 1")));
     assert_eq!(report["verified"], false);
     assert!(report["failures"][0].as_str().unwrap().contains("verification failed"), "{report}");
+}
+
+/// Starts the first of `process_count` processes. Returns it, its progress lines and its address.
+fn start_coordinator(
+    cluster: &TestCluster,
+    extra_keys: &str,
+    process_count: &str,
+) -> (Child, Lines<BufReader<ChildStderr>>, String) {
+    let mut command = build_bench_command(cluster, extra_keys);
+    command.args(["--listen", "127.0.0.1:0", "--processes", process_count]);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let line = lines.next().unwrap().unwrap();
+    let address = line.split_once("more processes on ").expect(&line).1.to_owned();
+    (child, lines, address)
+}
+
+fn build_worker_command(cluster: &TestCluster, address: &str) -> Command {
+    let mut command = cluster.build_command("bench");
+    command.arg(cluster.get_directory().join("scenario.toml")).args(["--join", address]);
+    command
+}
+
+#[test]
+fn three_processes_send_the_whole_schedule_and_are_verified_together() {
+    let cluster = TestCluster::create(3);
+    let _processes = cluster.start_replicas();
+    let keys =
+        "verify_history = true\nfaults = [{ at_s = 1, kind = 'load', factor = 3, for_s = 1 }]";
+    let (mut coordinator, _lines, address) = start_coordinator(&cluster, keys, "3");
+    std::net::TcpStream::connect(&address).unwrap().write_all(b"GET / HTTP/1.1\r\n").unwrap();
+    let mut other_scenario = build_worker_command(&cluster, &address);
+    expect_error(other_scenario.arg("--max-accounts=999"), "differ in their scenario");
+
+    let workers = [(); 2].map(|()| build_worker_command(&cluster, &address).spawn().unwrap());
+    let status = coordinator.wait().unwrap();
+    let report = read_report(&cluster);
+    assert!(status.success() && report["verified"] == true, "{report}");
+    assert_eq!(workers.map(|mut worker| worker.wait().unwrap().success()), [true; 2]);
+
+    let scenario = Scenario::load(&cluster.get_directory().join("scenario.toml")).unwrap();
+    let originals = Schedule::new(&scenario, 0, 1).filter(|arrival| !arrival.is_duplicate);
+    let expected: u64 = originals.map(|arrival| u64::from(arrival.transfer_count)).sum();
+    let rows = report["timeline"].as_array().unwrap().iter();
+    assert_eq!(rows.map(|row| row["transfers_per_s"].as_u64().unwrap()).sum::<u64>(), expected);
+    assert_eq!(report["faults"][0]["kind"], "load");
+    assert_eq!(report["worker_processors"].as_array().unwrap().len(), 2);
+    let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
+    assert!(replica_cores.len() == 3 && replica_cores.iter().all(|it| it.as_f64() > Some(0.0)));
+}
+
+#[test]
+fn loss_of_either_process_fails_the_other() {
+    for is_worker_killed in [true, false] {
+        let cluster = TestCluster::create(1);
+        let _processes = cluster.start_replicas();
+        let (mut coordinator, mut lines, address) = start_coordinator(&cluster, "", "2");
+        let mut worker = build_worker_command(&cluster, &address).spawn().unwrap();
+        assert!(lines.any(|line| line.unwrap().contains("offering")));
+        if is_worker_killed { worker.kill() } else { coordinator.kill() }.unwrap();
+        assert!(!coordinator.wait().unwrap().success() && !worker.wait().unwrap().success());
+        if is_worker_killed {
+            let failure = &read_report(&cluster)["failures"][0];
+            assert!(failure.as_str().unwrap().contains("lost process 1"), "{failure}");
+        }
+    }
+}
+
+#[test]
+fn link_measurement_counts_acknowledged_bursts_and_reports_a_silent_peer() {
+    let build_command = |arguments: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_fernhollow"));
+        command.arg("bench-link").args(arguments);
+        command
+    };
+    let mut command = build_command(&["--listen", "127.0.0.1:0"]);
+    let mut listener = command.stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(listener.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let address = line.strip_prefix("listening on ").unwrap();
+    let arguments = ["--peer", address, "--burst-bytes=1,1453,100000", "--burst-count=20"];
+    let output = build_command(&arguments).output().unwrap();
+    listener.kill().and_then(|()| listener.wait()).unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    let parse_row = |row: &str| row.split_whitespace().map(|it| it.parse().unwrap()).collect();
+    let rows: Vec<Vec<f64>> = text.lines().skip(1).map(parse_row).collect();
+    assert_eq!(rows.iter().map(|row| row[0]).collect::<Vec<_>>(), [1.0, 1453.0, 100_000.0]);
+    assert!(rows.iter().all(|row| row[1] > 0.0 && row[4] < 20.0), "{text}");
+
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = silent_socket.local_addr().unwrap().to_string();
+    expect_error(&mut build_command(&["--peer", &address, "--burst-count=1"]), "acknowledged none");
 }

@@ -79,6 +79,8 @@ pub struct ReplicaStatus {
     pub view_reason: ViewChangeReason,
     /// When its certificate expires. The server sets it, because the protocol knows no certificates.
     pub certificate: Option<CertificateExpiry>,
+    /// The processor time that its process has used. The server sets it in its answer to a client.
+    pub processor_time: Option<std::time::Duration>,
 }
 
 impl ReplicaStatus {
@@ -213,6 +215,7 @@ impl Replica {
             view_reason: self.view_reason.get_reason(),
             clock: self.get_clock_status(),
             certificate: None,
+            processor_time: None,
         }
     }
 

@@ -21,11 +21,12 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use vsrlog::ReplicaId;
 
 use self::recorder::ScheduledSend;
-pub(crate) use self::recorder::{RecordedClient, Recorder};
+pub(crate) use self::recorder::{RecordedClient, Recorder, Recording};
 pub use self::schedule::{Arrival, Schedule};
 pub(crate) use self::threads::ClientThreads;
 use self::threads::PreciseTimer;
@@ -129,6 +130,26 @@ pub(crate) async fn submit_batches<D: Driver>(
     Ok(())
 }
 
+/// The part of the load that one of `count` processes sends: the batches of every `count`th client.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub(crate) index: usize,
+    pub(crate) count: usize,
+}
+
+impl Share {
+    pub(crate) const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Returns the index of the scenario's `client` among the clients of this share, if it is one.
+    fn find_local_index(self, client: usize) -> Option<usize> {
+        (client % self.count == self.index).then_some(client / self.count)
+    }
+
+    pub(crate) fn list_clients(self, client_count: usize) -> Vec<usize> {
+        (self.index..client_count).step_by(self.count).collect()
+    }
+}
+
 /// Maps scenario time to the clocks. Scenario time stands still between two phases.
 #[derive(Clone, Default)]
 pub(crate) struct TimeBase {
@@ -137,6 +158,11 @@ pub(crate) struct TimeBase {
 }
 
 impl TimeBase {
+    /// Returns the time base of a single phase that another process has started.
+    pub(crate) fn from_unix_origin(unix_origin: Duration) -> Self {
+        Self { unix_origins: vec![(Duration::ZERO, unix_origin)] }
+    }
+
     /// Starts `phase` after [`LOOKAHEAD`], and returns the instant that scenario time 0 has in it.
     pub(crate) fn start_phase(&mut self, phase: Phase) -> Instant {
         self.unix_origins.push((phase.start, get_unix_time() + LOOKAHEAD - phase.start));
@@ -144,7 +170,7 @@ impl TimeBase {
     }
 
     /// The result for a past phase never changes, so a duplicate has the ids of its original.
-    fn to_unix_time(&self, time: Duration) -> Duration {
+    pub(crate) fn to_unix_time(&self, time: Duration) -> Duration {
         let phase = self.unix_origins.iter().rfind(|(start, _)| *start <= time);
         phase.expect("the first phase starts at 0").1 + time
     }
@@ -154,6 +180,8 @@ impl TimeBase {
 pub(crate) struct OpenLoop<D> {
     pub(crate) scenario: Arc<Scenario>,
     pub(crate) workload: Arc<Workload>,
+    pub(crate) share: Share,
+    /// The clients of `share`.
     pub(crate) clients: Vec<RecordedClient<D>>,
     pub(crate) replica_count: usize,
     pub(crate) phase: Phase,
@@ -216,7 +244,11 @@ impl<D: Driver> OpenLoop<D> {
 
     fn generate_batches(&self, schedule: Schedule, queues: &[SyncSender<PreparedBatch<D>>]) {
         let arrivals = schedule.skip_while(|arrival| arrival.intended < self.phase.start);
-        for arrival in arrivals.take_while(|arrival| arrival.intended < self.phase.end) {
+        for mut arrival in arrivals.take_while(|arrival| arrival.intended < self.phase.end) {
+            let Some(client) = self.share.find_local_index(arrival.client as usize) else {
+                continue;
+            };
+            arrival.client = client as u32;
             let lead = (self.origin + arrival.intended).saturating_duration_since(Instant::now());
             if lead > LOOKAHEAD {
                 std::thread::sleep((lead - LOOKAHEAD).max(MIN_GENERATOR_SLEEP));
@@ -228,7 +260,7 @@ impl<D: Driver> OpenLoop<D> {
                 is_altered: false,
             };
             let request = D::prepare_request(&self.workload.generate_batch(&description));
-            let queue = &queues[self.threads.get_thread_index(arrival.client as usize)];
+            let queue = &queues[self.threads.get_thread_index(client)];
             if queue.send((arrival, description, request)).is_err() {
                 return;
             }
@@ -284,7 +316,8 @@ impl<D: Driver> OpenLoop<D> {
 
     /// Half of the reads go to a random replica, whatever its state, and half to the primary.
     async fn send_reads(self: &Arc<Self>) {
-        let mut rng = SmallRng::seed_from_u64(self.scenario.seed.rotate_left(16) ^ u64::MAX << 8);
+        let seed = self.scenario.seed.rotate_left(16) ^ u64::MAX << 8;
+        let mut rng = SmallRng::seed_from_u64(seed ^ self.share.index as u64);
         let mut ticks =
             tokio::time::interval_at((self.origin + self.phase.start).into(), READ_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);

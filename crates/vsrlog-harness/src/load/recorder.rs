@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use vsrlog::ReplicaId;
 
 use super::workload::BatchDescription;
-use super::{join_thread, spawn_thread};
+use super::{Share, join_thread, spawn_thread};
 use crate::driver::{Driver, DriverError, WriteReply};
 use crate::metrics::{DurationHistogram, RequestTiming};
 use crate::records::{AccountLookup, Acknowledgement, ClientHistory, Read};
@@ -61,7 +62,7 @@ pub(crate) struct LoadProgress {
 }
 
 /// Everything that was recorded.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Recording {
     pub(crate) histories: Vec<ClientHistory<BatchDescription>>,
     /// One item per completed scheduled request, in no particular order.
@@ -69,11 +70,13 @@ pub(crate) struct Recording {
     /// From the intended to the actual send time.
     pub(crate) lateness: DurationHistogram,
     pub(crate) first_error: Option<DriverError>,
+    #[serde(skip)]
     progress: LoadProgress,
 }
 
 /// Owns the recording thread.
 pub(crate) struct Recorder {
+    origin: Instant,
     events: Sender<(usize, Event)>,
     progress: Arc<Mutex<LoadProgress>>,
     thread: JoinHandle<Recording>,
@@ -88,7 +91,12 @@ impl Recorder {
         let thread = spawn_thread("recorder", move || {
             record_events(client_count, origin, &receiver, &published)
         });
-        Self { events, progress, thread }
+        Self { origin, events, progress, thread }
+    }
+
+    /// Returns the instant from which the times of the histories count.
+    pub(crate) fn get_origin(&self) -> Instant {
+        self.origin
     }
 
     /// Returns a client whose calls are recorded under `index`.
@@ -128,6 +136,19 @@ fn record_events(
 }
 
 impl Recording {
+    /// Adds what another process recorded for the clients of its `share`.
+    pub(crate) fn merge_share(&mut self, share: Share, other: Self) {
+        for (client, (history, other)) in self.histories.iter_mut().zip(other.histories).enumerate()
+        {
+            if share.find_local_index(client).is_some() {
+                *history = other;
+            }
+        }
+        self.timings.extend(other.timings);
+        self.lateness.add_histogram(&other.lateness);
+        self.first_error = self.first_error.take().or(other.first_error);
+    }
+
     fn record_event(&mut self, client: usize, event: Event, origin: Instant) {
         let to_ns = |time: Instant| (time - origin).as_nanos() as u64;
         let history = &mut self.histories[client];

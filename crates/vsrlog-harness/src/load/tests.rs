@@ -84,6 +84,7 @@ async fn whole_schedule_is_sent_and_timed_although_nothing_replies() {
         scenario: Arc::clone(&scenario),
         workload: Arc::new(Workload::new(&scenario)),
         clients: (0..3).map(|index| recorder.wrap_driver(index, create_driver())).collect(),
+        share: Share::WHOLE,
         replica_count: 1,
         phase,
         origin: time_base.start_phase(phase),

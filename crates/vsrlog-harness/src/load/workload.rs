@@ -4,6 +4,7 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
+use serde::{Deserialize, Serialize};
 
 use crate::records::{Account, Batch, Transfer};
 use crate::scenario::Scenario;
@@ -14,7 +15,7 @@ const MAX_AMOUNT: u64 = 100_000;
 const RANK_MULTIPLIER: u64 = (1 << 61) - 1;
 
 /// Determines one batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum BatchDescription {
     /// The accounts with consecutive indexes.
     Accounts { first_index: u64, count: u32 },

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checkpoints::{
     CheckpointCounters, count_checkpoints, count_transfers, list_fetch_intervals,
@@ -22,7 +22,7 @@ pub(crate) use self::recovery::find_recovery_time;
 pub(crate) use self::replicas::{AcknowledgedOps, StatusSample, count_view_changes};
 
 /// The timing of one batch, over all attempts to submit it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RequestTiming {
     /// When the schedule called for the batch.
     pub(crate) intended: Duration,
@@ -49,8 +49,30 @@ pub struct Percentiles {
 }
 
 /// A distribution of durations. Values are rounded up to microseconds, and by at most 0.1%.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub(crate) struct DurationHistogram(Histogram<u64>);
+
+/// The serialized form has each recorded number of microseconds with its count.
+impl From<DurationHistogram> for Vec<(u64, u64)> {
+    fn from(histogram: DurationHistogram) -> Self {
+        histogram
+            .0
+            .iter_recorded()
+            .map(|it| (it.value_iterated_to(), it.count_at_value()))
+            .collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for DurationHistogram {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        for (micros, count) in counts {
+            histogram.record(Duration::from_micros(micros), count);
+        }
+        histogram
+    }
+}
 
 impl Default for DurationHistogram {
     fn default() -> Self {
@@ -62,6 +84,10 @@ impl DurationHistogram {
     pub(crate) fn record(&mut self, duration: Duration, weight: u64) {
         let micros = duration.as_nanos().div_ceil(1000) as u64;
         self.0.record_n(micros, weight).expect("the histogram resizes itself");
+    }
+
+    pub(crate) fn add_histogram(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
     }
 
     pub(crate) fn get_percentiles(&self) -> Percentiles {

@@ -18,6 +18,8 @@ pub(crate) struct StatusSample {
     pub(crate) started_view: Option<u32>,
     pub(crate) is_verified: bool,
     pub(crate) applied_op: u64,
+    /// Since the start of the boot.
+    pub(crate) processor_time: Duration,
     pub(crate) checkpoints: CheckpointCounters,
 }
 

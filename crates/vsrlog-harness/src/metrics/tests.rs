@@ -19,7 +19,16 @@ fn create_timing(intended_ms: u64, completed_ms: u64, transfer_count: u32) -> Re
 fn create_sample(time_ms: u64, view: u32, is_verified: bool, applied_op: u64) -> StatusSample {
     let (queried, answered) = (ms(time_ms - 1), ms(time_ms));
     let (started_view, checkpoints) = (Some(view), CheckpointCounters::default());
-    StatusSample { queried, answered, started_view, is_verified, applied_op, checkpoints }
+    let processor_time = Duration::ZERO;
+    StatusSample {
+        queried,
+        answered,
+        started_view,
+        is_verified,
+        applied_op,
+        processor_time,
+        checkpoints,
+    }
 }
 
 #[test]

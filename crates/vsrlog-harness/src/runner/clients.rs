@@ -48,8 +48,9 @@ impl<D: Driver> Run<D> {
         index: usize,
     ) -> anyhow::Result<RecordedClient<D>> {
         let zone = self.scenario.load.get_client_zone(index);
-        let connector = &connectors[self.client_threads.get_thread_index(index)][zone];
-        let _guard = self.client_threads.get_runtime(index).enter();
+        let local_index = index / self.share.count;
+        let connector = &connectors[self.client_threads.get_thread_index(local_index)][zone];
+        let _guard = self.client_threads.get_runtime(local_index).enter();
         let history_index = phase.index * (self.scenario.load.clients + 1) + index;
         Ok(recorder
             .wrap_driver(history_index, (self.create_driver)(connector.connect_in_background()?)))
@@ -82,20 +83,21 @@ impl<D: Driver> Run<D> {
         Ok(client)
     }
 
-    /// Returns the scenario's clients, each with a registered session.
+    /// Returns the clients of this process, each with a registered session.
     pub(super) async fn connect_clients(
         &self,
         connectors: &[Vec<Connector>],
         recorder: &Recorder,
         phase: Phase,
     ) -> anyhow::Result<Vec<RecordedClient<D>>> {
-        let load = &self.scenario.load;
-        self.progress.print_line(&format!("connecting {} clients", load.clients));
+        let indexes = self.share.list_clients(self.scenario.load.clients);
+        self.progress.print_line(&format!("connecting {} clients", indexes.len()));
         let mut tasks = JoinSet::new();
         let mut clients = Vec::new();
-        while clients.len() < load.clients {
-            let index = clients.len() + tasks.len();
-            if index < load.clients && tasks.len() < MAX_CONNECTING_CLIENT_COUNT {
+        while clients.len() < indexes.len() {
+            if let Some(&index) = indexes.get(clients.len() + tasks.len())
+                && tasks.len() < MAX_CONNECTING_CLIENT_COUNT
+            {
                 let client = self.create_client(connectors, recorder, phase, index)?;
                 let workload = Arc::clone(&self.workload);
                 tasks.spawn(async move {
@@ -108,7 +110,8 @@ impl<D: Driver> Run<D> {
                 });
             } else if let Some(result) = tasks.join_next().await {
                 clients.push(result??);
-                self.progress.show_status(clients.len() as f64 / load.clients as f64, "connecting");
+                self.progress
+                    .show_status(clients.len() as f64 / indexes.len() as f64, "connecting");
             }
         }
         clients.sort_by_key(|&(index, _)| index);

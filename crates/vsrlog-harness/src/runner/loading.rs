@@ -14,9 +14,9 @@ use super::{REQUEST_TIMEOUT, Run, RunOptions};
 use crate::driver::Driver;
 use crate::emulator::Counters;
 use crate::faults::{FaultRecord, Scheduler};
-use crate::load::{OpenLoop, RecordedClient, Recorder};
+use crate::load::{OpenLoop, RecordedClient, Recorder, TimeBase};
 use crate::monitor::{Monitor, POLL_INTERVAL};
-use crate::processors::ProcessorSample;
+use crate::processors::{ProcessorSample, ProcessorUsage};
 use crate::report::Report;
 use crate::scenario::Phase;
 
@@ -24,7 +24,41 @@ use crate::scenario::Phase;
 const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Waits until `request_count` scheduled requests have completed.
+pub(super) async fn wait_for_replies(
+    recorder: &Recorder,
+    request_count: u64,
+) -> anyhow::Result<()> {
+    let wait = async {
+        while recorder.get_progress().completed_requests < request_count {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    (timeout(2 * REQUEST_TIMEOUT, wait).await)
+        .map_err(|_| anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout"))
+}
+
 impl<D: Driver> Run<D> {
+    pub(super) fn create_load(
+        &self,
+        clients: Vec<RecordedClient<D>>,
+        phase: Phase,
+        time_base: TimeBase,
+        origin: Instant,
+    ) -> Arc<OpenLoop<D>> {
+        Arc::new(OpenLoop {
+            scenario: Arc::clone(&self.scenario),
+            workload: Arc::clone(&self.workload),
+            share: self.share,
+            clients,
+            replica_count: self.config.replicas.len(),
+            phase,
+            time_base,
+            origin,
+            threads: Arc::clone(&self.client_threads),
+        })
+    }
+
     /// Returns when every request has completed and every fault is undone. The duration is that by
     /// which the load was extended through `loader`.
     pub(super) async fn apply_load(
@@ -76,19 +110,14 @@ impl<D: Driver> Run<D> {
             let find_condition = || self.find_unmet_condition(&unfinished_count, monitor);
             extend_load(loader, &self.workload, monitor, find_condition).await?;
             let extension = extension_start.elapsed();
-            let wait_for_replies = || async {
-                while recorder.get_progress().completed_requests < request_count {
-                    sleep(POLL_INTERVAL).await;
-                }
-            };
-            let _ = timeout(FAULT_DRAIN_TIMEOUT, wait_for_replies()).await;
+            let _ = timeout(FAULT_DRAIN_TIMEOUT, wait_for_replies(recorder, request_count)).await;
             end_faults.send_replace(true);
-            let result = timeout(2 * REQUEST_TIMEOUT, wait_for_replies()).await;
-            result.map(|()| extension).map_err(|_| {
-                anyhow!("requests did not complete after their {REQUEST_TIMEOUT:?} timeout")
-            })
+            wait_for_replies(recorder, request_count).await.map(|()| extension)
         };
-        let measure = self.measure_harness(load, report);
+        let measure = async {
+            (report.processors, report.emulator) = self.measure_harness(load).await?;
+            Ok(())
+        };
         let run = async { tokio::try_join!(run_faults, measure, send_and_drain) };
         tokio::select! {
             result = run => result.map(|(faults, (), extension)| (faults, extension)),
@@ -120,8 +149,11 @@ impl<D: Driver> Run<D> {
             .then_some("history that only the archive has")
     }
 
-    /// Reports the emulator's counters and the use of processors during the measured time.
-    async fn measure_harness(&self, load: &OpenLoop<D>, report: &mut Report) -> anyhow::Result<()> {
+    /// Returns the use of processors and the emulator's counters during the measured time.
+    pub(super) async fn measure_harness(
+        &self,
+        load: &OpenLoop<D>,
+    ) -> anyhow::Result<(ProcessorUsage, Counters)> {
         let sample_at = async |offset: Duration| {
             sleep_until((load.origin + offset).into()).await;
             let (replica_times, counters) = match &self.local {
@@ -135,9 +167,7 @@ impl<D: Driver> Run<D> {
         };
         let (start, _) = sample_at(self.scenario.get_warmup().max(load.phase.start)).await?;
         let (end, counters) = sample_at(load.phase.end).await?;
-        report.processors = end.compute_usage_since(&start, counters.used_cores);
-        report.emulator = counters;
-        Ok(())
+        Ok((end.compute_usage_since(&start, counters.used_cores), counters))
     }
 
     /// Shows the progress of the load, and samples the disk usage.
@@ -158,10 +188,11 @@ impl<D: Driver> Run<D> {
             let waiting_count = counts.submitted_requests - counts.completed_requests;
             let primary =
                 monitor.find_primary().map_or("none".to_owned(), |index| index.to_string());
+            let scope = if self.share.count > 1 { "in this process: " } else { "" };
             self.progress.show_status(
                 origin.elapsed().div_duration_f64(self.scenario.get_load_duration()).min(1.0),
                 &format!(
-                    "{rate:.0} transfers/s, {waiting_count} requests waiting, primary {primary}"
+                    "{scope}{rate:.0} transfers/s, {waiting_count} requests waiting, primary {primary}"
                 ),
             );
         }

@@ -7,6 +7,7 @@
 
 mod clients;
 mod cluster;
+mod distributed;
 mod estimate;
 mod existing;
 mod extension;
@@ -22,15 +23,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use vsrlog::{Client, Config};
 
 use self::cluster::Cluster;
 pub use self::cluster::Commands;
+pub use self::distributed::run_worker;
 use self::progress::Progress;
 use crate::driver::Driver;
 use crate::launcher::{is_in_memory, watch_termination_signals};
-use crate::load::{ClientThreads, Workload};
+use crate::load::{ClientThreads, Share, Workload};
 use crate::report::Report;
 use crate::scenario::{Scale, Scenario, ZONE_COUNT};
 
@@ -57,6 +59,12 @@ pub struct RunOptions {
         conflicts_with_all = ["directory", "complete_faults", "wait_for_trimming"]
     )]
     pub config: Option<PathBuf>,
+    /// Share the load with processes that run the same command with --join, and wait for them on this TCP address
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["config", "processes"])]
+    pub listen: Option<String>,
+    /// The number of processes that share the load, including this one
+    #[arg(long, value_name = "COUNT", requires = "listen", value_parser = clap::value_parser!(u16).range(1..))]
+    pub processes: Option<u16>,
     /// Verify the answers, but ignore the scenario's `[expect]` table
     #[arg(long)]
     pub answers_only: bool,
@@ -110,21 +118,15 @@ pub fn run_scenario<D: Driver>(
         ..Report::default()
     };
     scaled.verify_history |= options.verify_history;
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let requests_per_s = scaled.load.transfers_per_s / scaled.load.get_mean_batch_size();
-    let is_heavy =
-        scaled.load.clients > MAX_CACHED_CLIENT_COUNT || requests_per_s > MAX_REQUESTS_PER_S;
-    let max_thread_count = CLIENT_THREAD_COUNT * if is_heavy { 2 } else { 1 };
-    let thread_count = (core_count / 2 / ZONE_COUNT * ZONE_COUNT).clamp(1, max_thread_count);
-    let client_threads = Arc::new(ClientThreads::start_threads(thread_count)?);
-    let control_runtime = Builder::new_multi_thread()
-        .worker_threads(2)
-        .thread_name("control")
-        .enable_all()
-        .build()?;
+    anyhow::ensure!(
+        usize::from(options.processes.unwrap_or(1)) <= scaled.load.clients,
+        "--processes exceeds the scenario's {} clients",
+        scaled.load.clients
+    );
+    let control_runtime = create_control_runtime()?;
     let signal = control_runtime.block_on(async { watch_termination_signals() })?;
 
-    let progress = Arc::new(Progress::new());
+    let progress = Arc::<Progress>::default();
     let (config, local) = match &options.config {
         Some(path) => (existing::load_config(path, &scaled)?, None),
         None => {
@@ -136,16 +138,7 @@ pub fn run_scenario<D: Driver>(
             (cluster.direct_config.clone(), Some(cluster))
         }
     };
-    let mut run = Run {
-        workload: Arc::new(Workload::new(&scaled)),
-        scenario: Arc::new(scaled),
-        options: options.clone(),
-        config,
-        local,
-        client_threads,
-        create_driver,
-        progress,
-    };
+    let mut run = Run::new(scaled, options, config, local, create_driver, progress)?;
     let result = control_runtime.block_on(async {
         tokio::select! {
             result = run.run_phases(commands, &mut report) => Some(result),
@@ -162,6 +155,22 @@ pub fn run_scenario<D: Driver>(
     }
     report.evaluate_expectations(&scenario.expect);
     Ok(report)
+}
+
+fn create_control_runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(2).thread_name("control").enable_all().build()
+}
+
+/// Replicas on this machine get half of its cores. Otherwise two are left to the other threads.
+fn count_client_threads(scenario: &Scenario, has_local_replicas: bool) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let free_core_count =
+        if has_local_replicas { core_count / 2 } else { core_count.saturating_sub(2) };
+    let requests_per_s = scenario.load.transfers_per_s / scenario.load.get_mean_batch_size();
+    let is_heavy =
+        scenario.load.clients > MAX_CACHED_CLIENT_COUNT || requests_per_s > MAX_REQUESTS_PER_S;
+    let max_thread_count = CLIENT_THREAD_COUNT * if is_heavy { 2 } else { 1 };
+    (free_core_count / ZONE_COUNT * ZONE_COUNT).clamp(1, max_thread_count)
 }
 
 fn choose_directory(options: &RunOptions, progress: &Progress) -> PathBuf {
@@ -182,6 +191,34 @@ struct Run<D> {
     /// The processes of the run, unless the cluster is an existing one.
     local: Option<Cluster>,
     client_threads: Arc<ClientThreads>,
+    /// The part of the load that this process sends.
+    share: Share,
     create_driver: fn(Client) -> D,
     progress: Arc<Progress>,
+}
+
+impl<D> Run<D> {
+    fn new(
+        scenario: Scenario,
+        options: &RunOptions,
+        config: Config,
+        local: Option<Cluster>,
+        create_driver: fn(Client) -> D,
+        progress: Arc<Progress>,
+    ) -> std::io::Result<Self> {
+        let thread_count = count_client_threads(&scenario, local.is_some());
+        Ok(Self {
+            workload: Arc::new(Workload::new(&scenario)),
+            scenario: Arc::new(scenario),
+            options: options.clone(),
+            config,
+            local,
+            client_threads: Arc::new(ClientThreads::start_threads(thread_count)?),
+            share: options
+                .processes
+                .map_or(Share::WHOLE, |it| Share { index: 0, count: it.into() }),
+            create_driver,
+            progress,
+        })
+    }
 }

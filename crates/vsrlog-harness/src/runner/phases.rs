@@ -9,6 +9,7 @@ use vsrlog::ReplicaStatus;
 
 use super::clients::create_connector;
 use super::cluster::{Cluster, Commands};
+use super::distributed::Coordinator;
 use super::verification::{Verification, read_final_states, wait_until_settled};
 use super::{Run, existing, figures};
 use crate::driver::Driver;
@@ -33,6 +34,8 @@ struct Observations {
     extension: Duration,
     /// When the load of the latest phase had drained.
     drain_time: Option<Instant>,
+    /// Present if other processes send a part of the load.
+    coordinator: Option<Coordinator>,
 }
 
 /// The connections to the cluster of one phase.
@@ -65,7 +68,20 @@ impl<D: Driver> Run<D> {
             faults: Vec::new(),
             extension: Duration::ZERO,
             drain_time: None,
+            coordinator: None,
         };
+        if let Some(address) = &self.options.listen {
+            let (inputs, origin) =
+                ((&self.config, &*self.scenario), observations.recorder.get_origin());
+            let admit = Coordinator::admit_workers(
+                address,
+                self.share.count,
+                inputs,
+                origin,
+                &self.progress,
+            );
+            observations.coordinator = Some(admit.await?);
+        }
         for &[phase, next_phase] in phases.array_windows() {
             let run_phase = async {
                 let connections = self.run_load(phase, &mut observations, report).await?;
@@ -121,7 +137,11 @@ impl<D: Driver> Run<D> {
 
         let (recorder, connectors) = (&observations.recorder, self.create_connectors()?);
         let loader = self.preload_ledger(&connectors, recorder, phase).await?;
+        observations.coordinator.iter().for_each(Coordinator::announce_accounts);
         let clients = self.connect_clients(&connectors, recorder, phase).await?;
+        if let Some(coordinator) = &mut observations.coordinator {
+            coordinator.wait_for_clients().await?;
+        }
         // The replicas outside the replication quorum may still be working on the preload.
         let preloaded_op = monitor.get_highest_commit();
         let is_preloaded =
@@ -134,16 +154,10 @@ impl<D: Driver> Run<D> {
 
         crate::load::prefault_heap(&self.scenario);
         let origin = observations.time_base.start_phase(phase);
-        let load = Arc::new(OpenLoop {
-            scenario: Arc::clone(&self.scenario),
-            workload: Arc::clone(&self.workload),
-            clients,
-            replica_count,
-            phase,
-            time_base: observations.time_base.clone(),
-            origin,
-            threads: Arc::clone(&self.client_threads),
-        });
+        if let Some(coordinator) = &observations.coordinator {
+            coordinator.announce_start(origin, observations.time_base.to_unix_time(Duration::ZERO));
+        }
+        let load = self.create_load(clients, phase, observations.time_base.clone(), origin);
         let export = async {
             let Some(preload) = preload else { return Ok(None) };
             let window = origin + self.scenario.get_warmup()..origin + phase.end;
@@ -194,10 +208,14 @@ impl<D: Driver> Run<D> {
         &self,
         phase: Phase,
         Connections { monitor, driver, .. }: &Connections<D>,
-        Observations { recorder, mut samples, mut faults, extension, .. }: Observations,
+        Observations { recorder, mut samples, mut faults, extension, mut coordinator, .. }: Observations,
         report: &mut Report,
     ) -> anyhow::Result<()> {
-        let recording = recorder.finish_recording();
+        let mut recording = recorder.finish_recording();
+        if let Some(coordinator) = &mut coordinator {
+            self.progress.print_line("collecting the records of the other processes");
+            report.worker_processors = coordinator.collect_results(&mut recording).await?;
+        }
         let mut histories = recording.histories;
         report.generator_lateness = recording.lateness.get_percentiles();
         // An export cannot be compared with a write whose outcome is unknown, which fails the run anyway.
@@ -209,7 +227,10 @@ impl<D: Driver> Run<D> {
         let count_voters = |all: Vec<ReplicaStatus>| all[0].membership.get_voter_count() as u64;
         report.figures.final_voters = monitor.get_all_latest().map(count_voters);
         if self.local.is_none() {
-            faults = existing::list_restarts(&samples);
+            faults = existing::list_faults(&self.scenario, &samples);
+            let window = self.scenario.get_warmup()..phase.end;
+            report.processors.replica_cores =
+                samples.iter().map(|samples| existing::compute_cores(samples, &window)).collect();
         }
         figures::fill_report(
             report,

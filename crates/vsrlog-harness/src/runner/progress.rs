@@ -16,14 +16,16 @@ pub(super) struct Progress {
     last_line_time: Mutex<Instant>,
 }
 
-impl Progress {
-    pub(super) fn new() -> Self {
+impl Default for Progress {
+    fn default() -> Self {
         let style = ProgressStyle::with_template("{bar:24} {percent:>3}% {wide_msg}");
         let bar = ProgressBar::new(1000).with_style(style.expect("the template is valid"));
         let bar = (std::io::stderr().is_terminal() && !bar.is_hidden()).then_some(bar);
         Self { start: Instant::now(), bar, last_line_time: Mutex::new(Instant::now()) }
     }
+}
 
+impl Progress {
     pub(super) fn print_line(&self, text: &str) {
         *self.last_line_time.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
         let line = format!("[{:6.1} s] {text}", self.start.elapsed().as_secs_f64());

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use vsrlog_core::FatalError;
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, Rejection, RejectionReason};
@@ -148,7 +149,8 @@ impl ProtocolHost {
     fn perform_work(&mut self, connection: ConnectionId, work: Work, pending: &mut PendingSends) {
         let answer = match work {
             Work::Query(_, Message { epoch, payload: Payload::RequestStatus(query), .. }, _) => {
-                let status = self.get_status();
+                let mut status = self.get_status();
+                status.processor_time = clock_gettime(ClockId::ProcessCPUTime).try_into().ok();
                 let json = serde_json::to_vec(&status).expect("a status has only string keys");
                 let payload = Payload::StatusReply(query, Body::new(json));
                 Message { epoch, view: status.view, sender: status.id, receiver: CLIENT, payload }

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use vsrlog_harness::plot::{draw_latency_curve, draw_timeline};
 use vsrlog_harness::report::Report;
-use vsrlog_harness::runner::{RunOptions, run_scenario};
+use vsrlog_harness::runner::{RunOptions, run_scenario, run_worker};
 use vsrlog_harness::scenario::Scenario;
 
 use self::children::ChildCommands;
@@ -37,6 +37,14 @@ pub(crate) struct Arguments {
         conflicts_with_all = ["config", "max_transfers_per_s"]
     )]
     sweep: Vec<u32>,
+    /// Send a share of the load for the process that has --listen at this address, and has the report.
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        requires = "config",
+        conflicts_with_all = ["listen", "json", "svg"]
+    )]
+    join: Option<String>,
     #[command(flatten)]
     options: RunOptions,
 }
@@ -45,6 +53,11 @@ pub(crate) fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> 
     let path = &arguments.scenario;
     let scenario =
         Scenario::load(path).with_context(|| format!("invalid scenario {}", path.display()))?;
+    if let Some(address) = &arguments.join {
+        vsrlog_cli::install_logger("off");
+        run_worker(address, &scenario, &arguments.options, LedgerDriver::new)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // A path that cannot be written must fail before the run, and an earlier report must not pass
     // for the result of this one.
