@@ -97,7 +97,9 @@ fn three_processes_send_the_whole_schedule_and_are_verified_together() {
     let (mut coordinator, _lines, address) = start_coordinator(&cluster, keys, "3");
     std::net::TcpStream::connect(&address).unwrap().write_all(b"GET / HTTP/1.1\r\n").unwrap();
     let mut other_scenario = build_worker_command(&cluster, &address);
-    expect_error(other_scenario.arg("--max-accounts=999"), "differ in their scenario");
+    let output = other_scenario.arg("--max-accounts=999").output().unwrap();
+    let is_refused = String::from_utf8_lossy(&output.stderr).contains("differ in their scenario");
+    assert!(is_refused && !output.status.success(), "{output:?}");
 
     let workers = [(); 2].map(|()| build_worker_command(&cluster, &address).spawn().unwrap());
     let status = coordinator.wait().unwrap();

@@ -53,7 +53,7 @@ pub(super) fn compute_cores(samples: &[StatusSample], window: &Range<Duration>) 
         let previous_time = if is_same_boot { before.processor_time } else { Duration::ZERO };
         let cores = (after.processor_time.saturating_sub(previous_time))
             .div_duration_f64(after.answered - before.answered);
-        (!overlap.is_zero()).then(|| cores * overlap.as_secs_f64())
+        (!overlap.is_zero()).then_some(cores * overlap.as_secs_f64())
     };
     let seconds: f64 = samples.array_windows().filter_map(compute_seconds).sum();
     seconds / (window.end - window.start).as_secs_f64()
