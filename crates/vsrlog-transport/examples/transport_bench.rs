@@ -12,7 +12,7 @@ use common::support::*;
 use common::*;
 use vsrlog_core::message::Lane;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{ClientEvent, ClientSocketPool, ReplicaEvent, ReplicaTransport};
+use vsrlog_transport::{ClientEvent, ClientSocketPool, ReplicaEvent};
 
 const RUN_TIME: Duration = Duration::from_secs(2);
 
@@ -49,7 +49,7 @@ fn measure_hops(socket_buffer_size: usize) {
                 sender.send(Instant::now()).unwrap();
             }
         };
-        replicas.insert(0, ReplicaTransport::start(configure(id, &addresses), sink).unwrap());
+        replicas.insert(0, RunningTransport::start(configure(id, &addresses), sink).unwrap());
         addresses.insert(0, replicas[0].get_local_address());
     }
     wait_until(|| replicas[0].get_statistics().established_connection_count == 10);
@@ -130,7 +130,7 @@ fn measure_idle_cluster() {
     let (mut replicas, mut addresses) = (Vec::new(), Vec::new());
     for id in (0..6).rev() {
         let config = cluster.configure_replica(id, &addresses);
-        replicas.insert(0, ReplicaTransport::start(config, drop).unwrap());
+        replicas.insert(0, RunningTransport::start(config, drop).unwrap());
         addresses.insert(0, replicas[0].get_local_address());
     }
     thread::sleep(RUN_TIME / 4);

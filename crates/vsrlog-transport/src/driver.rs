@@ -19,13 +19,13 @@ use vsrlog_core::message::Message;
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
-use crate::connection::{ANSWER_BYTES_PER_TURN, Budget, Connection, Context, Transition};
+use crate::connection::{ANSWER_BYTES_PER_TURN, Backlog, Budget, Connection, Context, Transition};
 use crate::dialer::{DialAction, Dialer};
 use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
-use crate::path_mtu::{MAX_PACKET_SIZE, MIN_PACKET_SIZE, PathTable, QuicConfig};
+use crate::path_mtu::{MAX_PACKET_SIZE, PathTable, QuicConfig};
 use crate::probe_limiter::ProbeLimiter;
 use crate::profile::{DENSE_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile};
 use crate::random::draw_bytes;
@@ -47,7 +47,7 @@ const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
 /// leave ACKs in the socket, and spend its time on the probes and retransmissions that this causes.
 const MAX_TURN_CONNECTION_COUNT: usize = 64;
 const MAX_TURN_PACKET_COUNT: usize = 256;
-/// A large request is forwarded once per turn, so this is the size of its parts.
+/// A thread of its own sends ACKs after this many received bytes.
 const MAX_TURN_PACKET_BYTES: usize = 60 << 10;
 const MAX_TURN_RECEIVE_COUNT: usize = 16;
 
@@ -98,6 +98,8 @@ struct Slot {
     is_blocked: bool,
     /// Whether this slot is in `Driver::answering`.
     is_answering: bool,
+    /// Present if [`Driver::deliver_messages`] has done the reading of the next quantum.
+    backlog: Option<Backlog>,
 }
 
 pub(crate) struct Driver {
@@ -126,9 +128,9 @@ pub(crate) struct Driver {
     incoming: VecDeque<Incoming>,
     handshake_count: usize,
     queued_bytes: usize,
-    small_packet_count: usize,
     is_stopped: bool,
-    is_inside_burst: bool,
+    /// Whether the last turn left packets unread.
+    may_have_packets: bool,
     /// Received packets that wait for a turn.
     packets: VecDeque<Packet>,
     /// Allocations that are reused between turns.
@@ -192,9 +194,8 @@ impl Driver {
             incoming: VecDeque::new(),
             handshake_count: 0,
             queued_bytes: 0,
-            small_packet_count: 0,
             is_stopped: false,
-            is_inside_burst: false,
+            may_have_packets: false,
             packets: VecDeque::new(),
             commands: Vec::new(),
             send_buffer: Vec::new(),
@@ -205,27 +206,38 @@ impl Driver {
         &self.socket
     }
 
-    /// Returns the number of packets received since the last call, except those that may be part of
-    /// a large message, which arrive in batches anyway.
-    pub(crate) fn take_small_packet_count(&mut self) -> usize {
-        mem::take(&mut self.small_packet_count)
+    pub(crate) fn has_commands(&self) -> bool {
+        self.mailbox.has_commands()
     }
 
-    /// Returns whether a turn since the last call ended inside a large message.
-    pub(crate) fn take_is_inside_burst(&mut self) -> bool {
-        mem::take(&mut self.is_inside_burst)
+    /// Returns the size of the messages that the next turn takes from the mailbox.
+    pub(crate) fn get_command_bytes(&self) -> usize {
+        self.mailbox.get_queued_bytes()
+    }
+
+    /// Returns whether the last turn left packets to receive, or to send at once.
+    pub(crate) fn has_bulk_backlog(&self) -> bool {
+        let is_sending = |handle: &ConnectionHandle| {
+            self.slots[handle.0].as_ref().is_some_and(|it| it.connection.is_sending)
+        };
+        self.may_have_packets
+            || self.active.iter().any(is_sending) && !self.socket.is_send_blocked()
     }
 
     pub(crate) fn run_turn(&mut self) -> NextStep {
-        self.socket.retry_blocked_batch();
         // Packets come before timers, so that a stall of this thread does not look like silence.
+        self.receive_packets(MAX_TURN_PACKET_BYTES);
+        self.finish_turn()
+    }
+
+    /// The first part of a turn. It may be left out if the socket has no packets.
+    pub(crate) fn receive_packets(&mut self, max_bytes: usize) {
         let (mut may_have_packets, mut packet_count, mut packet_bytes) = (true, 0, 0);
         let (mut receive_count, mut now) = (0, Instant::now());
-        while packet_count < MAX_TURN_PACKET_COUNT && packet_bytes < MAX_TURN_PACKET_BYTES {
+        while packet_count < MAX_TURN_PACKET_COUNT && packet_bytes < max_bytes {
             if let Some(packet) = self.packets.pop_front() {
                 packet_count += 1;
                 packet_bytes += packet.bytes.len();
-                self.small_packet_count += usize::from(packet.bytes.len() < MIN_PACKET_SIZE.into());
                 self.handle_packet(now, packet);
             } else if may_have_packets && receive_count < MAX_TURN_RECEIVE_COUNT {
                 may_have_packets = self.socket.receive_packets(&mut self.packets);
@@ -234,15 +246,27 @@ impl Driver {
                 break;
             }
         }
-        self.finish_turn(now, may_have_packets || !self.packets.is_empty())
+        self.may_have_packets = may_have_packets || !self.packets.is_empty();
     }
 
-    /// Runs a turn for a thread that only lends its time to send what it has queued.
-    pub(crate) fn run_turn_without_receiving(&mut self) -> NextStep {
-        self.finish_turn(Instant::now(), false)
+    /// Reads ahead of [`Self::finish_turn`], so that the owner's response shares a packet with the ACK.
+    pub(crate) fn deliver_messages(&mut self) {
+        for &handle in self.active.iter().take(MAX_TURN_CONNECTION_COUNT) {
+            let slot = get_slot(&mut self.slots, handle);
+            slot.backlog = Some(slot.connection.poll_receive(&self.context));
+        }
     }
 
-    fn finish_turn(&mut self, now: Instant, may_have_packets: bool) -> NextStep {
+    /// Sends one quantum of what is queued, and closes the connections.
+    pub(crate) fn stop_connections(&mut self) {
+        self.mailbox.queue_command(Command::Stop);
+        self.finish_turn();
+    }
+
+    /// The remainder of a turn.
+    pub(crate) fn finish_turn(&mut self) -> NextStep {
+        self.socket.retry_blocked_batch();
+        let now = Instant::now();
         let mut commands = mem::take(&mut self.commands);
         self.mailbox.take_commands(&mut commands);
         for command in commands.drain(..) {
@@ -269,7 +293,7 @@ impl Driver {
 
         let has_work = !self.active.is_empty() || !self.answering.is_empty();
         let can_send = has_work && !self.socket.is_send_blocked();
-        if may_have_packets || has_accepted || can_send || !self.mailbox.try_park() {
+        if self.may_have_packets || has_accepted || can_send || !self.mailbox.try_park() {
             return NextStep::RunTurn;
         }
         let timer = self.timers.first().map(|&(deadline, _)| deadline);
@@ -328,7 +352,8 @@ impl Driver {
         self.send_buffer.clear();
         match self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                let connection = &mut self.activate_slot(handle).connection;
+                let Slot { connection, backlog, .. } = self.activate_slot(handle);
+                *backlog = None;
                 connection.received_at = now;
                 connection.quic.handle_event(event);
             }
@@ -372,6 +397,9 @@ impl Driver {
             Command::ResumeReading => {
                 for handle in mem::take(&mut self.blocked) {
                     self.activate_slot(handle).is_blocked = false;
+                }
+                for &handle in &self.active {
+                    get_slot(&mut self.slots, handle).backlog.take_if(|it| it.is_blocked);
                 }
             }
             Command::Stop => {
@@ -489,9 +517,9 @@ impl Driver {
     fn run_connection(&mut self, handle: ConnectionHandle) {
         // A turn can be long, and a stale send time would inflate the RTT.
         let now = Instant::now();
-        let connection = &mut get_slot(&mut self.slots, handle).connection;
+        let Slot { connection, backlog, .. } = get_slot(&mut self.slots, handle);
         // Reading comes first, because the packets before a close may hold messages.
-        let mut backlog = connection.poll_receive(&self.context);
+        let mut backlog = backlog.take().unwrap_or_else(|| connection.poll_receive(&self.context));
         match connection.poll_transition(now, &self.context) {
             Some(Transition::Authenticated(peer)) => {
                 self.establish_connection(now, handle, &peer);
@@ -509,7 +537,6 @@ impl Driver {
             }
         }
         let may_send = connection.poll_send(now, &mut self.socket, &mut self.send_buffer);
-        self.is_inside_burst |= connection.poll_burst();
         let queued_bytes = connection.get_queued_bytes();
         self.queued_bytes += queued_bytes;
         self.queued_bytes -= mem::replace(&mut slot.queued_bytes, queued_bytes);
@@ -676,6 +703,7 @@ impl Driver {
             is_active: false,
             is_blocked: false,
             is_answering: false,
+            backlog: None,
         };
         self.slots[handle.0] = Some(Box::new(slot));
         self.handshake_count += 1;

@@ -1,12 +1,13 @@
 //! The QUIC transport of vsrlog, with mutual TLS.
 //!
-//! A replica starts a [`ReplicaTransport`], which owns its threads. A client connects a
+//! A replica starts a [`ReplicaTransport`], which has threads for clients and for bulk transfers, and
+//! runs the [`PeerLoop`] on the thread of its protocol. A client connects a
 //! [`ClientTransport`], which runs on the caller's tokio runtime. Both send without blocking and
 //! deliver verified messages to a callback. Delivery is at most once: a message is dropped when
 //! its peer is disconnected or its queue is full, and the protocol resends what matters.
 //!
 //! Both are made of *drivers*. A driver is one UDP socket, one QUIC endpoint and its connections,
-//! run by one thread or task at a time, and given work through its mailbox.
+//! owned by one thread or task at a time, and given work through its mailbox.
 //! `docs/wire-format.md` describes what is sent.
 
 mod body_pool;
@@ -21,8 +22,8 @@ mod duplicates;
 mod error;
 mod link;
 mod mailbox;
-mod moderation;
 mod path_mtu;
+mod peer_loop;
 mod probe_limiter;
 mod profile;
 mod random;
@@ -31,6 +32,7 @@ mod routing;
 mod scheduling;
 mod socket;
 mod statistics;
+mod waker;
 mod worker;
 
 pub use certificates::{
@@ -40,9 +42,10 @@ pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransport
 pub use congestion::CongestionControl;
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
-pub use moderation::WakeModerator;
+pub use mailbox::PendingSends;
+pub use peer_loop::PeerLoop;
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use scheduling::ThreadClass;
 pub use statistics::{Counters, TransportStatistics};
-pub use worker::PendingSends;
+pub use waker::Waker;

@@ -4,12 +4,13 @@
 //! A producer makes a system call only if the driver is parked.
 
 use std::mem;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use vsrlog_core::message::Message;
 
 use crate::link::{DialTarget, LinkId};
 use crate::socket::Packet;
+use crate::waker::Waker;
 
 /// Reached only if the driver's thread stalls; the lanes have their own, lower limits.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
@@ -37,10 +38,32 @@ pub(crate) enum Command {
 pub(crate) enum PushOutcome {
     /// The driver is running, or another producer will wake it.
     Queued,
-    /// The driver is parked, and the caller must run or wake it.
+    /// The driver is parked, and the caller must wake it.
     NeedsWakeUp,
     /// While the driver runs, this happens only to messages and packets.
     Dropped,
+}
+
+/// The sleeping network threads for which messages have been queued. Dropping it wakes them, so that
+/// a batch of messages costs each thread one wake-up.
+#[derive(Default)]
+pub struct PendingSends(Vec<Arc<Mailbox>>);
+
+impl PendingSends {
+    /// Returns false if `command` was dropped.
+    pub(crate) fn queue_command(&mut self, mailbox: &Arc<Mailbox>, command: Command) -> bool {
+        let outcome = mailbox.queue_command(command);
+        if outcome == PushOutcome::NeedsWakeUp {
+            self.0.push(mailbox.clone());
+        }
+        outcome != PushOutcome::Dropped
+    }
+}
+
+impl Drop for PendingSends {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|mailbox| mailbox.wake_driver());
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +83,11 @@ pub(crate) struct Mailbox {
 impl Mailbox {
     pub(crate) fn new(wake_driver: impl Fn() + Send + Sync + 'static) -> Self {
         Self { state: Mutex::default(), wake_driver: Box::new(wake_driver) }
+    }
+
+    pub(crate) fn for_thread(waker: &Waker) -> Arc<Self> {
+        let waker = waker.clone();
+        Arc::new(Self::new(move || waker.wake_thread()))
     }
 
     /// Queues `command` and wakes the driver. Returns false if the command was dropped.
@@ -90,6 +118,10 @@ impl Mailbox {
 
     pub(crate) fn wake_driver(&self) {
         (self.wake_driver)();
+    }
+
+    pub(crate) fn has_commands(&self) -> bool {
+        !self.lock_state().commands.is_empty()
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {

@@ -1,13 +1,11 @@
 //! The transport of a replica.
 //!
 //! Of two replicas, the one with the lower id dials the other, twice: one connection for bulk
-//! transfers and one for everything else. The threads are:
+//! transfers and one for everything else. Each peer's second connection has a driver
+//! of its own, in the [`PeerLoop`]. Bulk transfers have two threads, for the lower and for the higher
+//! peers, and clients have a few.
 //!
-//! - one for each peer, so that a `Prepare` is encrypted for all backups in parallel;
-//! - two for bulk transfers, with the lower and with the higher peers;
-//! - a few for clients.
-//!
-//! Accepting threads share the listening port (see `routing`). Dialing ones have ephemeral ports.
+//! Accepting drivers share the listening port (see `routing`). Dialing ones have ephemeral ports.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -27,12 +25,14 @@ use crate::error::{ConnectionError, TransportError};
 use crate::link::{
     DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess, validate_address, validate_addresses,
 };
-use crate::mailbox::{Command, Mailbox};
+use crate::mailbox::{Command, Mailbox, PendingSends};
+use crate::peer_loop::{PeerInbox, PeerLoop};
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::{BULK_ROUTE, RoutingTable};
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
-use crate::worker::{PendingSends, TurnCallback, Worker};
+use crate::waker::Waker;
+use crate::worker::Worker;
 
 const MAX_CLIENT_THREAD_COUNT: u8 = 16;
 
@@ -55,6 +55,9 @@ pub struct ReplicaTransportConfig {
     pub credentials: Credentials,
     /// The number of threads for clients, 1 to 16. The default is one per 5 cores, at most 6.
     pub client_thread_count: u8,
+    /// The number of threads that encrypt large messages for other replicas in parallel. With 0 the
+    /// [`PeerLoop`] does that. The default is one per core beyond 2, at most 5.
+    pub sender_thread_count: u8,
     /// The limit of client connections on each client thread. The default is 16,384.
     pub max_clients_per_thread: usize,
     /// Packet and buffer sizes.
@@ -79,6 +82,7 @@ impl ReplicaTransportConfig {
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
             credentials,
             client_thread_count: (core_count / 5).clamp(1, 6) as u8,
+            sender_thread_count: core_count.saturating_sub(2).min(5) as u8,
             max_clients_per_thread: 16_384,
             network: NetworkOptions::default(),
         }
@@ -133,39 +137,41 @@ pub enum ReplicaEvent {
     },
 }
 
-type Sink = Arc<dyn Fn(ReplicaEvent) + Send + Sync>;
+pub(crate) type Sink = Arc<dyn Fn(ReplicaEvent) + Send + Sync>;
 
 struct DialSettings {
     local_address: SocketAddr,
     options: NetworkOptions,
-    sink: Sink,
     counters: Arc<Counters>,
     body_pool: BodyPool,
 }
 
 impl DialSettings {
-    fn start_dialer(
+    fn create_driver(
         &self,
-        worker: &mut Worker,
-        name: String,
-        (profile, route): (Profile, u8),
-    ) -> Result<(), TransportError> {
+        mailbox: Arc<Mailbox>,
+        profile: Profile,
+        route: u8,
+    ) -> Result<Driver, TransportError> {
         let socket = PacketSocket::bind(self.local_address, self.options, |_| Ok(()))?;
-        let (mailbox, counters) = (worker.mailbox.clone(), self.counters.clone());
-        let (options, acceptor, body_pool) = (self.options, None, Some(self.body_pool.clone()));
+        let (options, counters) = (self.options, self.counters.clone());
+        let (acceptor, body_pool) = (None, Some(self.body_pool.clone()));
         let config =
             DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool };
-        worker.spawn_thread(name, Driver::new(socket, config), create_panic_reporter(&self.sink))
+        Ok(Driver::new(socket, config))
     }
 }
 
-/// The connections of one replica to its peers and clients. Dropping it closes them.
+/// The connections of one replica to its peers and clients. Dropping it and its [`PeerLoop`] closes them.
 pub struct ReplicaTransport {
     routing_table: RoutingTable,
     /// In the order of [`RoutingTable`].
-    acceptors: Vec<Worker>,
+    acceptors: Vec<Arc<Mailbox>>,
+    /// The threads of the acceptors that are not in the [`PeerLoop`].
+    workers: Vec<Worker>,
+    peer_inbox: PeerInbox,
     /// By replica id. One is started for each higher id that gets an address.
-    dialers: [OnceLock<Worker>; MAX_REPLICA_COUNT],
+    dialers: [OnceLock<Arc<Mailbox>>; MAX_REPLICA_COUNT],
     dial_settings: DialSettings,
     bulk_dialer: Worker,
     /// The owners of the links of `dialers` and of `bulk_dialer`.
@@ -174,24 +180,28 @@ pub struct ReplicaTransport {
     credentials: Credentials,
     counters: Arc<Counters>,
     body_pool: BodyPool,
-    turn_callback: Arc<TurnCallback>,
 }
 
 impl ReplicaTransport {
-    /// Binds the port and starts the threads. They call `sink` concurrently; it must not block.
+    /// Binds the port and starts the threads. They and the returned loop call `sink` concurrently; it must
+    /// not block. `waker` becomes that of the loop.
     pub fn start(
         config: ReplicaTransportConfig,
+        waker: Waker,
         sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
-    ) -> Result<Self, TransportError> {
+    ) -> Result<(Self, PeerLoop), TransportError> {
         config.validate()?;
         let sink: Sink = Arc::new(sink);
         let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
         let routing_table = RoutingTable { replica, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
-        let turn_callback = Arc::default();
-        let create_workers =
-            |count| (0..count).map(|_| Worker::new(&turn_callback)).collect::<Result<_, _>>();
-        let mut bulk_dialer = Worker::new(&turn_callback)?;
+        let workers: Vec<_> =
+            (0..=client_driver_count).map(|_| Worker::new()).collect::<Result<_, _>>()?;
+        let peer_mailboxes = (0..replica.0).map(|_| Mailbox::for_thread(&waker));
+        let acceptors = peer_mailboxes.chain(workers.iter().map(|it| it.mailbox.clone())).collect();
+        let (peer_loop, peer_inbox) =
+            PeerLoop::start(config.sender_thread_count.into(), waker, &sink)?;
+        let mut bulk_dialer = Worker::new()?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
         let location = compute_location(sockets[0].get_local_address());
         let process = ReplicaProcess { state_machine: config.state_machine, location };
@@ -199,15 +209,17 @@ impl ReplicaTransport {
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses),
             options: config.network,
-            sink: sink.clone(),
             counters: Arc::default(),
             body_pool: BodyPool::start()?,
         };
-        let bulk_route = (Profile::Bulk, BULK_ROUTE);
-        dial_settings.start_dialer(&mut bulk_dialer, "net-bulk-out".into(), bulk_route)?;
+        let driver =
+            dial_settings.create_driver(bulk_mailbox.clone(), Profile::Bulk, BULK_ROUTE)?;
+        bulk_dialer.spawn_thread("net-bulk-out".into(), driver, &sink)?;
         let mut transport = Self {
             routing_table,
-            acceptors: create_workers(sockets.len())?,
+            acceptors,
+            workers,
+            peer_inbox,
             dialers: Default::default(),
             bulk_dialer,
             dial_owners: [Profile::Replica, Profile::Bulk].map(create_owner),
@@ -216,7 +228,6 @@ impl ReplicaTransport {
             counters: dial_settings.counters.clone(),
             body_pool: dial_settings.body_pool.clone(),
             dial_settings,
-            turn_callback,
         };
         transport.start_acceptors(&config, sockets, &sink, create_owner)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
@@ -234,7 +245,7 @@ impl ReplicaTransport {
                 owner,
             }));
         }
-        Ok(transport)
+        Ok((transport, peer_loop))
     }
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
@@ -250,10 +261,10 @@ impl ReplicaTransport {
             return Ok(());
         }
         validate_address(replica, address)?;
-        let workers = [self.get_or_start_dialer(replica)?, &self.bulk_dialer];
-        for (worker, owner) in workers.into_iter().zip(self.dial_owners.clone()) {
+        let mailboxes = [self.get_or_start_dialer(replica)?, &self.bulk_dialer.mailbox];
+        for (mailbox, owner) in mailboxes.into_iter().zip(self.dial_owners.clone()) {
             let target = DialTarget { link: replica.0.into(), replica, address, owner };
-            worker.mailbox.push_command(Command::AddLink(target));
+            mailbox.push_command(Command::AddLink(target));
         }
         Ok(())
     }
@@ -261,39 +272,24 @@ impl ReplicaTransport {
     /// Stops dialing `replica`, and closes the connections to it if this replica had dialed them.
     pub fn remove_replica(&self, replica: ReplicaId) {
         if let Some(dialer) = self.dialers.get(replica.to_index()).and_then(OnceLock::get) {
-            for worker in [dialer, &self.bulk_dialer] {
-                worker.mailbox.push_command(Command::RemoveLink(replica.0.into()));
+            for mailbox in [dialer, &self.bulk_dialer.mailbox] {
+                mailbox.push_command(Command::RemoveLink(replica.0.into()));
             }
         }
-    }
-
-    /// Makes each network thread call `callback` after it has passed a batch of events to the sink.
-    /// The callback may handle those events and send, but must not block. Only the first is kept.
-    pub fn set_turn_callback(&self, callback: impl Fn() + Send + Sync + 'static) {
-        let _ = self.turn_callback.set(Box::new(callback));
     }
 
     /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
     /// replica is not connected or the queue of its lane is full.
     pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
-        self.queue_for_replica(replica, message, &mut PendingSends::default());
-    }
-
-    /// Like [`Self::send_to_replica`], but the message may wait until `pending` is sent or dropped.
-    pub fn queue_for_replica(
-        &self,
-        replica: ReplicaId,
-        message: Message,
-        pending: &mut PendingSends,
-    ) {
         let (index, own_index) = (replica.to_index(), self.routing_table.replica.to_index());
-        let worker = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
-            (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer),
+        let mailbox = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
+            (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer.mailbox),
             (Lane::Bulk, None) => Some(&self.acceptors[own_index]),
             (_, Some(_)) => self.dialers.get(index).and_then(OnceLock::get),
             (_, None) => self.acceptors[..own_index].get(index),
         };
-        self.queue_command(worker, Command::Send(replica.0.into(), message), pending);
+        let command = Command::Send(replica.0.into(), message);
+        self.queue_command(mailbox, command, &mut PendingSends::default());
     }
 
     /// Queues `message` for a client. Never blocks. The message is dropped if the connection has
@@ -302,7 +298,7 @@ impl ReplicaTransport {
         self.queue_for_client(connection, message, &mut PendingSends::default());
     }
 
-    /// Like [`Self::send_to_client`], but the message may wait until `pending` is sent or dropped.
+    /// Like [`Self::send_to_client`], but the message may wait until `pending` is dropped.
     pub fn queue_for_client(
         &self,
         connection: ConnectionId,
@@ -310,7 +306,7 @@ impl ReplicaTransport {
         pending: &mut PendingSends,
     ) {
         let command = Command::Send(connection.0, message);
-        self.queue_command(self.find_client_worker(connection), command, pending);
+        self.queue_command(self.find_client_mailbox(connection), command, pending);
     }
 
     /// Like [`Self::queue_for_client`] for a message of [`Lane::Answers`]. It drops `guard` when the
@@ -323,14 +319,14 @@ impl ReplicaTransport {
         pending: &mut PendingSends,
     ) {
         let command = Command::SendAnswer(connection.0, message, Box::new(guard));
-        self.queue_command(self.find_client_worker(connection), command, pending);
+        self.queue_command(self.find_client_mailbox(connection), command, pending);
     }
 
     /// Queues `message` for every connected client. Never blocks.
     pub fn send_to_all_clients(&self, message: Message) {
-        for worker in self.get_client_workers() {
+        for mailbox in self.get_client_mailboxes() {
             let command = Command::SendToAll(message.clone());
-            self.queue_command(Some(worker), command, &mut PendingSends::default());
+            self.queue_command(Some(mailbox), command, &mut PendingSends::default());
         }
     }
 
@@ -354,17 +350,22 @@ impl ReplicaTransport {
         self.counters.clone()
     }
 
-    fn get_client_workers(&self) -> &[Worker] {
+    fn get_client_mailboxes(&self) -> &[Arc<Mailbox>] {
         &self.acceptors[self.routing_table.replica.to_index() + 1..]
     }
 
-    fn find_client_worker(&self, connection: ConnectionId) -> Option<&Worker> {
-        let workers = self.get_client_workers();
-        workers.get((connection.0 % workers.len() as u64) as usize)
+    fn find_client_mailbox(&self, connection: ConnectionId) -> Option<&Arc<Mailbox>> {
+        let mailboxes = self.get_client_mailboxes();
+        mailboxes.get((connection.0 % mailboxes.len() as u64) as usize)
     }
 
-    fn queue_command(&self, worker: Option<&Worker>, command: Command, pending: &mut PendingSends) {
-        if !worker.is_some_and(|worker| worker.queue_command(command, pending)) {
+    fn queue_command(
+        &self,
+        mailbox: Option<&Arc<Mailbox>>,
+        command: Command,
+        pending: &mut PendingSends,
+    ) {
+        if !mailbox.is_some_and(|mailbox| pending.queue_command(mailbox, command)) {
             self.counters.dropped_message_count.add(1);
         }
     }
@@ -377,8 +378,7 @@ impl ReplicaTransport {
         create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
     ) -> Result<(), TransportError> {
         let (routing_table, own_index) = (self.routing_table, config.replica_id.to_index());
-        let mailboxes: Vec<_> = self.acceptors.iter().map(|it| it.mailbox.clone()).collect();
-        for (index, (worker, socket)) in self.acceptors.iter_mut().zip(sockets).enumerate() {
+        for (index, socket) in sockets.into_iter().enumerate() {
             let (name, profile, admit_peer) = match index.checked_sub(own_index) {
                 None => {
                     (format!("peer-{index}"), Profile::Replica, admit_replicas(index..index + 1))
@@ -389,34 +389,39 @@ impl ReplicaTransport {
                     (name, Profile::ClientAcceptor, admit_clients(config, number - 1))
                 }
             };
-            let (owner, mailboxes) = (create_owner(profile), mailboxes.clone());
+            let (owner, mailboxes) = (create_owner(profile), self.acceptors.clone());
             let driver_config = DriverConfig {
                 profile,
                 options: config.network,
                 route: routing_table.get_route(index),
-                mailbox: worker.mailbox.clone(),
+                mailbox: self.acceptors[index].clone(),
                 counters: self.counters.clone(),
                 body_pool: Some(self.body_pool.clone()),
                 acceptor: Some(Acceptor { owner, admit_peer, routing_table, mailboxes, index }),
             };
-            worker.spawn_thread(
-                format!("net-{name}"),
-                Driver::new(socket, driver_config),
-                create_panic_reporter(sink),
-            )?;
+            let driver = Driver::new(socket, driver_config);
+            match index.checked_sub(own_index) {
+                None => self.peer_inbox.add_driver(driver),
+                Some(number) => {
+                    self.workers[number].spawn_thread(format!("net-{name}"), driver, sink)?
+                }
+            }
         }
         Ok(())
     }
 
-    fn get_or_start_dialer(&self, replica: ReplicaId) -> Result<&Worker, TransportError> {
+    fn get_or_start_dialer(&self, replica: ReplicaId) -> Result<&Arc<Mailbox>, TransportError> {
         let slot = &self.dialers[replica.to_index()];
-        if let Some(worker) = slot.get() {
-            return Ok(worker);
+        if let Some(mailbox) = slot.get() {
+            return Ok(mailbox);
         }
-        let mut worker = Worker::new(&self.turn_callback)?;
-        let route = (Profile::Replica, self.routing_table.replica.0);
-        self.dial_settings.start_dialer(&mut worker, format!("net-peer-{replica}"), route)?;
-        Ok(slot.get_or_init(|| worker))
+        let (mailbox, route) =
+            (Mailbox::for_thread(&self.peer_inbox.waker), self.routing_table.replica.0);
+        let driver = self.dial_settings.create_driver(mailbox.clone(), Profile::Replica, route)?;
+        Ok(slot.get_or_init(|| {
+            self.peer_inbox.add_driver(driver);
+            mailbox
+        }))
     }
 }
 
@@ -484,11 +489,6 @@ fn create_owner(
         credentials,
         sink: Box::new(handle_event),
     })
-}
-
-fn create_panic_reporter(sink: &Sink) -> impl FnOnce(String, String) + use<> {
-    let sink = sink.clone();
-    move |thread, message| sink(ReplicaEvent::ThreadPanicked { thread, message })
 }
 
 fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> ReplicaEvent {

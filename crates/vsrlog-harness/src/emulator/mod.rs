@@ -20,6 +20,7 @@ mod counters;
 mod flow;
 mod handle;
 mod link;
+mod moderation;
 mod network;
 mod process;
 mod queue;

@@ -16,12 +16,12 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use vsrlog_transport::WakeModerator;
 
 use super::EmulatorConfig;
 use super::counters::WorkerCounters;
 use super::flow::{Direction, FlowId, FlowTable};
 use super::link::{Bottleneck, Link, LinkState, Schedule};
+use super::moderation::WakeModerator;
 use super::queue::DeliveryQueue;
 use super::rules::RuleTable;
 use super::socket::{ReceiveBuffer, ReceivedBatch, RelaySocket, read_clock, read_time_ns};

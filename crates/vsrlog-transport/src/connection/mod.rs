@@ -109,7 +109,7 @@ pub(crate) struct Connection {
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
     is_next_packet_urgent: bool,
     /// Whether the last quantum of sending did not suffice.
-    is_sending: bool,
+    pub(crate) is_sending: bool,
     deferred_ack_at: Option<Instant>,
 }
 
@@ -164,11 +164,6 @@ impl Connection {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.writers.iter().map(StreamWriter::get_queued_bytes).sum()
-    }
-
-    /// Returns whether more of a large message is about to arrive.
-    pub(crate) fn poll_burst(&mut self) -> bool {
-        self.receiver.is_inside_burst
     }
 
     pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {

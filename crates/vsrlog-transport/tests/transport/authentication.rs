@@ -114,7 +114,7 @@ fn port_in_use_is_reported() {
     let replica = cluster.start_replica(0, &[]);
     let listen_address = replica.get_address();
     let config = ReplicaTransportConfig { listen_address, ..cluster.configure_replica(0, &[]) };
-    let result = ReplicaTransport::start(config, drop);
+    let result = RunningTransport::start(config, drop);
     assert!(
         matches!(result, Err(TransportError::AddressInUse(address)) if address == listen_address)
     );
@@ -125,7 +125,7 @@ fn port_in_use_is_reported() {
 fn invalid_configurations_are_refused_at_start() {
     let cluster = Cluster::new();
     let config = cluster.configure_replica(0, &[]);
-    let start_replica = |config| ReplicaTransport::start(config, drop).err().unwrap();
+    let start_replica = |config| RunningTransport::start(config, drop).err().unwrap();
     let credentials = cluster.configure_replica(1, &[]).credentials;
     assert_eq!(
         start_replica(ReplicaTransportConfig { credentials, ..config.clone() }).to_string(),

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{Identity, ReplicaEvent, ReplicaTransport};
+use vsrlog_transport::{Identity, ReplicaEvent};
 
 use crate::support::*;
 
@@ -102,7 +102,7 @@ fn panic_of_a_network_thread_is_reported() {
         ReplicaEvent::ThreadPanicked { thread, message } => sender.send((thread, message)).unwrap(),
         _ => panic!("the sink failed"),
     };
-    let replica = ReplicaTransport::start(cluster.configure_replica(0, &[]), sink).unwrap();
+    let replica = RunningTransport::start(cluster.configure_replica(0, &[]), sink).unwrap();
     let _client = cluster.start_client(cluster.configure_client(&[replica.get_local_address()]));
     let (thread, message) = panics.recv_timeout(TIMEOUT).unwrap();
     assert!(thread.starts_with("net-client-"), "the thread is {thread}");

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::message::Lane;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{
-    ClientEvent, CongestionControl, ConnectionError, ReplicaEvent, ReplicaTransport,
-};
+use vsrlog_transport::{ClientEvent, CongestionControl, ConnectionError, ReplicaEvent};
 
 use crate::relay::{Conditions, Relay};
 use crate::support::*;
@@ -227,7 +225,7 @@ fn stalled_thread_delays_no_other_and_causes_no_reconnection() {
             }
         }
     };
-    let acceptor = ReplicaTransport::start(cluster.configure_replica(1, &[]), sink).unwrap();
+    let acceptor = RunningTransport::start(cluster.configure_replica(1, &[]), sink).unwrap();
     let dialer = cluster.start_replica(0, &[acceptor.get_local_address()]);
     dialer.wait_for_connections(2);
     let send = |message| dialer.transport.send_to_replica(ReplicaId(1), message);

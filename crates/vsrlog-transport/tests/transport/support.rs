@@ -1,6 +1,10 @@
 //! Replicas, clients and messages for tests.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
@@ -22,13 +26,57 @@ pub(crate) struct Cluster {
     pub(crate) runtime: Runtime,
 }
 
+/// A replica's transport, with a thread that runs its [`PeerLoop`].
+pub(crate) struct RunningTransport {
+    transport: ReplicaTransport,
+    is_stopping: Arc<AtomicBool>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl RunningTransport {
+    pub(crate) fn start(
+        config: ReplicaTransportConfig,
+        sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let (waker, is_stopping) = (Waker::new()?, Arc::new(AtomicBool::new(false)));
+        let (transport, mut peers) = ReplicaTransport::start(config, waker.clone(), sink)?;
+        let stop_flag = is_stopping.clone();
+        let thread = std::thread::spawn(move || {
+            let is_stopping = || stop_flag.load(Ordering::Relaxed);
+            while !is_stopping() {
+                peers.receive_events(Instant::now() + TIMEOUT, is_stopping);
+                peers.send_messages();
+            }
+        });
+        Ok(Self { transport, is_stopping, waker, thread: Some(thread) })
+    }
+}
+
+impl Deref for RunningTransport {
+    type Target = ReplicaTransport;
+
+    fn deref(&self) -> &ReplicaTransport {
+        &self.transport
+    }
+}
+
+impl Drop for RunningTransport {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.waker.wake_thread();
+        let result = self.thread.take().expect("only this takes it").join();
+        assert!(result.is_ok() || std::thread::panicking(), "the peer loop panicked");
+    }
+}
+
 /// A transport and the events of its sink.
 pub(crate) struct Party<C, T, E> {
     config: C,
     pub(crate) transport: T,
     pub(crate) events: Receiver<E>,
 }
-pub(crate) type Replica = Party<ReplicaTransportConfig, ReplicaTransport, ReplicaEvent>;
+pub(crate) type Replica = Party<ReplicaTransportConfig, RunningTransport, ReplicaEvent>;
 pub(crate) type Client = Party<ClientTransportConfig, ClientTransport, ClientEvent>;
 
 impl Cluster {
@@ -120,7 +168,7 @@ impl Replica {
     pub(crate) fn start(config: ReplicaTransportConfig) -> Self {
         let (sender, events) = crossbeam_channel::unbounded();
         let sink = move |event| drop(sender.send(event));
-        Self { transport: ReplicaTransport::start(config.clone(), sink).unwrap(), events, config }
+        Self { transport: RunningTransport::start(config.clone(), sink).unwrap(), events, config }
     }
 
     /// Starts the same replica on a new port. It is silent only if a relay drops the close.

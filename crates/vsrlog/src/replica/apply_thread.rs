@@ -189,14 +189,9 @@ pub(super) fn run_executor(
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
-    // Whether nothing waits behind the running request, so that this thread has time to send.
-    let is_last_request = Cell::new(false);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
-            let pending = clients.queue_message(connection, message);
-            if is_last_request.get() {
-                pending.send_inline();
-            }
+            drop(clients.queue_message(connection, message));
         }
         ExecutorOutput::RunRead(read) => query_pool.queue_read(read),
         ExecutorOutput::WriteCheckpoint(mut job) => {
@@ -216,8 +211,7 @@ pub(super) fn run_executor(
                 ExecutorEvent::Blocked(_) if tracker.validation_error.get().is_some() => return,
                 _ => {}
             }
-            protocol.queue_event(Event::Executor(event));
-            protocol.run_queued_events();
+            protocol.send_event(Event::Executor(event));
         }
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
@@ -226,8 +220,6 @@ pub(super) fn run_executor(
             queue.wait_for_task(|it| clients.can_answer(it))
             && !lifecycle.is_stopping()
         {
-            let is_range = matches!(&command, ExecutorCommand::Apply(entries) if entries.len() > 1);
-            is_last_request.set(!queue.has_backlog() && !is_range);
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }

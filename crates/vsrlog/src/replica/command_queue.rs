@@ -39,12 +39,6 @@ impl<'a> CommandQueue<'a> {
         Self { commands, next_command: None, reads, read_credit_ns: 0, running_task: None }
     }
 
-    /// Returns whether work of the same or a higher priority waits behind the last task.
-    pub(super) fn has_backlog(&self) -> bool {
-        let is_read = matches!(self.running_task, Some((_, Some(_))));
-        self.next_command.is_some() || is_read && self.reads.has_waiting_reads()
-    }
-
     /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
     pub(super) fn wait_for_task(
         &mut self,

@@ -45,8 +45,8 @@ use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_core::{ReplicaStatus, WaitReason};
 use vsrlog_storage::{Disk, FileDisk, ReplicaIdentity, Storage, StorageOptions};
 use vsrlog_transport::{
-    Counters, Credentials, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig, ThreadClass,
-    TransportStatistics,
+    Counters, Credentials, PeerLoop, ReplicaEvent, ReplicaTransport, ReplicaTransportConfig,
+    ThreadClass, TransportStatistics,
 };
 
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
@@ -142,15 +142,11 @@ impl Replica {
         if disk.is_none() && directory.exists() {
             disk = Some(open_disk().map_err(to_error)?);
         }
-        let protocol = ProtocolRunner::new(&lifecycle);
+        let protocol = ProtocolRunner::new()?;
         let peers = PeerAddresses::resolve_configured(config)?;
-        let transport = Arc::new(start_transport(
-            config,
-            name,
-            &peers,
-            Arc::clone(&lifecycle),
-            Arc::clone(&protocol),
-        )?);
+        let (transport, peer_loop) =
+            start_transport(config, name, &peers, Arc::clone(&lifecycle), Arc::clone(&protocol))?;
+        let transport = Arc::new(transport);
         let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
@@ -244,8 +240,8 @@ impl Replica {
             next_status_time: Default::default(),
         };
         let runner = Arc::clone(&protocol);
-        workers.spawn_thread("protocol", ThreadClass::Interactive, move |_| {
-            runner.run_protocol_thread(host);
+        workers.spawn_thread("protocol", ThreadClass::Interactive, move |lifecycle| {
+            runner.run_event_loop(lifecycle, host, peer_loop);
             Ok(())
         })?;
         let (runner, load) = (Arc::clone(&protocol), Arc::clone(&disk_load));
@@ -449,7 +445,7 @@ fn start_transport(
     peers: &PeerAddresses,
     lifecycle: Arc<Lifecycle>,
     protocol: Arc<ProtocolRunner>,
-) -> Result<ReplicaTransport, ReplicaError> {
+) -> Result<(ReplicaTransport, PeerLoop), ReplicaError> {
     let replica = lifecycle.replica;
     let paths = &config.replicas[replica.to_index()];
     let credentials =
@@ -469,17 +465,15 @@ fn start_transport(
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
     }
-    let runner = Arc::clone(&protocol);
+    let waker = protocol.waker.clone();
     let sink = move |event| {
         if let ReplicaEvent::ThreadPanicked { thread, message } = event {
             return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
         }
         lifecycle.check_link_event(&event);
         monitor::log_link_event(replica, &event);
-        protocol.queue_event(Event::Transport(event));
+        protocol.send_event(Event::Transport(event));
     };
-    let transport = ReplicaTransport::start(transport_config, sink)
-        .map_err(|error| ReplicaError::Transport(Arc::new(error)))?;
-    transport.set_turn_callback(move || runner.run_queued_events());
-    Ok(transport)
+    ReplicaTransport::start(transport_config, waker, sink)
+        .map_err(|error| ReplicaError::Transport(Arc::new(error)))
 }

@@ -85,13 +85,12 @@ pub(super) struct ProtocolHost {
 
 impl ProtocolHost {
     /// Handles a batch of `events` and one of `client_events`, and performs the resulting actions.
-    /// Returns the number of client messages.
     pub(super) fn run_step(
         &mut self,
         mut events: impl Iterator<Item = Event>,
         mut client_events: impl Iterator<Item = Event>,
         pending: &mut PendingSends,
-    ) -> Result<usize, FatalError> {
+    ) -> Result<(), FatalError> {
         let now = self.clock.read_both();
         self.replica.handle_time(now);
         let (mut message_count, mut client_message_count) = (0, 0);
@@ -115,7 +114,7 @@ impl ProtocolHost {
             self.next_status_time = now.monotonic + STATUS_INTERVAL;
             self.publish_status();
         }
-        Ok(client_message_count)
+        Ok(())
     }
 
     /// Returns the time at which the next step is due without an event.
@@ -176,7 +175,7 @@ impl ProtocolHost {
         while let Some(action) = self.replica.poll_action() {
             match action {
                 Action::SendToReplica(replica, message) => {
-                    self.transport.queue_for_replica(replica, message, pending);
+                    self.transport.send_to_replica(replica, message);
                 }
                 Action::SendToClient(connection, message) => match message.payload {
                     Payload::Entries(..) => self.query_queues.push_entries(connection, message),

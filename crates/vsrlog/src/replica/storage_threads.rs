@@ -78,10 +78,7 @@ pub(super) fn run_writer(
             writer.write_batch(&mut queue)
         };
         match result {
-            Ok(Some(id)) => {
-                protocol.queue_event(Event::WriteCompleted(id));
-                protocol.run_queued_events();
-            }
+            Ok(Some(id)) => protocol.send_event(Event::WriteCompleted(id)),
             Ok(None) => {}
             Err(error) if error.is_retryable() && has_space => {}
             Err(error) if error.is_retryable() => {

@@ -239,7 +239,7 @@ mod tests {
             || ReadPool::start_threads(&lifecycle, &mut threads, class, 0).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
-            protocol: ProtocolRunner::new(&lifecycle),
+            protocol: ProtocolRunner::new().unwrap(),
             read_pool: start_pool(),
             cold_read_pool: start_pool(),
             remote_read_permits: Arc::new(Semaphore::new(1)),

@@ -12,7 +12,7 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 
 /// Limits how often an event loop wakes while its event rate is high.
 #[derive(Clone, Debug)]
-pub struct WakeModerator {
+pub(super) struct WakeModerator {
     min_events_per_s: f64,
     interval: Duration,
     sample_started_at: Instant,
@@ -23,7 +23,7 @@ pub struct WakeModerator {
 
 impl WakeModerator {
     /// From `min_events_per_s` on, the loop will poll once per `interval`.
-    pub fn new(min_events_per_s: u32, interval: Duration) -> Self {
+    pub(super) fn new(min_events_per_s: u32, interval: Duration) -> Self {
         let now = Instant::now();
         Self {
             min_events_per_s: min_events_per_s.into(),
@@ -36,19 +36,19 @@ impl WakeModerator {
     }
 
     /// Adds `event_count` events to the measured rate.
-    pub fn record_events(&mut self, event_count: usize) {
+    pub(super) fn record_events(&mut self, event_count: usize) {
         self.sample_event_count += event_count;
     }
 
     /// Sleeps for the remainder of the interval. While the rate is high, a loop that has no more work
     /// calls this instead of waiting for events.
-    pub fn sleep_until_next_poll(&mut self) {
+    pub(super) fn sleep_until_next_poll(&mut self) {
         let now = Instant::now();
         std::thread::sleep(self.schedule_poll(now) - now);
     }
 
     /// Returns whether the rate is high.
-    pub fn poll_active(&mut self, now: Instant) -> bool {
+    pub(super) fn poll_active(&mut self, now: Instant) -> bool {
         let elapsed = now.saturating_duration_since(self.sample_started_at);
         if elapsed >= SAMPLE_PERIOD {
             let event_count = std::mem::take(&mut self.sample_event_count);
@@ -59,7 +59,7 @@ impl WakeModerator {
     }
 
     /// Returns the time of the next poll: one interval after the previous one, or `now` if that has passed.
-    pub fn schedule_poll(&mut self, now: Instant) -> Instant {
+    fn schedule_poll(&mut self, now: Instant) -> Instant {
         self.resumed_at = now.max(self.resumed_at + self.interval);
         self.resumed_at
     }

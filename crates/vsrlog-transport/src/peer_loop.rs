@@ -1,0 +1,173 @@
+//! The connections to the other replicas, as a part of the protocol's event loop.
+//!
+//! Waking a thread takes several times as long as handling a small message. So the thread that runs
+//! the protocol also receives and sends, and a message between replicas wakes only its receiver.
+//!
+//! That thread cannot encrypt five copies of a large body in time. A driver that has bulk to send, or
+//! more to receive than one turn takes, therefore *moves* to a sender thread, and moves back when it
+//! has nothing to do. It has one owner at a time, and its connection and the order of its messages are
+//! not affected. See `journal/event-loop.md`.
+
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+
+use crate::driver::{Driver, NextStep};
+use crate::error::TransportError;
+use crate::replica::Sink;
+use crate::waker::Waker;
+use crate::worker::spawn_network_thread;
+
+/// Encrypting this many bytes for one peer takes about as long as a wake-up.
+const MIN_OFFLOADED_BYTES: usize = 64 << 10;
+/// The bytes that the loop receives from one peer before a protocol step, in about 0.3 ms.
+const MAX_RECEIVED_BYTES: usize = 256 << 10;
+
+/// A driver, and the result of its last turn.
+struct Peer {
+    driver: Box<Driver>,
+    next_step: NextStep,
+}
+
+/// Passes drivers to the loop.
+#[derive(Clone)]
+pub(crate) struct PeerInbox {
+    /// With a peer that returns, the index of the sender thread that is now idle.
+    arrivals: Sender<(Peer, Option<usize>)>,
+    pub(crate) waker: Waker,
+}
+
+impl PeerInbox {
+    pub(crate) fn add_driver(&self, driver: Driver) {
+        self.push_peer(Peer { driver: Box::new(driver), next_step: NextStep::RunTurn }, None);
+    }
+
+    fn push_peer(&self, peer: Peer, sender_index: Option<usize>) {
+        // This fails if the loop has ended, and then closes the driver's socket.
+        let _ = self.arrivals.send((peer, sender_index));
+        self.waker.wake_thread();
+    }
+}
+
+/// The part of a [`ReplicaTransport`](crate::ReplicaTransport) that its user runs. One thread alternates
+/// between [`Self::receive_events`], its own work and [`Self::send_messages`]. Dropping it closes the
+/// connections to the other replicas.
+pub struct PeerLoop {
+    /// Those that are not on a sender thread.
+    peers: Vec<Peer>,
+    arrivals: Receiver<(Peer, Option<usize>)>,
+    waker: Waker,
+    senders: Vec<(mpsc::Sender<Peer>, JoinHandle<()>)>,
+    /// Indexes into `senders`. The last one ran most recently.
+    idle_senders: Vec<usize>,
+}
+
+impl PeerLoop {
+    pub(crate) fn start(
+        sender_count: usize,
+        waker: Waker,
+        sink: &Sink,
+    ) -> Result<(Self, PeerInbox), TransportError> {
+        let (arrival_sender, arrivals) = unbounded();
+        let inbox = PeerInbox { arrivals: arrival_sender, waker: waker.clone() };
+        let start_sender = |index| {
+            let ((peer_sender, peers), inbox) = (mpsc::channel(), inbox.clone());
+            let run = move || run_sender(index, &peers, &inbox);
+            Ok((peer_sender, spawn_network_thread(format!("net-send-{index}"), sink.clone(), run)?))
+        };
+        let senders = (0..sender_count).map(start_sender).collect::<Result<_, TransportError>>()?;
+        let idle_senders = (0..sender_count).rev().collect();
+        Ok((Self { peers: Vec::new(), arrivals, waker, senders, idle_senders }, inbox))
+    }
+
+    /// Waits for packets, a timer of a connection, the transport's [`Waker`] or `deadline`, and then passes
+    /// what has arrived to the sink. It does not wait if `has_work` returns true, which must check every
+    /// queue whose producers call the waker.
+    pub fn receive_events(&mut self, deadline: Instant, has_work: impl FnOnce() -> bool) {
+        self.take_arrivals();
+        let timers = self.peers.iter().filter_map(|peer| match peer.next_step {
+            NextStep::Wait(deadline) => deadline,
+            NextStep::RunTurn | NextStep::Stop => None,
+        });
+        let deadline = timers.fold(deadline, Instant::min);
+        let sockets = self.peers.iter().map(|peer| peer.driver.get_socket());
+        let has_work =
+            || !self.arrivals.is_empty() || self.peers.iter().any(Peer::has_work) || has_work();
+        let ready_set = self.waker.wait_for_sockets(sockets, Some(deadline), has_work);
+        let polled_count = self.peers.len();
+        self.take_arrivals();
+        for (index, peer) in self.peers.iter_mut().enumerate() {
+            let is_ready = index >= polled_count || ready_set & 1 << index != 0;
+            if is_ready || matches!(peer.next_step, NextStep::RunTurn) {
+                peer.driver.receive_packets(MAX_RECEIVED_BYTES);
+                peer.driver.deliver_messages();
+                peer.next_step = NextStep::RunTurn;
+            }
+        }
+    }
+
+    /// Sends what has been queued for the other replicas, together with the ACKs of what was received.
+    pub fn send_messages(&mut self) {
+        self.take_arrivals();
+        self.offload_peers(|peer| peer.driver.get_command_bytes() >= MIN_OFFLOADED_BYTES);
+        let now = Instant::now();
+        for peer in &mut self.peers {
+            let is_due = matches!(peer.next_step, NextStep::Wait(Some(time)) if time <= now);
+            if is_due || peer.has_work() {
+                peer.next_step = peer.driver.finish_turn();
+            }
+        }
+        self.offload_peers(|peer| peer.driver.has_bulk_backlog());
+    }
+
+    /// While all sender threads are busy, a peer stays and gets one turn per iteration of the loop.
+    fn offload_peers(&mut self, is_busy: impl Fn(&Peer) -> bool) {
+        for peer in self.peers.extract_if(.., |peer| is_busy(peer)).take(self.idle_senders.len()) {
+            let index = self.idle_senders.pop().expect("at most that many are taken");
+            // This fails only after a panic, which stops the replica.
+            let _ = self.senders[index].0.send(peer);
+        }
+    }
+
+    fn take_arrivals(&mut self) {
+        for (peer, sender_index) in self.arrivals.try_iter() {
+            self.peers.push(peer);
+            self.idle_senders.extend(sender_index);
+        }
+    }
+}
+
+impl Peer {
+    fn has_work(&self) -> bool {
+        matches!(self.next_step, NextStep::RunTurn) || self.driver.has_commands()
+    }
+}
+
+impl Drop for PeerLoop {
+    fn drop(&mut self) {
+        for (peer_sender, thread) in self.senders.drain(..) {
+            drop(peer_sender);
+            // A panic has already been reported.
+            let _ = thread.join();
+        }
+        self.take_arrivals();
+        if !thread::panicking() {
+            self.peers.iter_mut().for_each(|peer| peer.driver.stop_connections());
+        }
+    }
+}
+
+fn run_sender(index: usize, peers: &mpsc::Receiver<Peer>, inbox: &PeerInbox) {
+    for mut peer in peers {
+        peer.next_step = peer.driver.finish_turn();
+        // The loop sends nothing to a busy thread, so only its end makes the channel ready.
+        while matches!(peer.next_step, NextStep::RunTurn)
+            && matches!(peers.try_recv(), Err(mpsc::TryRecvError::Empty))
+        {
+            peer.next_step = peer.driver.run_turn();
+        }
+        inbox.push_peer(peer, Some(index));
+    }
+}

@@ -1,0 +1,77 @@
+//! How a thread that owns sockets sleeps, and how other threads wake it.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::time::{Duration, Instant};
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+
+use crate::error::TransportError;
+use crate::socket::PacketSocket;
+
+/// Wakes one thread. It makes a system call only if that thread sleeps.
+#[derive(Clone)]
+pub struct Waker(Arc<WakerState>);
+
+struct WakerState {
+    is_sleeping: AtomicBool,
+    event: OwnedFd,
+}
+
+impl Waker {
+    /// Creates the waker of a thread that has not begun to wait.
+    pub fn new() -> Result<Self, TransportError> {
+        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+            .map_err(|error| TransportError::Thread(error.into()))?;
+        Ok(Self(Arc::new(WakerState { is_sleeping: AtomicBool::new(false), event })))
+    }
+
+    /// Call it after queueing work for the thread.
+    pub fn wake_thread(&self) {
+        let WakerState { is_sleeping, event } = &*self.0;
+        // Either the thread sees the work before it sleeps, or this sees that it sleeps.
+        fence(Ordering::SeqCst);
+        if is_sleeping.load(Ordering::Relaxed) && is_sleeping.swap(false, Ordering::Relaxed) {
+            // This fails only if the counter is full, in which case the thread wakes anyway.
+            let _ = rustix::io::write(event, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// Sleeps until one of `sockets` is ready, [`Self::wake_thread`] is called or `deadline` passes, and
+    /// not at all if `has_work` returns true. Bit `i` of the result is set if socket `i` is ready.
+    pub(crate) fn wait_for_sockets<'a>(
+        &self,
+        sockets: impl Iterator<Item = &'a PacketSocket>,
+        deadline: Option<Instant>,
+        has_work: impl FnOnce() -> bool,
+    ) -> u32 {
+        let WakerState { is_sleeping, event } = &*self.0;
+        let mut descriptors = vec![PollFd::new(event, PollFlags::IN)];
+        descriptors.extend(sockets.map(|socket| {
+            let mut interest = PollFlags::IN;
+            interest.set(PollFlags::OUT, socket.is_send_blocked());
+            PollFd::new(socket.get_udp_socket(), interest)
+        }));
+        is_sleeping.store(true, Ordering::Relaxed);
+        fence(Ordering::SeqCst);
+        let timeout = if has_work() {
+            is_sleeping.store(false, Ordering::Relaxed);
+            Some(Duration::ZERO)
+        } else {
+            deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+        };
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        let result = poll(&mut descriptors, timeout.as_ref());
+        is_sleeping.store(false, Ordering::Relaxed);
+        // After a signal, such as the one that ends a pause, any socket may have packets.
+        if result.is_err() {
+            return u32::MAX;
+        }
+        if !descriptors[0].revents().is_empty() {
+            let _ = rustix::io::read(event, &mut [0; 8]);
+        }
+        let is_ready = descriptors[1..].iter().map(|it| !it.revents().is_empty());
+        is_ready.enumerate().map(|(index, is_ready)| u32::from(is_ready) << index).sum()
+    }
+}
