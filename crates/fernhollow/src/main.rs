@@ -44,7 +44,7 @@ enum Command {
     Demo(demo::Arguments),
     /// Run a scenario file: a load, a fault schedule and the figures to reach.
     #[cfg(feature = "bench")]
-    Bench(bench::Arguments),
+    Bench(Box<bench::Arguments>),
     /// Measure the bare network between two machines: the round trip, and acknowledged bursts.
     #[cfg(feature = "bench")]
     BenchLink(vsrlog_harness::link::LinkOptions),
@@ -87,7 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         #[cfg(feature = "bench")]
         Command::Demo(arguments) => return demo::run_command(arguments),
         #[cfg(feature = "bench")]
-        Command::Bench(arguments) => return bench::run_command(arguments),
+        Command::Bench(arguments) => return bench::run_command(*arguments),
         #[cfg(feature = "bench")]
         Command::BenchLink(options) => {
             vsrlog_harness::link::measure_link(&options, &mut std::io::stdout())
