@@ -20,6 +20,7 @@
 
 mod application;
 mod archive;
+mod bandwidth;
 mod checker;
 mod clock;
 mod cluster;
@@ -36,6 +37,7 @@ mod state_machine;
 
 pub use application::{Application, SimulationError, simulate_application};
 pub use archive::ArchiveFaults;
+pub use bandwidth::Bottleneck;
 pub use clock::get_true_wall_time;
 pub use cluster::{Answer, BootFailure, CallOptions, Cluster, ClusterOptions, HostDelays, Stage};
 pub use coverage::Coverage;

@@ -32,6 +32,7 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "liveness: SettledHistory",
         "host: BackupReplied",
         "host: InterruptedCheckpoint",
+        "overload: Drained",
         "boot: DuringStateTransfer",
         "boot: RolledBackWithRecord",
         "fault: ReturnedToOldDisk",

@@ -120,6 +120,7 @@ impl Cluster {
     /// Ends the process of `replica`, if it has one. Unsynced data stays readable.
     pub fn kill_replica(&mut self, replica: ReplicaId) {
         if self.hosts[replica.to_index()].process.take().is_some() {
+            self.bandwidth.discard_queues(replica.into());
             self.trace(Node::from(replica), format_args!("is down"));
             self.iter_clients().for_each(|client| self.reset_connection(client, replica));
         }

@@ -5,6 +5,7 @@ use vsrlog_core::types::ReplicaId;
 
 use super::host::Input;
 use super::{Cluster, Event};
+use crate::bandwidth::{Bottleneck, FlowId};
 use crate::network::{LinkState, NetworkOptions, Node, Packet, RuleEffect, RuleId};
 
 impl Cluster {
@@ -71,6 +72,17 @@ impl Cluster {
         }
     }
 
+    /// Limits `bottleneck` to `bytes_per_s`, or removes its limit. Messages queue before it, by lane.
+    pub fn set_bandwidth(&mut self, bottleneck: Bottleneck, bytes_per_s: Option<u64>) {
+        self.trace("network", format_args!("{bottleneck:?} carries {bytes_per_s:?} bytes/s"));
+        self.bandwidth.set_limit(bottleneck, bytes_per_s);
+    }
+
+    /// Returns the size of the longest queue that `source` has before a bottleneck.
+    pub fn get_max_queued_bytes(&self, source: impl Into<Node>) -> u64 {
+        self.bandwidth.get_max_queued_bytes(source.into())
+    }
+
     /// Drops the arriving packets that match `predicate`, until [`Cluster::remove_rule`].
     pub fn drop_packets(&mut self, predicate: impl FnMut(&Packet) -> bool + 'static) -> RuleId {
         self.network.add_rule(RuleEffect::Drop, Box::new(predicate))
@@ -117,6 +129,27 @@ impl Cluster {
         message: Message,
     ) {
         let packet = Packet { source: source.into(), destination: destination.into(), message };
+        if !self.bandwidth.delays_packet(&packet) {
+            self.transmit_packet(packet);
+        } else if let Some(flow) = self.bandwidth.queue_packet(packet) {
+            self.start_segment(flow);
+        }
+    }
+
+    fn start_segment(&mut self, flow: FlowId) {
+        if let Some(time) = self.bandwidth.start_segment(self.now, flow) {
+            self.schedule_event(time, Event::Segment(flow));
+        }
+    }
+
+    pub(super) fn finish_segment(&mut self, flow: FlowId) {
+        if let Some(packet) = self.bandwidth.finish_segment(flow) {
+            self.transmit_packet(packet);
+        }
+        self.start_segment(flow);
+    }
+
+    fn transmit_packet(&mut self, packet: Packet) {
         self.network.send_packet(&mut self.rng, self.now, packet, |time, packet| {
             self.events.push_event(time, Event::Arrival(Box::new(packet)));
         });

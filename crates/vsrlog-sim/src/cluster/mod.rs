@@ -9,7 +9,7 @@
 //! | `host` | The threads around one replica: protocol, writer, readers and executor |
 //! | `checkpoints` | The checkpointer and the chunk worker; damage to chunks; nondeterminism |
 //! | `control`, `clocks` | Crashes, restarts, pauses, stalls, disks and clocks |
-//! | `links` | Cuts, and rules that drop, hold and copy packets |
+//! | `links` | Cuts, bandwidth, and rules that drop, hold and copy packets |
 //! | `membership` | Membership changes and binary versions |
 //! | `client` | Calls and connections |
 //! | `local_reads` | Stale reads and subscribers |
@@ -43,6 +43,7 @@ pub(crate) use self::host::Milestone;
 use self::host::{Host, Task};
 pub(crate) use self::local_reads::POLL_CALL;
 pub use self::options::{ClusterOptions, HostDelays};
+use crate::bandwidth::{Bandwidth, FlowId};
 use crate::checker::health::HealthChecker;
 use crate::checker::history::HistoryChecker;
 use crate::checker::protocol::ProtocolChecker;
@@ -58,6 +59,8 @@ const MAX_STEPS_PER_INSTANT: u64 = 1_000_000;
 enum Event {
     /// A packet reaches the end of its link.
     Arrival(Box<Packet>),
+    /// A segment has passed the bottlenecks of its flow.
+    Segment(FlowId),
     /// A packet that bypasses links and rules.
     Injection(Box<Packet>),
     /// Work of one boot of a replica, identified by its boot count.
@@ -74,6 +77,7 @@ pub struct Cluster {
     now: Instant,
     events: EventQueue<Event>,
     network: Network,
+    bandwidth: Bandwidth,
     hosts: Vec<Host>,
     clients: Vec<ClientHost>,
     connection_count: usize,
@@ -100,6 +104,7 @@ impl Cluster {
         let mut cluster = Self {
             hosts: (0..host_count as u8).map(ReplicaId).map(create_host).collect(),
             network: Network::new(options.network.clone(), cluster_id),
+            bandwidth: Bandwidth::default(),
             protocol: ProtocolChecker::new(&membership, options.protocol.clone()),
             history: HistoryChecker::new(options.application.clone()),
             health: HealthChecker::new(&options.protocol),
@@ -304,6 +309,7 @@ impl Cluster {
                     self.deliver_packet(packet);
                 }
             }
+            Event::Segment(flow) => self.finish_segment(flow),
             Event::Injection(packet) => self.deliver_packet(*packet),
             Event::Task(replica, boot_count, task) => self.run_task(replica, boot_count, task),
             Event::ClientTimer(client) => self.handle_client_timer(client),

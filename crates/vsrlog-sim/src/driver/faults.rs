@@ -7,6 +7,7 @@ use vsrlog_core::types::ReplicaId;
 
 use super::membership_faults::LAST_VERSION;
 use super::{Driver, Step};
+use crate::bandwidth::Bottleneck;
 use crate::cluster::{BootFailure, Stage};
 use crate::disk::{DiskFaults, DiskImage};
 use crate::network::{ClientId, LinkState, Node, RuleId};
@@ -72,7 +73,9 @@ define_faults! {
     ClientPartition = 1,
     /// Packets of some commands are lost on some links.
     SelectiveLoss = 3,
-    /// Such packets arrive, or arrive again, much later.
+    /// What a replica sends or receives, or one of its links, has little bandwidth.
+    NarrowLink = 2,
+    /// Packets of some commands arrive, or arrive again, much later.
     LongDelay = 3,
     /// A replica's last packets arrive after it has restarted, perhaps with an empty or old disk.
     DelayAcrossRestart = 2,
@@ -119,6 +122,7 @@ pub(super) enum FaultEnd {
     ResetOscillators(Vec<ReplicaId>),
     RestoreDeterminism(ReplicaId),
     RestoreLinks(Vec<(Node, Node)>),
+    RestoreBandwidth(Bottleneck),
     RemoveRule(RuleId),
     /// Ends the rule, and replays its packets after the duration.
     ScheduleReplay(RuleId, Duration),
@@ -231,6 +235,7 @@ impl Driver {
             Fault::Replay => self.replay_old_packets(replica),
             Fault::ClientPartition => self.partition_client(replica),
             Fault::SelectiveLoss => self.drop_selected_packets(replica),
+            Fault::NarrowLink => self.limit_bandwidth(replica),
             Fault::LongDelay => self.delay_selected_packets(replica),
             Fault::DelayAcrossRestart => self.delay_packets_across_restart(replica),
             Fault::ErasedDisk => self.erase_disk(replica),
@@ -285,6 +290,7 @@ impl Driver {
                     self.cluster.set_link(source, destination, LinkState::Up);
                 }
             }
+            FaultEnd::RestoreBandwidth(bottleneck) => self.cluster.set_bandwidth(bottleneck, None),
             FaultEnd::RemoveRule(rule) => self.cluster.remove_rule(rule),
             FaultEnd::ScheduleReplay(rule, delay) => {
                 self.cluster.remove_rule(rule);

@@ -15,6 +15,7 @@ mod history_faults;
 mod liveness;
 mod membership_faults;
 mod network_faults;
+mod overload;
 mod parameters;
 mod process_restarts;
 mod sessions;
@@ -37,6 +38,8 @@ use crate::random::RngExt;
 
 /// A fault can cause the milestone that starts it, so the number of such starts is limited.
 const MAX_REACTION_COUNT: usize = 200;
+/// The last of every so many seeds is an `overload` run.
+const OVERLOAD_SEED_INTERVAL: u64 = 50;
 
 /// What the driver prints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,12 +107,19 @@ pub(crate) fn run_application_seed(
     verbosity: Verbosity,
     application: Option<Application>,
 ) -> Report {
-    let mut driver = Driver::new(seed, verbosity, application);
-    driver.run_faults();
-    driver.check_liveness();
-    let cluster = driver.cluster;
+    // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
+    let mut rng = Rng::with_seed(seed).fork();
+    let is_overload = seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1;
+    let (cluster, rng) = if is_overload && application.is_none() {
+        (overload::run_overload(&mut rng, verbosity), rng)
+    } else {
+        let mut driver = Driver::new(rng, verbosity, application);
+        driver.run_faults();
+        driver.check_liveness();
+        (driver.cluster, driver.rng)
+    };
     Report {
-        digest: cluster.compute_digest() ^ driver.rng.get_seed(),
+        digest: cluster.compute_digest() ^ rng.get_seed(),
         step_count: cluster.get_step_count(),
         op_count: cluster.get_commit().0,
         view_count: cluster.count_started_views() as u64,
@@ -118,9 +128,7 @@ pub(crate) fn run_application_seed(
 }
 
 impl Driver {
-    fn new(seed: u64, verbosity: Verbosity, application: Option<Application>) -> Self {
-        // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
-        let mut rng = Rng::with_seed(seed).fork();
+    fn new(mut rng: Rng, verbosity: Verbosity, application: Option<Application>) -> Self {
         let mut options = parameters::draw_cluster_options(&mut rng);
         history_faults::draw_history_options(&mut rng, &mut options);
         options.application = application;

@@ -7,6 +7,7 @@ use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
 use super::faults::{Fault, FaultEnd};
+use crate::bandwidth::Bottleneck;
 use crate::cluster::Stage;
 use crate::network::{LinkState, Node, Packet, RuleId};
 use crate::random::RngExt;
@@ -132,6 +133,20 @@ impl Driver {
             self.cluster.set_link(source, destination, state);
         }
         self.schedule_end(FaultEnd::RestoreLinks(links));
+    }
+
+    /// From too little for the heartbeats to enough for most of the load.
+    pub(super) fn limit_bandwidth(&mut self, replica: ReplicaId) {
+        let (node, peer) = (Node::from(replica), Node::from(self.draw_replica()));
+        let bottleneck = self.rng.draw_element(&[
+            Bottleneck::Egress(node),
+            Bottleneck::Ingress(node),
+            Bottleneck::Link(node, peer),
+        ]);
+        let interval_ms = self.cluster.get_options().protocol.heartbeat_interval_ms;
+        let bytes_per_s = self.rng.draw_scaled(256, 16 << 10) * 1000 / interval_ms;
+        self.cluster.set_bandwidth(bottleneck, Some(bytes_per_s));
+        self.schedule_end(FaultEnd::RestoreBandwidth(bottleneck));
     }
 
     /// Draws a bit mask of command classes.

@@ -1,0 +1,286 @@
+//! A seed in which the clients offer more than a link of limited bandwidth carries.
+//!
+//! It checks guarantee 8: the backlog drains at the speed of the bottleneck, nothing is sent twice, no
+//! queue before a link grows with the backlog, the view stays, and the latency returns to normal.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::entry::ENTRY_HEADER_SIZE;
+use vsrlog_core::message::{HEADER_SIZE, Heartbeat, Lane, Payload};
+use vsrlog_core::types::{Instant, ReplicaId};
+
+use super::Verbosity;
+use crate::A;
+use crate::bandwidth::{Bottleneck, compute_wire_bytes};
+use crate::cluster::{CallOptions, Cluster, ClusterOptions};
+use crate::network::{ClientId, Node};
+use crate::random::RngExt;
+
+/// The burst is as large as what the bottleneck carries in this time.
+const BACKLOG_TIME: Duration = Duration::from_secs(3);
+const OUTAGE_TIME: Duration = Duration::from_secs(1);
+/// The goodput is measured in consecutive intervals of this length.
+const GOODPUT_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_GOODPUT_RATIO: f64 = 0.9;
+/// The limit of the bytes that a node receives or submits, relative to one copy of each request.
+const MAX_AMPLIFICATION: f64 = 1.1;
+/// A queue before a link holds a few ranges, and what commits in this time. A slow backup may trail by
+/// 0.55 s, and the bandwidth that it leaves unused raises the goodput by up to 60%.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
+const MAX_QUEUE_RANGE_COUNT: usize = 6;
+const STEP: Duration = Duration::from_millis(5);
+/// The small messages of a request: its `Prepare`'s header, its acknowledgement and its reply.
+const REQUEST_OVERHEAD_BYTES: usize = ENTRY_HEADER_SIZE + 2 * HEADER_SIZE;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Topology {
+    PrimaryEgress,
+    /// The same limit for every replica.
+    AllEgress,
+    /// Like `AllEgress`, and one backup receives only a part of the goodput.
+    SlowBackup,
+    /// Like `AllEgress`, and the last zone is cut off in the first second and then catches up.
+    ReturningZone,
+    /// Each link from the primary has its own limit.
+    PrimaryLinks,
+    /// The only limit is what each client sends.
+    ClientEgress,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Overload {
+    topology: Topology,
+    /// The bytes of requests per second that the bottleneck lets commit.
+    capacity: u64,
+    /// The offered load of the burst, relative to `capacity`.
+    factor: u32,
+    request_bytes: usize,
+    client_count: usize,
+}
+
+/// The bytes that have arrived.
+#[derive(Default)]
+struct Traffic {
+    requests: u64,
+    /// On the lanes of entries, by replica.
+    entries: Vec<u64>,
+}
+
+pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
+    use Topology::{
+        AllEgress, ClientEgress, PrimaryEgress, PrimaryLinks, ReturningZone, SlowBackup,
+    };
+    let capacity = rng.draw_scaled(256 << 10, 2 << 20);
+    let overload = Overload {
+        topology: rng.draw_element(&[
+            PrimaryEgress,
+            AllEgress,
+            SlowBackup,
+            ReturningZone,
+            PrimaryLinks,
+            ClientEgress,
+        ]),
+        capacity,
+        factor: rng.draw_element(&[2, 4, 20, 100]),
+        request_bytes: rng.draw_scaled(capacity / 256, capacity / 32) as usize,
+        client_count: rng.usize(2..=16),
+    };
+    // A range takes 8 to 60 ms, which is less or more than the timeout of its request.
+    let max_range_bytes = rng.draw_scaled(capacity / 128, capacity / 16) as usize;
+    let protocol = ProtocolConfig {
+        max_range_bytes,
+        repair_window_bytes: 4 * max_range_bytes,
+        ..ProtocolConfig::default()
+    };
+    let mut options = ClusterOptions { seed: rng.u64(..), protocol, ..Default::default() };
+    options.zones = rng.draw_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]).to_vec();
+    options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
+    options.network.encode_probability = 0.0;
+    options.storage.segment_size = 4 << 20;
+    options.is_tracing = verbosity != Verbosity::Silent;
+    options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
+    let mut cluster = Cluster::start(options);
+    cluster.trace("driver", format_args!("{overload:?}, ranges of {max_range_bytes} bytes"));
+    overload.check_cluster(&mut cluster);
+    cluster.get_coverage_mut().record_mark("overload: Drained");
+    cluster
+}
+
+impl Overload {
+    fn check_cluster(self, cluster: &mut Cluster) {
+        let clients: Vec<ClientId> = (0..self.client_count).map(|_| cluster.add_client()).collect();
+        clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+        self.limit_bandwidth(cluster);
+        let normal_latency = self.measure_latency(cluster);
+        let traffic = count_traffic(cluster);
+
+        self.impair_backups(cluster);
+        let request_count = self.drain_burst(cluster, &clients);
+        cluster.wait_for_convergence();
+
+        let max_bytes = ((request_count * (self.request_bytes + REQUEST_OVERHEAD_BYTES)) as f64
+            * MAX_AMPLIFICATION) as u64;
+        let Traffic { requests, entries } = traffic.take();
+        assert!(requests <= max_bytes, "overload: clients sent {requests} bytes, over {max_bytes}");
+        for (replica, bytes) in entries.into_iter().enumerate() {
+            assert!(
+                bytes <= max_bytes,
+                "overload: replica {replica} received {bytes} bytes, over {max_bytes}"
+            );
+        }
+        assert_eq!(cluster.count_started_views(), 1, "overload: the view changed");
+        let latency = self.measure_latency(cluster);
+        assert!(
+            latency <= normal_latency * 3 / 2,
+            "overload: the latency is {latency:?} afterwards, and was {normal_latency:?}"
+        );
+    }
+
+    /// Returns the bytes per second of one copy of the log and of the heartbeats on one link.
+    fn compute_link_rate(self, cluster: &Cluster, goodput: u64) -> (u64, u64) {
+        let heartbeat_bytes = (HEADER_SIZE + size_of::<Heartbeat>()) as u64;
+        // Jitter shortens the interval by up to a tenth.
+        let heartbeat_count = 1100 / cluster.get_options().protocol.heartbeat_interval_ms;
+        let request_count = goodput / self.request_bytes as u64;
+        (goodput + request_count * REQUEST_OVERHEAD_BYTES as u64, heartbeat_bytes * heartbeat_count)
+    }
+
+    fn limit_bandwidth(self, cluster: &mut Cluster) {
+        let (log_rate, heartbeat_rate) = self.compute_link_rate(cluster, self.capacity);
+        let backups: Vec<ReplicaId> = cluster.iter_replicas().skip(1).collect();
+        let egress_rate = backups.len() as u64 * (log_rate + heartbeat_rate);
+        let create_egress = |replica: ReplicaId| (Bottleneck::Egress(replica.into()), egress_rate);
+        let limits: Vec<(Bottleneck, u64)> = match self.topology {
+            Topology::PrimaryEgress => vec![create_egress(A)],
+            Topology::AllEgress | Topology::SlowBackup | Topology::ReturningZone => {
+                cluster.iter_replicas().map(create_egress).collect()
+            }
+            Topology::PrimaryLinks => (backups.iter())
+                .map(|&it| (Bottleneck::Link(A.into(), it.into()), log_rate + heartbeat_rate))
+                .collect(),
+            Topology::ClientEgress => (cluster.iter_clients())
+                .map(|it| (Bottleneck::Egress(it.into()), log_rate / self.client_count as u64))
+                .collect(),
+        };
+        limits.into_iter().for_each(|(it, rate)| cluster.set_bandwidth(it, Some(rate)));
+    }
+
+    fn impair_backups(self, cluster: &mut Cluster) {
+        let replicas: Vec<ReplicaId> = cluster.iter_replicas().collect();
+        let last_zone = &replicas[replicas.len() * 2 / 3..];
+        if self.topology == Topology::SlowBackup {
+            let (log_rate, heartbeat_rate) = self.compute_link_rate(cluster, self.capacity / 4);
+            let rate = log_rate + heartbeat_rate * (replicas.len() as u64 - 1);
+            cluster.set_bandwidth(Bottleneck::Ingress(last_zone[0].into()), Some(rate));
+        } else if self.topology == Topology::ReturningZone {
+            cluster.isolate_replicas(last_zone);
+        }
+    }
+
+    fn get_call_options(self) -> CallOptions {
+        CallOptions { request_size: self.request_bytes, ..Default::default() }
+    }
+
+    /// Returns the highest latency of a few requests, one at a time.
+    fn measure_latency(self, cluster: &mut Cluster) -> Duration {
+        let measure_request = |_| {
+            cluster.run_for(STEP * 4);
+            let start = cluster.get_time();
+            let call = cluster.submit_request_with(ClientId(0), self.get_call_options());
+            cluster.wait_for_answer(call);
+            cluster.get_time() - start
+        };
+        (0..4).map(measure_request).max().expect("there are samples")
+    }
+
+    /// Offers the burst, runs until it is answered, and returns the number of its requests.
+    fn drain_burst(self, cluster: &mut Cluster, clients: &[ClientId]) -> usize {
+        let count_requests = |time: Duration| {
+            (self.capacity as f64 * time.as_secs_f64()) as usize / self.request_bytes
+        };
+        let request_count = count_requests(BACKLOG_TIME).next_multiple_of(clients.len());
+        let (start, mut submitted_count) = (cluster.get_time(), 0);
+        // The first interval excludes the first round trips.
+        let mut interval_start: Option<(Instant, usize)> = None;
+        loop {
+            let elapsed_time = cluster.get_time() - start;
+            let due_count = count_requests((elapsed_time + STEP) * self.factor).min(request_count);
+            for index in submitted_count..due_count {
+                cluster
+                    .submit_request_with(clients[index % clients.len()], self.get_call_options());
+            }
+            submitted_count = due_count;
+            cluster.run_for(STEP);
+            self.check_queues(cluster);
+            if elapsed_time == OUTAGE_TIME {
+                cluster.heal_links();
+            }
+            let pending_count: usize =
+                clients.iter().map(|&client| cluster.iter_pending_calls(client).len()).sum();
+            let (now, answered_count) = (cluster.get_time(), submitted_count - pending_count);
+            if answered_count == request_count {
+                return request_count;
+            }
+            if interval_start.is_none() && elapsed_time >= GOODPUT_INTERVAL / 2 {
+                interval_start = Some((now, answered_count));
+            } else if let Some((time, previous_count)) = interval_start
+                && now - time >= GOODPUT_INTERVAL
+            {
+                self.check_goodput(cluster, answered_count - previous_count);
+                interval_start = Some((now, answered_count));
+            }
+        }
+    }
+
+    /// Checks the `answered_count` of an interval at whose end requests still wait.
+    fn check_goodput(self, cluster: &Cluster, answered_count: usize) {
+        // Answers come a range at a time, or for all clients at once.
+        let step_bytes = match self.topology {
+            Topology::ClientEgress => self.client_count * self.request_bytes,
+            _ => cluster.get_options().protocol.max_range_bytes.max(self.request_bytes),
+        };
+        let bytes = answered_count * self.request_bytes;
+        let expected_bytes = self.capacity as f64 * GOODPUT_INTERVAL.as_secs_f64();
+        assert!(
+            (bytes + step_bytes) as f64 >= expected_bytes * MIN_GOODPUT_RATIO,
+            "overload: the goodput is {bytes} bytes in {GOODPUT_INTERVAL:?}, expected {expected_bytes}"
+        );
+    }
+
+    fn check_queues(self, cluster: &Cluster) {
+        let range_bytes = cluster.get_options().protocol.max_range_bytes.max(self.request_bytes);
+        let max_bytes = (MAX_QUEUE_RANGE_COUNT * range_bytes) as u64
+            + (self.capacity as f64 * MAX_QUEUE_TIME.as_secs_f64()) as u64;
+        for replica in cluster.iter_replicas() {
+            let bytes = cluster.get_max_queued_bytes(replica);
+            assert!(
+                bytes <= max_bytes,
+                "overload: replica {replica} has queued {bytes} bytes for a link, over {max_bytes}"
+            );
+        }
+    }
+}
+
+fn count_traffic(cluster: &mut Cluster) -> Rc<RefCell<Traffic>> {
+    let entries = vec![0; cluster.iter_replicas().count()];
+    let traffic = Rc::new(RefCell::new(Traffic { requests: 0, entries }));
+    let counts = traffic.clone();
+    cluster.copy_packets(move |packet| {
+        let (mut counts, payload) = (counts.borrow_mut(), &packet.message.payload);
+        let bytes = compute_wire_bytes(&packet.message);
+        if matches!(payload, Payload::Request(..)) {
+            counts.requests += bytes;
+        } else if matches!(payload.get_lane(), Lane::Replication | Lane::Bulk)
+            && let Node::Replica(replica) = packet.destination
+            && let Some(count) = counts.entries.get_mut(replica.to_index())
+        {
+            *count += bytes;
+        }
+        false
+    });
+    traffic
+}
