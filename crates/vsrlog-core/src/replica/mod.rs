@@ -15,7 +15,7 @@
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `reconfiguration`, `epoch`, `continuation` | Proposing a membership, and entering its epoch with or without a view change |
 //! | `recovery`, `resumption` | How a restarted replica becomes verified, and how its vote counts in full before that |
-//! | `repair`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
+//! | `repair`, `range_fetcher`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
 //! | `local_reads`, `read_budget` | Stale reads, committed entries for subscribers, and the bound on all reads |
@@ -52,6 +52,7 @@ mod log_time;
 mod normal;
 mod peers;
 mod placement;
+mod range_fetcher;
 mod range_server;
 mod read_budget;
 mod reads;

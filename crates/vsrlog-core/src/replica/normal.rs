@@ -85,7 +85,7 @@ impl Replica {
     ) {
         self.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
-            self.repair.record_range(sender, prepare.transfer_id);
+            self.repair.received_range_count += 1;
         } else if view == self.view {
             self.record_stream_arrival(sender, entries.get_last_op());
         }

@@ -1,4 +1,4 @@
-//! Serves ranges of the log to peers (see `repair`). Every replica serves, whatever its standing
+//! Serves ranges of the log to peers (see `range_fetcher`). Every replica serves, whatever its standing
 //! and view, because the receiver decides which entries it accepts.
 //!
 //! A transfer sends each entry once. A request that reports no progress gets a fence instead.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Replica;
 use super::log::{Load, Reader};
-use super::repair::TRANSFER_SLOT_COUNT;
+use super::range_fetcher::TRANSFER_SLOT_COUNT;
 use super::window::ByteWindow;
 use crate::entry::EntryRange;
 use crate::message::{Fence, Lane, Payload, Prepare, RangeUnavailable, RequestRange};

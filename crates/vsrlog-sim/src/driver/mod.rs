@@ -107,13 +107,12 @@ pub(crate) fn run_application_seed(
     verbosity: Verbosity,
     application: Option<Application>,
 ) -> Report {
-    // Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
-    let mut rng = Rng::with_seed(seed).fork();
     let is_overload = seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1;
     let (cluster, rng) = if is_overload && application.is_none() {
+        let mut rng = create_rng(seed);
         (overload::run_overload(&mut rng, verbosity), rng)
     } else {
-        let mut driver = Driver::new(rng, verbosity, application);
+        let mut driver = Driver::new(seed, verbosity, application);
         driver.run_faults();
         driver.check_liveness();
         (driver.cluster, driver.rng)
@@ -127,8 +126,14 @@ pub(crate) fn run_application_seed(
     }
 }
 
+/// Consecutive seeds of `Rng` give similar first values, so the seed is mixed first.
+fn create_rng(seed: u64) -> Rng {
+    Rng::with_seed(seed).fork()
+}
+
 impl Driver {
-    fn new(mut rng: Rng, verbosity: Verbosity, application: Option<Application>) -> Self {
+    fn new(seed: u64, verbosity: Verbosity, application: Option<Application>) -> Self {
+        let mut rng = create_rng(seed);
         let mut options = parameters::draw_cluster_options(&mut rng);
         history_faults::draw_history_options(&mut rng, &mut options);
         options.application = application;
