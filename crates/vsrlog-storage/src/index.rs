@@ -1,7 +1,7 @@
 //! The in-memory map from op numbers to bytes on disk.
 //!
 //! It holds one 32-byte extent per record, or per 64 KiB of a large record, and not one per entry.
-//! An op after the trimmed op and up to the head that no extent covers is damaged.
+//! An op after the trimmed op and up to the head that no extent covers is damaged, or not scanned yet.
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
@@ -110,6 +110,8 @@ pub(crate) enum Lookup<'a> {
     Found(&'a [Extent]),
     /// The whole range of damaged ops around the op.
     Damaged(RangeInclusive<OpNumber>),
+    /// The op may be in a segment that the boot skipped.
+    Unscanned,
     /// The op is not in the log.
     Absent,
 }
@@ -122,6 +124,8 @@ pub(crate) struct LogIndex {
     replaced_extents: Vec<Extent>,
     trimmed_op: OpNumber,
     head_op: OpNumber,
+    /// The ops up to this one that no extent covers are not known to be damaged. They are committed.
+    unscanned_op: OpNumber,
     /// Ascending.
     finished_segments: VecDeque<FinishedSegment>,
     /// The total size of `finished_segments` in bytes.
@@ -225,6 +229,38 @@ impl LogIndex {
         }
     }
 
+    pub(crate) fn get_unscanned_op(&self) -> OpNumber {
+        self.unscanned_op
+    }
+
+    pub(crate) fn set_unscanned_op(&mut self, op: OpNumber) {
+        self.unscanned_op = op;
+    }
+
+    pub(crate) fn has_unscanned_ops(&self) -> bool {
+        self.unscanned_op > self.trimmed_op
+    }
+
+    /// Copies the extents of the unscanned ops from `scanned`, and returns those ops that it lacks.
+    pub(crate) fn fill_unscanned_ops(&mut self, scanned: &Self) -> Vec<RangeInclusive<OpNumber>> {
+        let last_op = std::mem::take(&mut self.unscanned_op);
+        let list_gaps = |index: &Self| -> Vec<_> {
+            let gaps = index.list_damaged_ranges().into_iter();
+            let gaps = gaps.map(|ops| *ops.start()..=last_op.min(*ops.end()));
+            gaps.filter(|ops| !ops.is_empty()).collect()
+        };
+        for ops in list_gaps(self) {
+            let start = scanned.extents.partition_point(|it| it.get_last_op() < *ops.start());
+            let extents = scanned.extents[start..].iter();
+            let extents: Vec<_> =
+                extents.map_while(|it| it.slice_ops(*ops.start(), *ops.end())).collect();
+            self.insert_extents(&extents, self.head_op);
+        }
+        let slice_unscanned = |old: &Extent| old.slice_ops(self.trimmed_op + 1, last_op);
+        self.replaced_extents.extend(scanned.replaced_extents.iter().filter_map(slice_unscanned));
+        list_gaps(self)
+    }
+
     pub(crate) fn find_op(&self, op: OpNumber) -> Lookup<'_> {
         if op <= self.trimmed_op || op > self.head_op {
             return Lookup::Absent;
@@ -232,6 +268,7 @@ impl LogIndex {
         let index = self.extents.partition_point(|extent| extent.get_last_op() < op);
         match self.extents.get(index) {
             Some(extent) if extent.first_op <= op => Lookup::Found(&self.extents[index..]),
+            _ if op <= self.unscanned_op => Lookup::Unscanned,
             _ => Lookup::Damaged(self.get_gap_before(index)),
         }
     }
@@ -249,7 +286,7 @@ impl LogIndex {
     pub(crate) fn find_record(&self, op: OpNumber) -> Option<Position> {
         match self.find_op(op) {
             Lookup::Found(extents) => Some(extents[0].record),
-            Lookup::Damaged(_) | Lookup::Absent => None,
+            Lookup::Damaged(_) | Lookup::Absent | Lookup::Unscanned => None,
         }
     }
 
@@ -258,10 +295,11 @@ impl LogIndex {
         gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
-    /// Returns the ops, usually none, between the extent at `index` and its predecessor.
+    /// Returns the damaged ops, usually none, between the extent at `index` and its predecessor.
     fn get_gap_before(&self, index: usize) -> RangeInclusive<OpNumber> {
         let previous_op = self.extents[..index].last().map_or(self.trimmed_op, Extent::get_last_op);
-        previous_op + 1..=self.extents.get(index).map_or(self.head_op, |next| next.first_op - 1)
+        previous_op.max(self.unscanned_op) + 1
+            ..=self.extents.get(index).map_or(self.head_op, |next| next.first_op - 1)
     }
 }
 

@@ -35,7 +35,7 @@ impl LogIterator {
             return Err(StorageError::NotFormatted);
         }
         let (_, superblock) = SuperblockFiles::read_copies(&*disk)?;
-        let log = recover_log(&disk, &file_names, superblock, None)?;
+        let log = recover_log(&disk, &file_names, superblock, None, false)?;
         Ok(Self::from_log(disk, log))
     }
 

@@ -18,7 +18,7 @@ use crate::options::{ReplicaIdentity, StorageOptions};
 use crate::preparer::{SegmentPool, SegmentPreparer};
 use crate::reader::LogReader;
 use crate::recovery::recover_log;
-use crate::rescan::Rescan;
+use crate::rescan::{BootLog, Rescan};
 use crate::scrubber::Scrubber;
 use crate::segment::{Position, parse_segment_name, write_zeros};
 use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
@@ -78,7 +78,8 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Opens the directory of `identity`, and reads and verifies its retained log.
+    /// Opens the directory of `identity`, and reads and verifies its log, or
+    /// [the part after its checkpoint](StorageOptions::defers_retained_log).
     ///
     /// Damage is never an error: it is reported in [`Storage::stored_state`]. A directory without
     /// files opens as an empty replica. A directory of another replica or format is not changed.
@@ -109,7 +110,14 @@ impl Storage {
             return Err(StorageError::StateMachineTooOld(UnsupportedVersion { active, supported }));
         }
         let stored_name = superblock.as_ref().map(|it| it.state_machine).unwrap_or_default();
-        let mut log = recover_log(&disk, &file_names, superblock, Some(identity))?;
+        let stored_anchor = superblock.as_ref().map(|it| it.anchor.clone());
+        let mut log = recover_log(
+            &disk,
+            &file_names,
+            superblock,
+            Some(identity),
+            options.defers_retained_log,
+        )?;
         // A directory without an entry has nothing to protect, and may have been started by mistake.
         let state_machine = options.state_machine.unwrap_or(stored_name);
         if !stored_name.is_empty() && stored_name != state_machine && log.anchor.head.op.0 > 0 {
@@ -151,8 +159,9 @@ impl Storage {
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         pool.release_segments(segments.filter(|other| !(first_segment..=segment).contains(other)));
         let segments = Arc::new(HistoryFiles(Arc::clone(&disk)));
-        let reader = LogReader::new(disk, log.index);
-        let rescan = Rescan::new(salt, superblock.anchor.clone(), log.unreadable_blocks);
+        let boot_log = Arc::new(BootLog::new(salt, superblock.anchor.clone(), stored_anchor));
+        let reader = LogReader::new(disk, log.index).with_boot_log(Arc::clone(&boot_log));
+        let rescan = Rescan::new(boot_log, log.unreadable_blocks);
         let scrubber = Scrubber::new(reader.clone(), salt, rescan, Arc::clone(&chunks));
         let writer = LogWriter::new(
             reader.clone(),

@@ -64,6 +64,10 @@ pub struct StorageOptions {
     /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
     /// The default, `None`, draws a random one; a simulation sets it to be deterministic.
     pub salt: Option<u64>,
+    /// Whether opening leaves the segments before the checkpoint to
+    /// [`LogReader::finish_scan`](crate::LogReader::finish_scan), so that it takes no longer with a
+    /// larger retention. Default: `false`.
+    pub defers_retained_log: bool,
 }
 
 impl Default for StorageOptions {
@@ -78,6 +82,7 @@ impl Default for StorageOptions {
             state_machine: None,
             zone: None,
             salt: None,
+            defers_retained_log: false,
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::disk::{BLOCK_SIZE, Block, Disk, read_surviving_blocks, reserve_blocks
 use crate::error::StorageError;
 use crate::index::{Extent, Lookup, SharedIndex};
 use crate::record::{StoredEntry, decode_entries, get_entry_size};
+use crate::rescan::BootLog;
 use crate::segment::format_segment_name;
 
 /// The largest disk read in bytes, unless a single entry is larger.
@@ -34,28 +35,40 @@ pub struct EntryLocation {
 pub struct LogReader {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) index: SharedIndex,
+    /// Exists if `index` can have unscanned ops.
+    pub(crate) boot_log: Option<Arc<BootLog>>,
     buffer: Vec<Block>,
 }
 
 impl Clone for LogReader {
     fn clone(&self) -> Self {
-        Self::new(Arc::clone(&self.disk), self.index.clone())
+        Self {
+            boot_log: self.boot_log.clone(),
+            ..Self::new(Arc::clone(&self.disk), self.index.clone())
+        }
     }
 }
 
 impl LogReader {
     pub(crate) fn new(disk: Arc<dyn Disk>, index: SharedIndex) -> Self {
-        Self { disk, index, buffer: Vec::new() }
+        Self { disk, index, boot_log: None, buffer: Vec::new() }
+    }
+
+    pub(crate) fn with_boot_log(self, boot_log: Arc<BootLog>) -> Self {
+        Self { boot_log: Some(boot_log), ..self }
     }
 
     /// Reads and verifies synced entries. Damage and medium errors are outcomes; an error means
     /// that the disk cannot be used at all.
     pub fn read_entries(&mut self, command: &ReadCommand) -> Result<ReadOutcome, StorageError> {
+        if self.needs_scan(command.first_op) {
+            self.finish_scan(&*self.disk)?;
+        }
         loop {
             let extents = match self.index.lock_shared().find_op(command.first_op) {
                 Lookup::Found(extents) => select_extents(extents, command).to_vec(),
                 Lookup::Damaged(ops) => return Ok(ReadOutcome::Damaged(ops)),
-                Lookup::Absent => return Ok(ReadOutcome::Truncated),
+                Lookup::Absent | Lookup::Unscanned => return Ok(ReadOutcome::Truncated),
             };
             let outcome = self.read_selected_entries(&extents, command)?;
             if extents[0].record.segment >= self.index.lock_shared().get_first_segment() {
@@ -117,9 +130,10 @@ impl LogReader {
     /// Returns where the entry at `op` is stored, for diagnosis and fault injection, or `None` if it
     /// is not in the log or cannot be found because of damage.
     pub fn locate_entry(&mut self, op: OpNumber) -> Result<Option<EntryLocation>, StorageError> {
+        self.finish_scan(&*self.disk)?;
         let extent = match self.index.lock_shared().find_op(op) {
             Lookup::Found(extents) => extents[0],
-            Lookup::Damaged(_) | Lookup::Absent => return Ok(None),
+            Lookup::Damaged(_) | Lookup::Absent | Lookup::Unscanned => return Ok(None),
         };
         let Range { start, end } = extent.get_byte_range();
         let bytes = self.read_bytes(extent.record.segment, start..end)?;

@@ -18,7 +18,7 @@ use crate::options::ReplicaIdentity;
 use crate::reader::LogReader;
 use crate::record::RecordHeader;
 use crate::retention::LogStart;
-use crate::scan::{ScannedLog, SegmentFile, read_block, scan_log};
+use crate::scan::{ScannedLog, SegmentFile, read_block, scan_log, scan_log_after_base};
 use crate::segment::{Position, format_segment_name, parse_segment_name};
 use crate::superblock::{Anchor, Superblock};
 
@@ -53,12 +53,14 @@ impl RecoveredLog {
 }
 
 /// Recovers the log from the files `file_names`. Without a `superblock`, the owner that the records
-/// name is checked against `identity`.
+/// name is checked against `identity`. With one, it skips the segments before the checkpoint if it
+/// `defers_retained_log`.
 pub(crate) fn recover_log(
     disk: &Arc<dyn Disk>,
     file_names: &[String],
     superblock: Option<Superblock>,
     identity: Option<&ReplicaIdentity>,
+    defers_retained_log: bool,
 ) -> Result<RecoveredLog, StorageError> {
     let segments = list_segments(&**disk, file_names)?;
     let header = find_first_record(&**disk, &segments)?;
@@ -77,7 +79,10 @@ pub(crate) fn recover_log(
         tracing::warn!("the superblock and the log have different salts; the replica starts empty");
         return recover_intact_prefix(disk, &segments, state, Some(header.salt));
     }
-    let log = scan_log(&**disk, &segments, salt, Some(&anchor))?;
+    let log = match defers_retained_log {
+        true => scan_log_after_base(&**disk, &segments, salt, &anchor)?,
+        false => scan_log(&**disk, &segments, salt, Some(&anchor))?,
+    };
     if log.is_anchor_stale {
         tracing::warn!("the superblock is older than the log; the replica starts empty");
         drop(log);

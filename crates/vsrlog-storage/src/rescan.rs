@@ -1,46 +1,108 @@
-//! Recovers the entries that a transient read error hid from the scan at boot.
+//! Scans the log as of the boot once more, for the entries that the index lacks.
 //!
-//! The index has a gap for them, so no later read would find them, although this disk may hold the
-//! only copy. The unreadable blocks are therefore read again. When one succeeds, the log as of the
-//! boot is scanned once more, and the entries that fill the gaps are written again.
+//! Gaps in the index arise only at boot, and a truncation removes them. An op in a gap therefore still
+//! has the entry that it had at boot. A later scan can fill two kinds of gaps:
+//!
+//! - The ops before the checkpoint, if the boot skipped them. Their extents enter the index.
+//! - The entries that a transient read error hid, of which this disk may hold the only copy. The
+//!   unreadable blocks are read again, and when one succeeds, the entries are written again.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use vsrlog_core::entry::EntryRange;
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
+use vsrlog_core::types::OpNumber;
 
+use crate::disk::Disk;
 use crate::error::StorageError;
-use crate::index::SharedIndex;
+use crate::index::{LogIndex, Lookup, SharedIndex};
 use crate::open::list_storage_files;
 use crate::reader::LogReader;
 use crate::recovery::list_segments;
-use crate::scan::scan_log;
+use crate::scan::{ScannedLog, scan_log};
 use crate::segment::Position;
 use crate::superblock::Anchor;
 
-pub(crate) struct Rescan {
+/// Identifies the log at boot.
+pub(crate) struct BootLog {
     salt: u64,
-    /// The end of the log at boot.
+    /// The end of the log.
     anchor: Anchor,
+    /// The anchor that the boot found. Its history may prove entries that the next one's does not.
+    stored_anchor: Option<Anchor>,
+    /// Those that [`LogReader::finish_scan`] met, until the [`Rescan`] takes them.
+    unreadable_blocks: Mutex<VecDeque<Position>>,
+}
+
+impl BootLog {
+    pub(crate) fn new(salt: u64, anchor: Anchor, stored_anchor: Option<Anchor>) -> Self {
+        Self { salt, anchor, stored_anchor, unreadable_blocks: Mutex::default() }
+    }
+
+    fn lock_unreadable_blocks(&self) -> MutexGuard<'_, VecDeque<Position>> {
+        self.unreadable_blocks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn scan_again(
+        &self,
+        disk: &dyn Disk,
+        anchor: Option<&Anchor>,
+    ) -> Result<ScannedLog, StorageError> {
+        let end = self.anchor.position;
+        let mut segments = list_segments(disk, &list_storage_files(disk)?)?;
+        segments.retain(|file| file.segment <= end.segment);
+        if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
+            file.block_count = file.block_count.min(end.block);
+        }
+        scan_log(disk, &segments, self.salt, anchor)
+    }
+}
+
+impl LogReader {
+    /// Returns whether a read from `op` on would first [finish the scan](Self::finish_scan).
+    pub fn needs_scan(&self, op: OpNumber) -> bool {
+        matches!(self.index.lock_shared().find_op(op), Lookup::Unscanned)
+    }
+
+    /// Verifies the part of the log that [opening skipped](crate::StorageOptions::defers_retained_log),
+    /// if any, and returns its damaged ops. It reads through `disk`, which may pace the reads.
+    pub fn finish_scan(
+        &self,
+        disk: &dyn Disk,
+    ) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
+        let Some(boot_log) =
+            self.boot_log.as_ref().filter(|_| self.index.lock_shared().has_unscanned_ops())
+        else {
+            return Ok(Vec::new());
+        };
+        let scanned = boot_log.scan_again(disk, boot_log.stored_anchor.as_ref())?;
+        let index = if scanned.is_anchor_stale { LogIndex::default() } else { scanned.index };
+        let damaged_ranges = self.index.lock_exclusive().fill_unscanned_ops(&index);
+        boot_log.lock_unreadable_blocks().extend(scanned.unreadable_blocks);
+        Ok(damaged_ranges)
+    }
+}
+
+pub(crate) struct Rescan {
+    boot_log: Arc<BootLog>,
     unreadable_blocks: VecDeque<Position>,
     /// Reads the result of the last scan, while that can fill a gap.
     scanned_log: Option<LogReader>,
 }
 
 impl Rescan {
-    pub(crate) fn new(salt: u64, anchor: Anchor, unreadable_blocks: VecDeque<Position>) -> Self {
-        Self { salt, anchor, unreadable_blocks, scanned_log: None }
+    pub(crate) fn new(boot_log: Arc<BootLog>, unreadable_blocks: VecDeque<Position>) -> Self {
+        Self { boot_log, unreadable_blocks, scanned_log: None }
     }
 
     /// Returns entries that `log` lacks, if they are readable now.
-    ///
-    /// Gaps arise only at boot, and a truncation removes them. An op in a gap therefore still has
-    /// the entry that it had at boot.
     pub(crate) fn find_entries(
         &mut self,
         log: &mut LogReader,
     ) -> Result<Option<EntryRange>, StorageError> {
+        self.unreadable_blocks.append(&mut self.boot_log.lock_unreadable_blocks());
         if self.scanned_log.is_none() && self.unreadable_blocks.is_empty() {
             return Ok(None);
         }
@@ -80,13 +142,7 @@ impl Rescan {
     }
 
     fn scan_again(&mut self, log: &LogReader) -> Result<(), StorageError> {
-        let end = self.anchor.position;
-        let mut segments = list_segments(&*log.disk, &list_storage_files(&*log.disk)?)?;
-        segments.retain(|file| file.segment <= end.segment);
-        if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
-            file.block_count = file.block_count.min(end.block);
-        }
-        let scanned = scan_log(&*log.disk, &segments, self.salt, Some(&self.anchor))?;
+        let scanned = self.boot_log.scan_again(&*log.disk, Some(&self.boot_log.anchor))?;
         self.unreadable_blocks = scanned.unreadable_blocks;
         let reader = LogReader::new(Arc::clone(&log.disk), SharedIndex::new(scanned.index));
         self.scanned_log = (!scanned.is_anchor_stale).then_some(reader);

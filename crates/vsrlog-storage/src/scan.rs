@@ -8,6 +8,8 @@
 //!    viewstamp or a commit proves that it still belongs there; see [`Replay::restore_head`].
 //! 3. An incomplete record is corrupt if a later header or the anchor proves that it was synced.
 //!    Otherwise it is torn, and is discarded whole.
+//!
+//! A scan can therefore also skip segments, as if they were damaged after their first header.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -63,6 +65,50 @@ pub(crate) fn scan_log(
     salt: u64,
     anchor: Option<&Anchor>,
 ) -> Result<ScannedLog, StorageError> {
+    scan_segments(disk, segments, salt, anchor, 0)
+}
+
+/// Does the same, but skips the segments that hold no op after the base of `anchor`.
+pub(crate) fn scan_log_after_base(
+    disk: &dyn Disk,
+    segments: &[SegmentFile],
+    salt: u64,
+    anchor: &Anchor,
+) -> Result<ScannedLog, StorageError> {
+    let (start, end) = (anchor.start, anchor.position);
+    let is_retained =
+        |file: &&SegmentFile| (start.first_segment..=end.segment).contains(&file.segment);
+    // The first retained segment has nothing before it to skip.
+    let candidates: Vec<_> = segments.iter().filter(is_retained).skip(1).collect();
+    for &file in candidates.into_iter().rev() {
+        let header = read_first_header(disk, file, salt)?;
+        if header.is_some_and(|header| header.previous_head.op <= start.base.op) {
+            let mut log = scan_segments(disk, segments, salt, Some(anchor), file.segment)?;
+            log.index.set_unscanned_op(start.base.op);
+            return Ok(log);
+        }
+    }
+    scan_log(disk, segments, salt, Some(anchor))
+}
+
+fn read_first_header(
+    disk: &dyn Disk,
+    file: SegmentFile,
+    salt: u64,
+) -> Result<Option<RecordHeader>, StorageError> {
+    let position = Position { segment: file.segment, block: 0 };
+    Ok(RecordHeader::decode(&read_block(disk, file, 0)?, position, salt))
+}
+
+/// Of each segment before `first_read_segment`, reads only the first header, which tells up to which op
+/// trimming needs the segment before it.
+fn scan_segments(
+    disk: &dyn Disk,
+    segments: &[SegmentFile],
+    salt: u64,
+    anchor: Option<&Anchor>,
+    first_read_segment: u32,
+) -> Result<ScannedLog, StorageError> {
     let start = anchor.map(|anchor| anchor.start).unwrap_or_default();
     let segments = &segments[segments.partition_point(|file| file.segment < start.first_segment)..];
     let mut log = ScannedLog::default();
@@ -77,6 +123,14 @@ pub(crate) fn scan_log(
     };
     let mut buffer = Vec::new();
     for &file in segments {
+        if file.segment < first_read_segment {
+            let header = read_first_header(disk, file, salt)?;
+            if let Some(header) = header.filter(|header| !replay.was_discarded(header)) {
+                let entries = VerifiedEntries { extents: Vec::new(), is_complete: false };
+                replay.replay_record(header, entries);
+            }
+            continue;
+        }
         // A later segment than the anchor's is a spare, unless the superblock is stale.
         let is_after_anchor = anchor.is_some_and(|anchor| file.segment > anchor.position.segment);
         if is_after_anchor && read_block(disk, file, 0)?.is_zero() {

@@ -80,7 +80,9 @@ impl Scrubber {
             let entries = self.rescan.find_entries(&mut self.reader)?;
             self.requests.lock_rewrites().entries = entries;
         }
-        self.next_op = self.next_op.max(self.reader.index.lock_shared().get_trimmed_op() + 1);
+        let index = self.reader.index.lock_shared();
+        self.next_op = self.next_op.max(index.get_trimmed_op().max(index.get_unscanned_op()) + 1);
+        drop(index);
         let mut block_count = 0;
         while block_count < STEP_BLOCK_COUNT && self.requests.lock_rewrites().entries.is_none() {
             let found = match self.reader.index.lock_shared().find_op(self.next_op) {
@@ -95,7 +97,7 @@ impl Scrubber {
                     self.next_op = *ops.end() + 1;
                     return Ok(Some(ops));
                 }
-                Lookup::Absent => None,
+                Lookup::Absent | Lookup::Unscanned => None,
             };
             let Some((record, last_op)) = found else {
                 self.next_op = OpNumber(1);

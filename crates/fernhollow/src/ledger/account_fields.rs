@@ -62,7 +62,7 @@ impl FieldChunk {
     }
 
     #[inline(always)]
-    pub(super) fn iter_fields(&self) -> impl Iterator<Item = AccountFields> {
+    fn iter_fields(&self) -> impl Iterator<Item = AccountFields> {
         (0..self.layout.count_rows()).map(|index| self.get_fields(index))
     }
 

@@ -6,11 +6,9 @@
 use std::io;
 use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
-use vsrlog::CheckpointError;
 use zerocopy::FromZeros;
 
 use super::account_fields::{FieldAppender, FieldTable};
-use super::checkpoint::build_memory_error;
 use crate::records::Account;
 use crate::table::{KeyedRow, RowLoader, RowMap};
 
@@ -87,6 +85,16 @@ impl AccountDirectory {
         self.0.read().expect("no insertion has panicked").find_rows(ids, visit);
     }
 
+    /// Fills an empty directory with the `account_count` accounts that `load` passes to the loader. If
+    /// that passes fewer, the directory must not be used.
+    pub(super) fn load_accounts(
+        &self,
+        account_count: usize,
+        load: impl FnOnce(&RowLoader<'_, StoredAccount>),
+    ) -> io::Result<()> {
+        self.lock_for_insertion().begin_load(account_count).map(|loader| load(&loader))
+    }
+
     fn lock_for_insertion(&self) -> RwLockWriteGuard<'_, RowMap<StoredAccount>> {
         self.0.write().expect("no insertion has panicked")
     }
@@ -115,16 +123,9 @@ impl AccountTable {
         &self.fields
     }
 
-    /// Fills an empty table with `account_count` accounts. `load` passes them to the loader, and returns
-    /// their fields. After an error, the table must not be used.
-    pub(super) fn load_accounts(
-        &mut self,
-        account_count: usize,
-        load: impl FnOnce(&RowLoader<'_, StoredAccount>) -> Result<FieldTable, CheckpointError>,
-    ) -> Result<(), CheckpointError> {
-        let mut rows = self.directory.lock_for_insertion();
-        self.fields = load(&rows.begin_load(account_count).map_err(build_memory_error)?)?;
-        Ok(())
+    /// Sets the `fields` of the accounts that were [loaded](AccountDirectory::load_accounts).
+    pub(super) fn restore_fields(&mut self, fields: FieldTable) {
+        self.fields = fields;
     }
 
     /// Waits for the lookups that other threads have begun, and blocks further ones.

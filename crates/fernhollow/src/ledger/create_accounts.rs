@@ -30,7 +30,7 @@ impl Ledger {
             }
         }
         drop(table);
-        self.reserve_working_memory();
+        self.reserve_working_memory(self.accounts.count_accounts());
         encode_results(self.get_time(), &results)
     }
 }

@@ -167,9 +167,8 @@ impl Ledger {
     /// Commits, in the background, the memory that transfers will need: the records of one
     /// checkpoint interval, those that arrive while it is written at the peak rate, and the buffer for writing. The first touch of a
     /// huge page stalls its core for milliseconds, so it should not happen under load.
-    fn reserve_working_memory(&mut self) {
-        let share =
-            (self.accounts.count_accounts() as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
+    fn reserve_working_memory(&mut self, account_count: usize) {
+        let share = (account_count as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
         self.history.reserve_memory(scale_count(3 * CHECKPOINT_RECORD_COUNT / 2));
         // A checkpoint that is being written must not delay this thread.

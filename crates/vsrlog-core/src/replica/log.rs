@@ -487,7 +487,7 @@ impl Log {
         None
     }
 
-    fn record_damage(&mut self, ops: RangeInclusive<OpNumber>, actions: &mut Actions) {
+    pub(super) fn record_damage(&mut self, ops: RangeInclusive<OpNumber>, actions: &mut Actions) {
         // Storage may still hold, above `synced_op`, a suffix whose truncation is in flight.
         let (first_op, last_op) =
             (*ops.start().max(&(self.trimmed_op + 1)), self.synced_op.min(*ops.end()));

@@ -464,6 +464,12 @@ impl Replica {
         }
     }
 
+    /// Records that storage has found the committed `ops` damaged after the boot, so that they are repaired.
+    pub fn handle_log_damaged(&mut self, ops: std::ops::RangeInclusive<OpNumber>) {
+        self.has_new_events = true;
+        self.log.record_damage(ops, &mut self.actions);
+    }
+
     /// Returns the next action. Call it until it returns `None` after each batch of events.
     pub fn poll_action(&mut self) -> Option<Action> {
         if std::mem::take(&mut self.has_new_events) {

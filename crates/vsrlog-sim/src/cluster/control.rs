@@ -244,6 +244,7 @@ impl Cluster {
         let options = StorageOptions {
             salt: Some(self.rng.u64(..)),
             max_state_machine_version: host.binary_version,
+            defers_retained_log: true,
             ..self.options.storage.clone()
         };
         let result = Storage::open(Arc::clone(&host.disk) as _, &host.identity, &options);

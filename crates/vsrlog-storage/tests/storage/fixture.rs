@@ -127,9 +127,8 @@ pub(crate) fn compare_retained_entries(
     damaged_ops
 }
 
-/// Asserts that `storage`, which was just opened, holds `log` apart from its damaged ranges.
-pub(crate) fn assert_opened_log(storage: &mut Storage, log: &[Entry]) {
-    let state = &storage.stored_state;
+/// Asserts that `state` describes `log`.
+pub(crate) fn assert_opened_state(state: &StoredState, log: &[Entry]) {
     // The timestamp of a head that was damaged when the log was truncated to it is an upper bound.
     let expected_head = get_head(log);
     assert_eq!(LogHead { timestamp: expected_head.timestamp, ..state.head }, expected_head);
@@ -146,6 +145,12 @@ pub(crate) fn assert_opened_log(storage: &mut Storage, log: &[Entry]) {
         assert!(view == Some(header.view) || is_trimmed, "op {}: {state:?}", header.op);
     }
     assert!(state.history.get_runs().iter().all(|run| run.first_op <= state.head.op));
+}
+
+/// Asserts that `storage`, which was just opened, holds `log` apart from its damaged ranges.
+pub(crate) fn assert_opened_log(storage: &mut Storage, log: &[Entry]) {
+    let state = &storage.stored_state;
+    assert_opened_state(state, log);
     let reported_ops: Vec<u64> =
         state.damaged_ranges.iter().flat_map(|ops| ops.start().0..=ops.end().0).collect();
     assert_eq!(compare_retained_entries(&mut storage.reader, log, state.trimmed_op), reported_ops);

@@ -4,6 +4,7 @@ mod chunk_model;
 mod chunks;
 mod crash;
 mod damage;
+mod deferred_scan;
 mod directory;
 mod file_disk;
 mod fixture;

@@ -175,14 +175,21 @@ impl Model {
     }
 
     /// Checks what a restart found, and continues from it.
-    fn check_restart(&mut self, storage: &mut Storage) {
+    fn check_restart(&mut self, storage: &mut Storage, disk: &MemoryDisk) {
         let stored = storage.stored_state.clone();
         let length = stored.head.op.0 as usize;
         let log = match stored.head.view.0 as usize {
             0 => Vec::new(),
             view => self.branches[view - 1][..length].to_vec(),
         };
-        assert_opened_log(storage, &log);
+        // Otherwise later steps run while the retained log is not scanned.
+        if !storage.reader.needs_scan(stored.trimmed_op + 1) || self.next_id.is_multiple_of(2) {
+            let retained_ranges = storage.reader.finish_scan(disk).unwrap();
+            storage.stored_state.damaged_ranges.splice(..0, retained_ranges);
+            assert_opened_log(storage, &log);
+        } else {
+            assert_opened_state(&stored, &log);
+        }
         let commit = stored.commit.0 as usize;
         assert!(count_common_entries(&log, &self.committed_log) >= commit, "{stored:?}");
         let checkpoint_op = stored.checkpoint.head.op.0 as usize;
@@ -299,10 +306,32 @@ fn run_seed(seed: u64, faults: Faults) {
         // A misdirected write of `open` could damage entries after it has reported them as intact.
         let lost_write = if faults == Faults::Arbitrary { 0.05 } else { 0.0 };
         disk.set_fault_probabilities(FaultProbabilities { lost_write, ..Default::default() });
+        compare_deferred_scan(&disk, &options);
         storage = open_with_crashes(&disk, &options, &mut rng);
-        model.check_restart(&mut storage);
+        model.check_restart(&mut storage, &disk);
         assert!(faults != Faults::Crashes || has_error || !storage.stored_state.has_discarded_tail);
     }
+}
+
+/// Asserts that a boot which skips the retained log finds the same head, and later every entry, as one
+/// which does not.
+fn compare_deferred_scan(disk: &MemoryDisk, options: &StorageOptions) {
+    let [(expected, lost_ops), (state, deferred_lost_ops)] = [false, true]
+        .map(|defers_retained_log| {
+            let disk = Arc::new(disk.clone());
+            disk.set_fault_probabilities(FaultProbabilities::default());
+            let options = StorageOptions { defers_retained_log, ..options.clone() };
+            let Storage { stored_state, reader, .. } =
+                Storage::open(disk.clone(), &create_identity(), &options).ok()?;
+            let ranges =
+                [reader.finish_scan(&*disk).unwrap(), stored_state.damaged_ranges].concat();
+            let lost_ops: Vec<_> =
+                ranges.iter().flat_map(|ops| ops.start().0..=ops.end().0).collect();
+            Some(((stored_state.head, stored_state.commit, stored_state.durable_state), lost_ops))
+        })
+        .map(Option::unzip);
+    assert_eq!(state, expected);
+    assert_eq!(deferred_lost_ops, lost_ops);
 }
 
 pub(crate) fn open_with_crashes(
@@ -314,7 +343,9 @@ pub(crate) fn open_with_crashes(
         if rng.bool() {
             disk.schedule_power_loss(rng.u64(..60));
         }
-        let options = StorageOptions { salt: Some(rng.u64(..)), ..options.clone() };
+        let salt = rng.u64(..);
+        let defers_retained_log = !salt.is_multiple_of(4);
+        let options = StorageOptions { salt: Some(salt), defers_retained_log, ..options.clone() };
         let result = Storage::open(disk.clone(), &create_identity(), &options);
         let has_power = disk.has_power();
         disk.restore_power();

@@ -50,7 +50,7 @@ impl Default for StorageConfig {
             checkpoint_interval_mib: None,
             checkpoint_rate_mib_s: 32,
             transfer_rate_mib_s: 128,
-            restore_rate_mib_s: 384,
+            restore_rate_mib_s: 1024,
             chunk_read_thread_count: 16,
             runtime_directory: "/dev/shm".into(),
         }

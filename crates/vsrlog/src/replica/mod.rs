@@ -29,6 +29,7 @@ mod protocol_runner;
 mod query_threads;
 mod read_queue;
 mod record_file;
+mod retained_log;
 mod role_watcher;
 mod shared_status;
 mod storage_threads;
@@ -63,6 +64,7 @@ use self::protocol_host::{Event, ProtocolHost};
 use self::protocol_runner::ProtocolRunner;
 use self::query_threads::QueryPool;
 use self::record_file::RecordFile;
+use self::retained_log::RetainedLogScan;
 use self::role_watcher::RolePublisher;
 pub use self::role_watcher::{RoleState, RoleWatcher};
 use self::shared_status::{SharedStatus, mark_unready};
@@ -100,7 +102,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Binds the replica's port, verifies its log, starts its threads and returns. It blocks, and
+    /// Binds the replica's port, verifies its log after the checkpoint, starts its threads and returns. It blocks, and
     /// needs no async runtime.
     ///
     /// `state_machine` must be in its initial state: the replica restores its latest checkpoint
@@ -158,6 +160,7 @@ impl Replica {
             max_state_machine_version: state_machine_version,
             state_machine: Some(name),
             zone: Some(replica_config.zone),
+            defers_retained_log: true,
             ..config.storage.to_options()
         };
         adoption::check_unnamed_directory(disk.clone(), name, &mut state_machine)
@@ -200,6 +203,8 @@ impl Replica {
             trust_disk: options.trust_disk,
             restart_record: record_file.as_ref().and_then(RecordFile::load_record),
         };
+        let replayed_ops = stored_state.checkpoint.head.op + 1..=stored_state.head.op;
+        let stored_commit = stored_state.commit;
         let mut clock = Clock::new();
         let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
         let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
@@ -248,12 +253,26 @@ impl Replica {
         workers.spawn_storage_thread("wal", ThreadClass::Interactive, move |lifecycle| {
             storage_threads::run_writer(lifecycle, writer, &write_receiver, &runner, &load)
         })?;
-        let (runner, pacer) = (
-            Arc::clone(&protocol),
-            Pacer::for_log_reads(config.storage.transfer_rate_mib_s, &disk_load),
-        );
+        let (runner, (scan_commands, scan_receiver)) = (Arc::clone(&protocol), channel());
+        let pacer = Pacer::for_log_scan(config.storage.transfer_rate_mib_s, &disk_load);
+        let scan = RetainedLogScan {
+            reader: reader.clone(),
+            disk: PacedDisk::new(disk.clone(), &lifecycle, pacer).cancel_on_stop(),
+            status: Arc::clone(&status),
+            stored_commit,
+        };
+        workers.spawn_storage_thread("scan", ThreadClass::Compute, move |lifecycle| {
+            scan.run_scan(lifecycle, &scan_receiver, &runner)
+        })?;
+        let (runner, load) = (Arc::clone(&protocol), Arc::clone(&disk_load));
+        let pacers = storage_threads::ReadPacers {
+            pacer: Pacer::for_log_reads(config.storage.transfer_rate_mib_s, &disk_load),
+            replay_pacer: create_restore_pacer(),
+            replayed_ops,
+        };
         workers.spawn_storage_thread("read", ThreadClass::Compute, move |lifecycle| {
-            storage_threads::run_reader(lifecycle, reader, pacer, &read_receiver, &runner)
+            let (commands, scans) = (&read_receiver, &scan_commands);
+            storage_threads::run_reader(lifecycle, reader, pacers, commands, scans, &runner, &load)
         })?;
         let load = Arc::clone(&disk_load);
         workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {

@@ -20,6 +20,7 @@ pub(super) struct PacedDisk {
     lifecycle: Arc<Lifecycle>,
     pacer: Mutex<Pacer>,
     is_paced: AtomicBool,
+    is_cancellable: bool,
 }
 
 impl PacedDisk {
@@ -29,7 +30,13 @@ impl PacedDisk {
             lifecycle: Arc::clone(lifecycle),
             pacer: Mutex::new(pacer),
             is_paced: AtomicBool::new(true),
+            is_cancellable: false,
         }
+    }
+
+    /// Makes paced reads fail once the replica stops.
+    pub(super) fn cancel_on_stop(self) -> Self {
+        Self { is_cancellable: true, ..self }
     }
 
     /// Passes all further reads through unchanged.
@@ -51,6 +58,9 @@ impl Disk for PacedDisk {
             let first_blocks = (first_block..).step_by(MAX_READ_BLOCK_COUNT);
             for (first_block, piece) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
                 pacer.wait_for_budget(&self.lifecycle, piece.len() * BLOCK_SIZE);
+                if self.is_cancellable && self.lifecycle.is_stopping() {
+                    return Err(io::Error::other("cancelled by a shutdown"));
+                }
                 self.inner.read_blocks(name, first_block, piece)?;
             }
             return Ok(());

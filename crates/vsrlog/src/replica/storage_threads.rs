@@ -2,11 +2,13 @@
 //! They end when the protocol thread drops their command channels.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
+use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
 use super::chunks::{DiskLoad, Pacer, RateMeter};
@@ -106,22 +108,56 @@ fn compute_appended_bytes(command: &WriteCommand) -> usize {
     }
 }
 
+/// Paces the reads of the log. Clients may be waiting for the replay after a start, so it has its own rate.
+pub(super) struct ReadPacers {
+    pub(super) pacer: Pacer,
+    pub(super) replay_pacer: Pacer,
+    /// The stored ops that the replay has yet to read.
+    pub(super) replayed_ops: RangeInclusive<OpNumber>,
+}
+
+impl ReadPacers {
+    fn wait_after_read(
+        &mut self,
+        lifecycle: &Lifecycle,
+        ops: RangeInclusive<OpNumber>,
+        bytes: usize,
+    ) {
+        if !self.replayed_ops.is_empty() && ops.contains(self.replayed_ops.start()) {
+            self.replayed_ops = *ops.end() + 1..=*self.replayed_ops.end();
+            self.replay_pacer.wait_for_budget(lifecycle, bytes);
+        } else {
+            self.pacer.wait_for_budget(lifecycle, bytes);
+        }
+    }
+}
+
+/// Passes the commands that need the scan of the retained log on to `scan_commands`.
 pub(super) fn run_reader(
     lifecycle: &Lifecycle,
     mut reader: LogReader,
-    mut pacer: Pacer,
+    mut pacers: ReadPacers,
     commands: &Receiver<ReadCommand>,
+    scan_commands: &Sender<ReadCommand>,
     protocol: &ProtocolRunner,
+    disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+        if reader.needs_scan(command.first_op) {
+            disk_load.mark_scan_awaited();
+            // That thread ends early only if the replica stops.
+            let _ = scan_commands.send(command);
+            continue;
+        }
         let outcome = reader.read_entries(&command)?;
-        let bytes = if let ReadOutcome::Entries(entries) = &outcome {
-            entries.compute_encoded_size()
-        } else {
-            0
+        let (last_op, bytes) = match &outcome {
+            ReadOutcome::Entries(entries) => {
+                (entries.get_last_op(), entries.compute_encoded_size())
+            }
+            _ => (command.first_op, 0),
         };
         protocol.send_event(Event::ReadCompleted(command.id, outcome));
-        pacer.wait_for_budget(lifecycle, bytes);
+        pacers.wait_after_read(lifecycle, command.first_op..=last_op, bytes);
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use serde::{Deserialize, Serialize};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 
+use self::account_loader::load_accounts;
 pub(super) use self::key_sorter::KeySorter;
 pub(super) use self::packing::Layout;
 pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_key};
@@ -227,20 +228,17 @@ impl Ledger {
         *self = Self { import_hook: self.import_hook.take(), ..ledger };
         self.capture_mark = header.mark;
         self.counters = header.counters;
-        let (size, late_start_ms) = (self.history.get_filter_size(), journal.get_late_start_ms());
-        let filter = FilterBuilder::new(
-            &IdFilter::default(),
-            size,
-            checkpoint,
-            &journal,
-            &window,
-            late_start_ms,
-        )?;
+        let account_count = header.mark.account_count;
+        // The replay needs this memory first.
+        self.reserve_working_memory(account_count);
+        let (filter, size) = (IdFilter::default(), self.history.get_filter_size());
+        let late_start_ms = journal.get_late_start_ms();
+        let read_filter =
+            || FilterBuilder::new(&filter, size, checkpoint, &journal, &window, late_start_ms);
+        let Self { accounts, totals, .. } = self;
+        let filter = load_accounts(checkpoint, account_count, accounts, totals, read_filter)?;
         self.history.restore_state(window, filter.finish_filter(&journal, 0));
         (self.edits, self.journal) = (Arc::new(edits), Arc::new(journal));
-        account_loader::load_accounts(checkpoint, header.mark.account_count, &mut self.accounts)?;
-        account_loader::load_totals(checkpoint, header.mark.account_count, &mut self.totals)?;
-        self.reserve_working_memory();
         self.report_pending_import();
         Ok(())
     }

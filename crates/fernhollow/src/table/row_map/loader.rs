@@ -7,9 +7,10 @@ use std::sync::Mutex;
 use super::addressing::Addressing;
 use super::page::{Home, Page};
 use super::{BURST_SIZE, KeyedRow, RowMap, compute_page_count};
+use crate::table::prefetch;
 
 /// Bounds the ranges of pages that the threads of a bulk load lock separately.
-const MAX_SHARD_COUNT: usize = 256;
+const MAX_SHARD_COUNT: usize = 128;
 
 impl<T: KeyedRow> RowMap<T> {
     /// Sizes an empty table for `row_count` rows. It must not be used unless the loader receives them all.
@@ -47,7 +48,10 @@ impl<T: KeyedRow> RowLoader<'_, T> {
         buffer.resize_with(self.shards.len(), Vec::new);
         for row in rows {
             let home = self.addressing.compute_home(row.get_id());
-            buffer[home.page_index as usize >> self.shard_shift].push((home, row));
+            let rows = &mut buffer[home.page_index as usize >> self.shard_shift];
+            rows.push((home, row));
+            // There are more shards than the processor has prefetch streams.
+            prefetch(rows.as_ptr().wrapping_add(rows.len() + 4));
         }
         // The first pass skips the shards whose owner may have been preempted.
         for (shard, rows) in self.shards.iter().zip(&mut *buffer) {

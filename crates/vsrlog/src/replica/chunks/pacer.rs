@@ -30,6 +30,7 @@ const RATE_WINDOW: Duration = Duration::from_millis(250);
 pub(in crate::replica) struct DiskLoad {
     log_bytes_per_s: AtomicU64,
     is_checkpoint_urgent: AtomicBool,
+    is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
 }
 
@@ -41,6 +42,11 @@ impl DiskLoad {
 
     pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
         self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
+    }
+
+    /// Records that a read waits for the scan of the retained log.
+    pub(in crate::replica) fn mark_scan_awaited(&self) {
+        self.is_scan_awaited.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn is_log_growing(&self) -> bool {
@@ -112,10 +118,18 @@ impl Pacer {
         }
     }
 
-    /// Creates the pacer of log reads, which accelerates while the log is idle: after a restart of the
-    /// whole cluster there are no writes to protect, and clients wait for the replay.
+    /// Creates the pacer of log reads, which accelerates while the log is idle: there are no writes
+    /// to protect then.
     pub(in crate::replica) fn for_log_reads(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self { is_urgent: |load| !load.is_log_growing(), ..Self::new(base_mib_s, load) }
+    }
+
+    /// Creates the pacer of the scan of the retained log, which accelerates once a read waits for it.
+    pub(in crate::replica) fn for_log_scan(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        Self {
+            is_urgent: |load| load.is_scan_awaited.load(Ordering::Relaxed),
+            ..Self::new(base_mib_s, load)
+        }
     }
 
     /// Blocks until an operation on `bytes` may start, or until a stop is requested.
