@@ -10,14 +10,28 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 
+/// Sets the options of the allocators. Call it before any thread starts.
+pub(crate) fn configure_allocators() {
+    retain_freed_memory();
+    limit_c_arenas();
+}
+
 /// Keeps freed memory mapped. By default mimalloc returns it after one second, and a later 512 KiB
 /// batch then takes page faults on the commit path (`journal/ledger-tables.md`). The resident size stays
 /// at its peak, which the replica's queue limits bound. `MIMALLOC_PURGE_DELAY` overrides this.
-///
-/// Call it before any thread starts.
-pub(crate) fn retain_freed_memory() {
+fn retain_freed_memory() {
     // SAFETY: the option exists (see the test), and no other thread reads the options yet.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) }
+}
+
+/// Bounds the address space of glibc's allocator, which only C libraries use. By default it reserves
+/// 64 MiB for each thread, 8 GiB in all, which a limit on address space would deny to the tables.
+fn limit_c_arenas() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: this only sets a parameter of the allocator.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 4);
+    }
 }
 
 #[cfg(test)]

@@ -56,7 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::retain_freed_memory();
+    allocator::configure_allocators();
     run_command(CommandLine::parse().command).unwrap_or_else(|error| {
         let exit_code = report_error(&error);
         // Shells report a command that SIGINT ended with this code.

@@ -317,7 +317,7 @@ fn format_peak_memory() -> String {
 }
 
 fn main() -> anyhow::Result<()> {
-    allocator::retain_freed_memory();
+    allocator::configure_allocators();
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let interval_bytes = (arguments.checkpoint_interval_mib as usize) << 20;

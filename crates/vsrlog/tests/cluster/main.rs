@@ -22,6 +22,7 @@ mod read_priority;
 mod readiness;
 mod relay;
 mod replication;
+mod retained_log;
 mod roles;
 mod snapshot_failures;
 mod startup;

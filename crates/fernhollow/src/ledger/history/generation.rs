@@ -8,12 +8,19 @@
 use std::io;
 use std::ops::{Range, RangeInclusive};
 
+use super::BURST_SIZE;
 use crate::table::{HashIndex, IdHash, IndexPool, prefetch};
 
 /// The last range accepts later id times while it has fewer entries.
 const MIN_RANGE_ENTRIES: usize = 192;
 /// Each new range releases this many evicted ones. Releasing thousands at once would pause `apply`.
 const RELEASES_PER_RANGE: usize = 16;
+
+/// One or more consecutive ids with the same time.
+pub(super) struct IdRun {
+    pub(super) id_time_ms: u64,
+    pub(super) id_count: usize,
+}
 
 /// The memory of all generations.
 pub(super) struct GenerationPool {
@@ -95,27 +102,52 @@ impl Generation {
         prefetch(self.find_index(id_time_ms).locate_bucket(&pool.pages, hash));
     }
 
-    /// Inserts `hashes`, which are those of the next records. Their ids have the time `id_time_ms`.
+    /// Returns the range of `run`, after starting one for it if the last one is filled.
+    #[inline(always)]
+    fn assign_range(&mut self, pool: &mut GenerationPool, run: &IdRun) -> usize {
+        let [first_ms, last_ms] = self.times_ms;
+        let is_filled = |index: &HashIndex| index.count_entries() >= MIN_RANGE_ENTRIES;
+        if run.id_time_ms > last_ms && self.indexes.last().is_some_and(is_filled) {
+            self.range_starts_ms.push(last_ms + 1);
+            self.indexes.push(HashIndex::new(&mut pool.pages, run.id_count));
+        }
+        self.times_ms = [first_ms.min(run.id_time_ms), last_ms.max(run.id_time_ms)];
+        self.locate_range(run.id_time_ms)
+    }
+
+    /// Inserts `hashes`, which are those of the next records and are divided into `runs`.
     #[inline]
     pub(super) fn insert_hashes(
         &mut self,
         pool: &mut GenerationPool,
-        id_time_ms: u64,
-        hashes: &[IdHash],
+        mut runs: &[IdRun],
+        mut hashes: &[IdHash],
     ) {
-        let [first_ms, last_ms] = self.times_ms;
-        let is_filled = |index: &HashIndex| index.count_entries() >= MIN_RANGE_ENTRIES;
-        if id_time_ms > last_ms && self.indexes.last().is_some_and(is_filled) {
-            self.range_starts_ms.push(last_ms + 1);
-            self.indexes.push(HashIndex::new(&mut pool.pages, hashes.len()));
+        let mut positions = [0; BURST_SIZE];
+        while !runs.is_empty() {
+            // Scattered ids have a run and a cold page each, so those of a burst are loaded together.
+            let (mut run_count, mut id_count) = (0, 0);
+            while id_count < BURST_SIZE && run_count < runs.len() {
+                positions[run_count] = self.assign_range(pool, &runs[run_count]) as u32;
+                (run_count, id_count) = (run_count + 1, id_count + runs[run_count].id_count);
+            }
+            let burst = runs.split_off(..run_count).expect("they were counted");
+            let mut offset = 0;
+            for (run, &position) in burst.iter().zip(&positions) {
+                prefetch(
+                    self.indexes[position as usize].locate_bucket(&pool.pages, hashes[offset]),
+                );
+                offset += run.id_count;
+            }
+            for (run, &position) in burst.iter().zip(&positions) {
+                let index = &mut self.indexes[position as usize];
+                index.reserve_entries(&mut pool.pages, index.count_entries() + run.id_count);
+                let run_hashes = hashes.split_off(..run.id_count).expect("each id has a hash");
+                for (number, &hash) in (self.numbers.end..).zip(run_hashes) {
+                    index.insert_row(&mut pool.pages, hash, number as u32);
+                }
+                self.numbers.end += run.id_count as u64;
+            }
         }
-        self.times_ms = [first_ms.min(id_time_ms), last_ms.max(id_time_ms)];
-        let position = self.locate_range(id_time_ms);
-        let index = &mut self.indexes[position];
-        index.reserve_entries(&mut pool.pages, index.count_entries() + hashes.len());
-        for (number, &hash) in (self.numbers.end..).zip(hashes) {
-            index.insert_row(&mut pool.pages, hash, number as u32);
-        }
-        self.numbers.end += hashes.len() as u64;
     }
 }

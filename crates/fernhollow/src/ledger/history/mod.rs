@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 
 pub(super) use self::closed_ids::ClosedIds;
 use self::fetch::FetchedRecords;
-use self::generation::{Generation, GenerationPool};
+use self::generation::{Generation, GenerationPool, IdRun};
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
     FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records, list_spans,
@@ -55,8 +55,7 @@ pub(super) struct IdHistory {
     /// That of the latest finished checkpoint.
     filter: Arc<IdFilter>,
     fetched: FetchedRecords,
-    /// The buffer of `insert_records`.
-    hashes: Vec<IdHash>,
+    insertion_buffers: (Vec<IdHash>, Vec<IdRun>),
 }
 
 impl IdHistory {
@@ -74,7 +73,7 @@ impl IdHistory {
             pool,
             filter: Arc::default(),
             fetched: FetchedRecords::default(),
-            hashes: Vec::new(),
+            insertion_buffers: Default::default(),
         })
     }
 
@@ -224,32 +223,29 @@ impl IdHistory {
         records: impl Iterator<Item = (TransferRecord, IdHash)>,
         get_raw_fields: impl Fn(&TransferRecord) -> RawFields,
     ) {
-        let first_number = self.records.get_numbers().end;
-        let (mut hashes, mut id_time_ms) = (std::mem::take(&mut self.hashes), 0);
+        let (mut hashes, mut runs) = std::mem::take(&mut self.insertion_buffers);
+        let (mut id_time_ms, mut run_start) = (0, 0);
+        let mut end_run = |id_time_ms, end: usize| {
+            let id_count = end - std::mem::replace(&mut run_start, end);
+            runs.extend((id_count > 0).then_some(IdRun { id_time_ms, id_count }));
+        };
         for (record, hash) in records {
             if get_id_time_ms(record.id) != id_time_ms {
-                self.index_latest_records(id_time_ms, &mut hashes);
+                end_run(id_time_ms, hashes.len());
                 id_time_ms = get_id_time_ms(record.id);
             }
             self.records.append_record(&record, || get_raw_fields(&record));
             hashes.push(hash);
         }
-        self.index_latest_records(id_time_ms, &mut hashes);
-        self.hashes = hashes;
+        end_run(id_time_ms, hashes.len());
+        let generation = self.generations.back_mut().expect("the last one is never evicted");
+        generation.insert_hashes(&mut self.pool, &runs, &hashes);
+        runs.drain(..).for_each(|run| self.window.add_records(run.id_time_ms, run.id_count as u64));
         self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
         self.evict_records(self.cache_size);
-        self.pool.release_evicted_indexes((self.records.get_numbers().end - first_number) as usize);
-    }
-
-    /// Takes the `hashes` of the latest records, whose ids have the time `id_time_ms`.
-    #[inline]
-    fn index_latest_records(&mut self, id_time_ms: u64, hashes: &mut Vec<IdHash>) {
-        if !hashes.is_empty() {
-            let generation = self.generations.back_mut().expect("the last one is never evicted");
-            generation.insert_hashes(&mut self.pool, id_time_ms, hashes);
-            self.window.add_records(id_time_ms, hashes.len() as u64);
-            hashes.clear();
-        }
+        self.pool.release_evicted_indexes(hashes.len());
+        hashes.clear();
+        self.insertion_buffers = (hashes, runs);
     }
 
     fn get_generation_size(&self) -> usize {
