@@ -141,6 +141,7 @@ pub(crate) fn run_local(arguments: &LocalArguments, id_budget: u64) -> Result<()
 fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: u64) -> Result<()> {
     let LocalArguments { load, faults, cluster, .. } = arguments;
     let run = Run::start_checker(&arguments.run, load.accounts, id_budget);
+    run.evidence.keep_gaps_in(directory)?;
     let mut config = create_local_cluster(directory)?;
     cluster.apply_settings(&mut config);
     // This budget holds every id of the window, so the id budget alone decides what is in it.
@@ -151,7 +152,11 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
     config.save(directory.join(vsrlog::CONFIG_FILE_NAME))?;
     let (emulator, rules) = start_emulator(&config, run.get_seed())?;
     let client_config = emulator.route_config(&config, CLIENTS);
-    let scope = Scope::Cluster(Box::new(emulator), rules);
+    let scope = Scope::Cluster {
+        emulator: Box::new(emulator),
+        rules,
+        transfers_per_s: load.transfers_per_s,
+    };
     let scheduler = &Scheduler::start_replicas(
         run.clone(),
         faults.clone(),

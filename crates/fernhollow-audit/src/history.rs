@@ -155,6 +155,10 @@ pub(crate) enum Event {
         time: Duration,
         reports: Vec<ReplicaReport>,
     },
+    /// From now on, the disks of exactly these replicas are full.
+    FullDisks {
+        replicas: Vec<u8>,
+    },
     Usage {
         replica: u8,
         memory_mib: u64,

@@ -8,6 +8,7 @@
 mod checker;
 mod commands;
 mod digest;
+mod evidence;
 mod faults;
 mod history;
 mod recorder;
@@ -20,6 +21,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use clap::Parser;
 use fernhollow::{Ledger, LedgerLimits};
+
+use self::evidence::print_event;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -54,11 +57,6 @@ enum Command {
 
 fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// Prints `message` to standard error, with a time that can be compared with the replicas' logs.
-fn print_event(message: std::fmt::Arguments<'_>) {
-    eprintln!("{} {message}", humantime::format_rfc3339_millis(SystemTime::now()));
 }
 
 fn run_command(Arguments { id_budget, command }: Arguments) -> Result<()> {

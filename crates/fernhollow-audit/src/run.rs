@@ -1,14 +1,16 @@
 //! What the recorder and the faults share: the channel to the checker's thread, and the end of a run.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{RwLock, mpsc, watch};
 
 use crate::checker::{Checker, Limits, Report};
+use crate::evidence::Evidence;
 use crate::history::Event;
 use crate::{get_unix_time, print_event};
 
@@ -37,6 +39,11 @@ pub(crate) struct Run {
     is_aborted: watch::Sender<bool>,
     occurrence_counts: Mutex<BTreeMap<String, u64>>,
     checker_thread: Mutex<Option<JoinHandle<Report>>>,
+    pub(crate) evidence: Evidence,
+    /// How old the ids of a new batch may be.
+    pub(crate) max_id_delay_ms: AtomicU64,
+    /// No write starts while this is locked for writing.
+    pub(crate) writer_gate: RwLock<()>,
 }
 
 impl Run {
@@ -59,6 +66,9 @@ impl Run {
             is_aborted,
             occurrence_counts: Mutex::default(),
             checker_thread: Mutex::new(Some(thread)),
+            evidence: Evidence::default(),
+            max_id_delay_ms: AtomicU64::new(0),
+            writer_gate: RwLock::new(()),
         })
     }
 
@@ -122,6 +132,9 @@ impl Run {
             report.add_count("seconds of load", duration.as_secs());
         }
         print!("{report}");
+        for path in self.evidence.write_excerpts(&report.gaps)? {
+            println!("the logs of a gap despite a quorum are in {}", path.display());
+        }
         let violated_checks = report.list_violated_checks();
         if !violated_checks.is_empty() {
             bail!("the run with seed {} violated {violated_checks:?}", self.seed);

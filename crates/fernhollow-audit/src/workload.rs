@@ -49,8 +49,10 @@ pub(crate) fn draw_account_id(rng: &mut Rng, account_count: u32) -> u128 {
 pub(crate) struct BatchSeed {
     /// Unique, and increasing in the order of submission.
     pub(crate) number: u64,
-    /// The id time of the transfers.
+    /// The time of the submission.
     pub(crate) time_ms: u64,
+    /// How far the id time of the transfers is before that.
+    pub(crate) id_delay_ms: u16,
     pub(crate) size: u16,
 }
 
@@ -62,7 +64,8 @@ impl BatchSeed {
     pub(crate) fn get_transfer_id(&self, index: u16) -> u128 {
         let random_bits = mix_bits(self.number << 16 | u64::from(index));
         let mark = if self.is_long_lived() { LONG_LIVED_ID_BIT } else { 0 };
-        u128::from(self.time_ms) << 80 | mark | u128::from(index) << 64 | u128::from(random_bits)
+        let id_time_ms = self.time_ms - u64::from(self.id_delay_ms);
+        u128::from(id_time_ms) << 80 | mark | u128::from(index) << 64 | u128::from(random_bits)
     }
 
     fn create_transfer(&self, index: u16, account_count: u32) -> Transfer {

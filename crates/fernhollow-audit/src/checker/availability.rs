@@ -9,17 +9,55 @@ use vsrlog::Standing;
 
 use super::report::{Check, Report};
 use crate::history::ReplicaReport;
+use crate::print_event;
+
+const GAP_FIGURE: &str = "ms without a reply despite a quorum, at most";
+/// The logs of a longer gap are kept, although it may be within the limit.
+const MIN_KEPT_GAP: Duration = Duration::from_secs(1);
+
+/// A time without a reply, in which every sample showed a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Gap {
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Availability {
+    /// They count as down.
+    pub(super) full_replicas: Vec<u8>,
     gap_start: Duration,
+    /// The last sample that showed a quorum.
+    quorum_time: Duration,
+    longest_gap: Duration,
     /// The start of the last gap that was reported, so that each is reported once.
     reported_gap_start: Option<Duration>,
 }
 
 impl Availability {
-    pub(super) fn record_reply(&mut self, time: Duration) {
+    pub(super) fn record_reply(&mut self, time: Duration, report: &mut Report) {
+        // Without a recent sample, the load has ended or nothing is known about the quorum.
+        let is_sampled =
+            self.quorum_time > self.gap_start && time < self.quorum_time + MIN_KEPT_GAP;
+        self.end_gap(if is_sampled { time } else { time.min(self.quorum_time) }, report);
         self.gap_start = self.gap_start.max(time);
+    }
+
+    pub(super) fn record_end(&mut self, report: &mut Report) {
+        self.end_gap(self.quorum_time, report);
+    }
+
+    fn end_gap(&mut self, end: Duration, report: &mut Report) {
+        let duration = end.saturating_sub(self.gap_start);
+        if duration > self.longest_gap {
+            self.longest_gap = duration;
+            report.record_maximum(GAP_FIGURE, duration.as_millis() as u64);
+        }
+        if duration > MIN_KEPT_GAP {
+            print_event(format_args!("a gap of {duration:?} despite a quorum has ended"));
+            report.add_count("gaps over 1 s despite a quorum", 1);
+            report.gaps.push(Gap { start: self.gap_start, end });
+        }
     }
 
     pub(super) fn check_sample(
@@ -30,13 +68,14 @@ impl Availability {
         report: &mut Report,
     ) {
         report.add_count("status samples", 1);
-        if !has_quorum(reports) {
+        if has_quorum(reports) {
+            self.quorum_time = time;
+        } else {
+            self.end_gap(self.quorum_time, report);
             report.add_count("status samples without a quorum", 1);
             self.gap_start = self.gap_start.max(time);
         }
         let gap = time.saturating_sub(self.gap_start);
-        report
-            .record_maximum("ms without a reply despite a quorum, at most", gap.as_millis() as u64);
         if gap > max_gap && self.reported_gap_start.replace(self.gap_start) != Some(self.gap_start)
         {
             let evidence = format_args!("no reply for {gap:?} at {time:?}, with {reports:?}");

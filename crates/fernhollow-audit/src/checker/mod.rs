@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use availability::Availability;
+pub(crate) use availability::Gap;
 use replay::Replay;
 use report::Check;
 pub(crate) use report::Report;
@@ -70,7 +71,8 @@ impl Checker {
         &self.report
     }
 
-    pub(crate) fn into_report(self) -> Report {
+    pub(crate) fn into_report(mut self) -> Report {
+        self.availability.record_end(&mut self.report);
         self.report
     }
 
@@ -82,7 +84,7 @@ impl Checker {
             }
             Event::Write(write) => {
                 if matches!(write.outcome, Outcome::Reply { .. }) {
-                    self.availability.record_reply(write.end);
+                    self.availability.record_reply(write.end, report);
                 }
                 self.transfer_count += write.batch.get_size() as u64;
                 self.replay.add_write(write, report);
@@ -110,10 +112,12 @@ impl Checker {
             Event::Deletion { call } => {
                 report.add_violation(Check::History, format_args!("{call}"))
             }
-            Event::Sample { time, reports } => {
+            Event::FullDisks { replicas } => self.availability.full_replicas = replicas,
+            Event::Sample { time, mut reports } => {
                 if let Some(diverged) = reports.iter().find(|replica| replica.has_divergence) {
                     report.add_violation(Check::Agreement, format_args!("{diverged:?}"));
                 }
+                reports.retain(|it| !self.availability.full_replicas.contains(&it.replica));
                 let max_gap = Duration::from_millis(self.limits.max_gap_ms);
                 self.availability.check_sample(time, &reports, max_gap, report);
             }

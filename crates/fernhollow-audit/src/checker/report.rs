@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::Gap;
 use crate::print_event;
 
 const MAX_EXAMPLE_COUNT: usize = 5;
@@ -36,6 +37,7 @@ pub(crate) struct Report {
     /// The number of violations of each check, and the evidence for the first ones.
     pub(super) violations: BTreeMap<Check, (u64, Vec<String>)>,
     figures: BTreeMap<String, u64>,
+    pub(crate) gaps: Vec<Gap>,
 }
 
 impl Report {

@@ -72,7 +72,7 @@ fn change_disk(
     wait_until_verified(scheduler, replica)
 }
 
-fn wait_until_verified(scheduler: &Scheduler, replica: &Replica) -> Result<()> {
+pub(super) fn wait_until_verified(scheduler: &Scheduler, replica: &Replica) -> Result<()> {
     let condition = format!("replica {} is verified", replica.id.0);
     scheduler.wait_until(&condition, || scheduler.is_verified(replica.id))
 }

@@ -5,7 +5,10 @@
 //! damaged: the promises end there. A scheduler has either all replicas and their network, or one
 //! replica of a cluster whose other replicas have schedulers of their own.
 
+mod clock;
 mod disk;
+mod full_disk;
+mod load;
 mod membership;
 mod network;
 mod process;
@@ -24,7 +27,7 @@ use vsrlog::{
     Client, ClientOptions, Config, Connector, ReplicaId, ReplicaStatus, Role, Standing, Wait,
 };
 use vsrlog_harness::emulator::{Emulator, Node, Rules};
-use vsrlog_harness::injector::{Effect, Injector};
+use vsrlog_harness::injector::{Effect, Injector, OffsetClock};
 use vsrlog_harness::launcher::{ReplicaProcesses, get_disk_usage_bytes};
 
 pub(crate) use self::network::{CLIENTS, start_emulator};
@@ -37,6 +40,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Schedulers that share a cluster take turns of this length, by their wall clocks.
 const TURN_DURATION_S: u64 = 10;
+/// What a replica may write beside its log while its data is on a small file system.
+const DISK_MARGIN_MIB: u64 = 256;
 /// The id of the fault that keeps every replica down that is not a member of this scheduler.
 const NON_MEMBER_FAULT_ID: usize = 0;
 
@@ -48,6 +53,29 @@ pub(crate) struct FaultOptions {
     /// The timeout of each attempt of a handover or a membership change
     #[arg(long, default_value_t = 3_000)]
     operator_timeout_ms: u64,
+    /// Inject only these faults, by their names in the report, with hyphens for spaces
+    #[arg(long, value_delimiter = ',', value_parser = parse_fault_name)]
+    faults: Vec<&'static str>,
+    /// Do not inject these faults
+    #[arg(long, value_delimiter = ',', value_parser = parse_fault_name)]
+    skip_faults: Vec<&'static str>,
+}
+
+fn parse_fault_name(text: &str) -> Result<&'static str, String> {
+    let names = CLUSTER_SCHEDULES.iter().flat_map(|(faults, _)| *faults).map(|(name, _)| *name);
+    let spell_name = |name: &str| name.replace(' ', "-");
+    names.clone().find(|name| spell_name(name) == text).ok_or_else(|| {
+        format!("expected one of {:?}", names.map(spell_name).collect::<BTreeSet<_>>())
+    })
+}
+
+impl FaultOptions {
+    fn is_enabled(&self, name: &str) -> bool {
+        let is_default = load::PLANTED_FAULTS.iter().all(|(planted, _)| *planted != name);
+        let is_selected =
+            if self.faults.is_empty() { is_default } else { self.faults.contains(&name) };
+        is_selected && !self.skip_faults.contains(&name)
+    }
 }
 
 /// A fault's name, and the function that injects it and undoes it.
@@ -61,7 +89,12 @@ const CLUSTER_SCHEDULES: &[Schedule] = &[
     (process::FAULTS, 5),
     (process::POWER_FAULTS, 15),
     (network::FAULTS, 3),
+    (network::PATH_FAULTS, 3),
     (disk::FAULTS, 3),
+    (full_disk::FAULTS, 15),
+    (clock::FAULTS, 3),
+    (load::FAULTS, 5),
+    (load::PLANTED_FAULTS, 5),
     (membership::FAULTS, 5),
     (membership::REPLACEMENT, 30),
 ];
@@ -76,8 +109,8 @@ struct Replica {
 
 /// The replicas that a scheduler runs.
 pub(crate) enum Scope {
-    /// All of them, behind this emulator, which has these rules.
-    Cluster(Box<Emulator>, Rules),
+    /// All of them, behind an emulator that has `rules`, under a load of `transfers_per_s`.
+    Cluster { emulator: Box<Emulator>, rules: Rules, transfers_per_s: u64 },
     /// One of a cluster whose other replicas have schedulers of their own.
     Replica(ReplicaId),
 }
@@ -91,6 +124,12 @@ pub(crate) struct Scheduler {
     last_fault_id: AtomicUsize,
     /// Every replica of the configuration.
     replicas: Vec<Replica>,
+    /// Their wall clocks. Empty if no clock fault is enabled.
+    clocks: Vec<OffsetClock>,
+    /// The scale of a link cap.
+    transfers_per_s: u64,
+    /// The free space with which a replica works normally.
+    disk_room_mib: u64,
     /// The replicas that this scheduler runs. With the whole cluster, the others are spares.
     members: Mutex<BTreeSet<ReplicaId>>,
     /// The only member, if other schedulers share the cluster.
@@ -116,11 +155,13 @@ impl Scheduler {
         let operator = Connector::new(&config.to_operator_config(), client_options)?
             .connect_in_background()?;
         let processes = ReplicaProcesses::new(output_directory)?;
-        let mut replicas = Vec::new();
+        let (mut replicas, mut clocks) = (Vec::new(), Vec::new());
+        let has_clock_faults = matches!(scope, Scope::Cluster { .. })
+            && clock::FAULTS.iter().any(|(name, _)| options.is_enabled(name));
         for (id, replica) in config.iter_replica_ids().zip(&config.replicas) {
             let config_path = output_directory.join(format!("replica-{id}.toml"));
             match &scope {
-                Scope::Cluster(emulator, _) => {
+                Scope::Cluster { emulator, .. } => {
                     let node = Node::Replica(id.to_index());
                     emulator.route_config(config, node).save(&config_path)?;
                 }
@@ -130,13 +171,22 @@ impl Scheduler {
             let mut command = Command::new("/proc/self/exe");
             command.args(["start", "--no-http", "--config"]).arg(config_path);
             command.args([format!("--id-budget={id_budget}"), format!("--replica={id}")]);
+            if has_clock_faults {
+                let clock = OffsetClock::create()?;
+                command = clock.attach_to(command);
+                clocks.push(clock);
+            }
             processes.add_replica(command);
+            run.evidence
+                .add_log(format!("replica {}", id.0), processes.get_log_path(id.to_index()));
             let data_directory = replica.data_directory.clone();
             replicas.push(Replica { id, zone: replica.zone, data_directory });
         }
-        let (network, single_replica) = match scope {
-            Scope::Cluster(emulator, rules) => (Some((*emulator, rules)), None),
-            Scope::Replica(id) => (None, Some(id)),
+        let (network, single_replica, transfers_per_s) = match scope {
+            Scope::Cluster { emulator, rules, transfers_per_s } => {
+                (Some((*emulator, rules)), None, transfers_per_s)
+            }
+            Scope::Replica(id) => (None, Some(id), 0),
         };
         let voters = (0..crate::VOTER_COUNT as u8).map(ReplicaId);
         let scheduler = Self {
@@ -146,6 +196,9 @@ impl Scheduler {
             injector: Injector::new(Arc::new(processes), network),
             last_fault_id: AtomicUsize::new(NON_MEMBER_FAULT_ID),
             replicas,
+            clocks,
+            transfers_per_s,
+            disk_room_mib: config.storage.max_log_size_mib + DISK_MARGIN_MIB,
             members: Mutex::default(),
             single_replica,
             disk_lock: Mutex::default(),
@@ -188,6 +241,7 @@ impl Scheduler {
                 let disk_mib = get_disk_usage_bytes(data_directory) >> 20;
                 self.run.send_event(Event::Usage { replica: id.0, memory_mib, disk_mib }).wait();
             }
+            self.run.evidence.record_log_sizes();
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())
@@ -248,6 +302,10 @@ impl Scheduler {
         mut rng: Rng,
     ) -> Result<()> {
         let mut faults = faults.to_vec();
+        faults.retain(|(name, _)| self.options.is_enabled(name));
+        if faults.is_empty() {
+            return self.sleep_until(deadline);
+        }
         let mut may_end = self.is_shared();
         loop {
             rng.shuffle(&mut faults);

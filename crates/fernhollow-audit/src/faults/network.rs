@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use fastrand::Rng;
 use vsrlog::Config;
-use vsrlog_harness::emulator::{Emulator, EmulatorConfig, LinkRule, Node, Rules};
+use vsrlog_harness::emulator::{BandwidthLimit, Emulator, EmulatorConfig, LinkRule, Node, Rules};
 use vsrlog_harness::injector::Effect;
 
 use super::{Fault, Scheduler};
@@ -26,6 +26,16 @@ pub(super) const FAULTS: &[Fault] = &[
     ("partition of the clients", isolate_clients),
     ("lost and damaged packets", degrade_links),
 ];
+
+/// They have a schedule of their own, so that they overlap the others.
+pub(super) const PATH_FAULTS: &[Fault] = &[("link cap", cap_links), ("MTU change", change_mtu)];
+
+/// The size of a transfer in a request, by `docs/ledger.md`, at most.
+const TRANSFER_BYTES: u64 = 64;
+/// At this rate, five copies of the largest batch take half a second.
+const MIN_CAP_BYTES_PER_S: u64 = 5_000_000;
+/// The lowest is the minimum of QUIC.
+const MTUS: [usize; 6] = [1_228, 1_280, 1_400, 1_460, 4_000, 9_000];
 
 /// Starts an emulator in front of the replicas of `config`, and returns it with its rules.
 pub(crate) fn start_emulator(config: &Config, seed: u64) -> Result<(Emulator, Rules)> {
@@ -53,10 +63,26 @@ fn hold_rules(
     description: &str,
     mut change_rule: impl FnMut(Node, Node, &mut LinkRule),
 ) -> Result<()> {
-    // One schedule has all network faults, so no other one changes the rules meanwhile.
     let mut changed_rules = scheduler.injector.get_initial_rules().clone();
     changed_rules.iter_links_mut().for_each(|(from, to, rule)| change_rule(from, to, rule));
-    let effect = Effect::Network(Arc::new(move |rules| rules.clone_from(&changed_rules)));
+    let links: Vec<_> =
+        changed_rules.iter_links_mut().map(|(from, to, it)| (from, to, *it)).collect();
+    // Of the rule of a link, the other schedule changes only the MTU.
+    hold_change(scheduler, rng, description, move |rules| {
+        for &(sender, receiver, changed_rule) in &links {
+            let rule = rules.get_link_mut(sender, receiver);
+            *rule = LinkRule { mtu: rule.mtu, ..changed_rule };
+        }
+    })
+}
+
+fn hold_change(
+    scheduler: &Scheduler,
+    rng: &mut Rng,
+    description: &str,
+    change_rules: impl Fn(&mut Rules) + Send + Sync + 'static,
+) -> Result<()> {
+    let effect = Effect::Network(Arc::new(change_rules));
     scheduler
         .run_with_effects(vec![effect], || scheduler.hold_fault(rng, format_args!("{description}")))
 }
@@ -126,6 +152,44 @@ fn isolate_clients(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
         let (client, replica) =
             if are_replies_lost { (receiver, sender) } else { (sender, receiver) };
         rule.is_cut = client == CLIENTS && !reachable_nodes.contains(&replica);
+    })
+}
+
+/// Caps what one replica or each of them sends, or what it receives, at 1 to 8 copies of the load.
+fn cap_links(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
+    let nodes = match rng.bool() {
+        true => vec![draw_node(scheduler, rng)],
+        false => (0..scheduler.replicas.len()).map(Node::Replica).collect(),
+    };
+    let load_bytes_per_s = scheduler.transfers_per_s * TRANSFER_BYTES;
+    let bytes_per_second = MIN_CAP_BYTES_PER_S.max(load_bytes_per_s * rng.u64(1..=8));
+    let queue_ms = [5, 50, 200][rng.usize(..3)];
+    let queue_bytes = (bytes_per_second * queue_ms / 1_000).max(64 << 10);
+    let (limit, is_egress) = (BandwidthLimit { bytes_per_second, queue_bytes }, rng.u8(..4) != 0);
+    let description = format!(
+        "{nodes:?} {} at most {} Mbit/s, with a queue of {queue_ms} ms",
+        if is_egress { "send" } else { "receive" },
+        bytes_per_second / 125_000
+    );
+    let set_limit = if is_egress { Rules::set_egress_limit } else { Rules::set_ingress_limit };
+    hold_change(scheduler, rng, &description, move |rules| {
+        nodes.iter().for_each(|&node| set_limit(rules, node, Some(limit)));
+    })
+}
+
+/// Changes the MTU of the network, and then that of one node or of all, so that it also drops from a
+/// size that has been probed.
+fn change_mtu(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
+    let [first_mtu, second_mtu] = [(); 2].map(|()| MTUS[rng.usize(..MTUS.len())]);
+    let description = format!("the MTU is {first_mtu}");
+    hold_change(scheduler, rng, &description, move |rules| rules.mtu = first_mtu)?;
+    let node = rng.bool().then(|| draw_node(scheduler, rng));
+    let description = format!("the MTU is at most {second_mtu}, on all links or those of {node:?}");
+    hold_change(scheduler, rng, &description, move |rules| {
+        rules.mtu = first_mtu;
+        for (sender, receiver, rule) in rules.iter_links_mut() {
+            rule.mtu = node.is_none_or(|it| it == sender || it == receiver).then_some(second_mtu);
+        }
     })
 }
 

@@ -56,6 +56,8 @@ struct Recorder {
     is_load_stopped: AtomicBool,
     /// The highest op of any reply to a write or a barrier.
     highest_op: AtomicU64,
+    /// The time of the last reply to a write.
+    reply_time_ms: AtomicU64,
     /// The last op that [`Consumer::Export`] has returned, once it has ended.
     exported_op: AtomicU64,
     /// A sample of the answered reads of accounts, of all ages.
@@ -178,9 +180,10 @@ pub(crate) async fn record_history(
         options: options.clone(),
         connector: Connector::new(config, ClientOptions::default())?,
         replicas: config.iter_replica_ids().collect(),
-        origin: Instant::now(),
+        origin: *run.evidence.origin.get_or_init(Instant::now),
         is_load_stopped: AtomicBool::new(false),
         highest_op: AtomicU64::new(0),
+        reply_time_ms: AtomicU64::new(0),
         exported_op: AtomicU64::new(0),
         past_reads: Mutex::default(),
         calls: Mutex::default(),

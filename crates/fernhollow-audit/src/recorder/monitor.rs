@@ -2,6 +2,7 @@
 //! clients cannot reach does not count towards a quorum.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,11 +11,13 @@ use tokio::task::JoinSet;
 use vsrlog::{Client, MemberRole, ReplicaId, ReplicaStatus, Standing};
 
 use super::{Recorder, join_tasks, sleep_ms};
+use crate::evidence::record_event;
 use crate::history::{Event, ReplicaReport};
-use crate::print_event;
 
 const SAMPLE_INTERVAL_MS: u64 = 100;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// After this long without a reply, the log of events gets every status.
+const STALL_DURATION: Duration = Duration::from_millis(300);
 
 type LatestReports = Arc<Mutex<BTreeMap<ReplicaId, Option<ReplicaReport>>>>;
 
@@ -50,12 +53,15 @@ async fn poll_replica(
         let status = client.get_status(replica).await.ok();
         latest_reports.lock().unwrap().insert(replica, status.as_ref().map(create_report));
         let description = status.as_ref().map_or("no answer".to_owned(), describe_status);
-        if recorder.options.verbose && description != previous_description {
-            let ops = status.as_ref().map(|status| (status.commit.0, status.applied_op.0));
-            print_event(format_args!(
-                "replica {}: {description}; commit and applied op {ops:?}",
-                replica.0
-            ));
+        let reply_time = Duration::from_millis(recorder.reply_time_ms.load(Ordering::Relaxed));
+        let is_stalled = status.is_some() && recorder.get_time() > reply_time + STALL_DURATION;
+        let is_changed = description != previous_description;
+        if is_changed || is_stalled {
+            let ops = status.as_ref().map_or(String::new(), |it| {
+                format!("; head {}, commit {}, applied {}", it.head.op, it.commit, it.applied_op)
+            });
+            let message = format_args!("replica {}: {description}{ops}", replica.0);
+            record_event(message, is_changed && recorder.options.verbose);
         }
         previous_description = description;
         if let Some(status) = status {
@@ -97,13 +103,14 @@ fn has_damage(status: &ReplicaStatus) -> bool {
 fn describe_status(status: &ReplicaStatus) -> String {
     let wait_reason = format!("{:?}", status.wait_reason);
     format!(
-        "{:?} {:?} in view {} of epoch {}, fetching {}, damaged {}, waiting for {}",
+        "{:?} {:?} in view {} of epoch {}, fetching {}, damaged {}, linked to {:?}, waiting for {}",
         status.standing,
         status.role,
         status.view,
         status.membership.get_epoch(),
         status.transfer.is_some(),
         has_damage(status),
+        status.linked_replicas.iter().map(|id| id.0).collect::<Vec<_>>(),
         // The fields of a reason change with every sample.
         wait_reason.trim_start_matches("Some(").split([' ', '(', ')']).next().unwrap_or_default(),
     )

@@ -20,7 +20,7 @@ use vsrlog_harness::scenario::{Load, Scenario};
 use super::{LoadOptions, Recorder, sleep_ms};
 use crate::get_unix_time;
 use crate::history::{Event, Outcome, Position, Write};
-use crate::workload::{Batch, BatchSeed, MAX_BATCH_SIZE, Repetition};
+use crate::workload::{Batch, BatchSeed, MAX_BATCH_SIZE, Repetition, mix_bits};
 
 pub(super) const WRITER_COUNT: usize = 20;
 /// The smallest size, the largest size and the percentage of each class of batches.
@@ -66,10 +66,11 @@ impl WriteState {
         rng.choice(candidates).copied()
     }
 
-    fn create_seed(&self, size: u16) -> BatchSeed {
+    fn create_seed(&self, size: u16, max_delay_ms: u64) -> BatchSeed {
         let mut seeds = self.seeds.lock().unwrap();
-        let time_ms = get_unix_time().as_millis() as u64;
-        let seed = BatchSeed { number: seeds.next_number, time_ms, size };
+        let (number, time_ms) = (seeds.next_number, get_unix_time().as_millis() as u64);
+        let id_delay_ms = (mix_bits(number) % (max_delay_ms + 1)) as u16;
+        let seed = BatchSeed { number, time_ms, id_delay_ms, size };
         seeds.next_number += 1;
         seeds.recent.push_front(seed);
         seeds.recent.truncate(RECENT_SEED_COUNT);
@@ -160,7 +161,12 @@ async fn submit_write(
 ) -> Result<JoinHandle<Option<u64>>> {
     let permit =
         recorder.writes.backlog_permits.clone().acquire_many_owned(call.size.into()).await?;
-    let batch = Batch { seed: recorder.writes.create_seed(call.size), repetition: call.repetition };
+    drop(recorder.run.writer_gate.read().await);
+    let max_id_delay_ms = recorder.run.max_id_delay_ms.load(Ordering::Relaxed);
+    let batch = Batch {
+        seed: recorder.writes.create_seed(call.size, max_id_delay_ms),
+        repetition: call.repetition,
+    };
     let transfers = batch.list_transfers(recorder.options.accounts);
     let guard = recorder.register_call();
     let start = recorder.get_time();
@@ -180,6 +186,7 @@ async fn submit_write(
                 let (timestamp_ns, results) = (reply.time.timestamp_ns, reply.results);
                 let outcome = Outcome::Reply { position, timestamp_ns, results };
                 recorder.highest_op.fetch_max(position.op, Ordering::SeqCst);
+                recorder.reply_time_ms.fetch_max(end.as_millis() as u64, Ordering::Relaxed);
                 recorder
                     .run
                     .send_event(Event::Write(Write { session, batch, start, end, outcome }))

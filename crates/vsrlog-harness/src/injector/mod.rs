@@ -6,6 +6,7 @@
 
 pub mod data_directory;
 mod delayed_disk;
+mod offset_clock;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -17,6 +18,7 @@ use rustix::process::Signal;
 pub use self::delayed_disk::DelayedDisk;
 pub(crate) use self::delayed_disk::STALL;
 use self::delayed_disk::format_delay_line;
+pub use self::offset_clock::OffsetClock;
 use crate::emulator::{Counters, Emulator, Rules};
 use crate::launcher::{ReplicaProcesses, UnexpectedExit};
 

@@ -35,7 +35,7 @@ pub(super) fn get_time(op: u64, offset_ms: u64) -> Duration {
 }
 
 pub(super) fn create_seed(op: u64) -> BatchSeed {
-    BatchSeed { number: op, time_ms: ORIGIN_MS + 1_000 * op, size: BATCH_SIZE }
+    BatchSeed { number: op, time_ms: ORIGIN_MS + 1_000 * op, id_delay_ms: 0, size: BATCH_SIZE }
 }
 
 /// Returns the reports of `replicas`, which are linked to each other, in a cluster of six voters.

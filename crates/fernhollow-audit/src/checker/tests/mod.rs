@@ -3,6 +3,8 @@
 mod fixture;
 mod ledger;
 
+use std::time::Duration;
+
 use fernhollow::{Summary, Transfer, TransferResult};
 use fixture::{
     BARRIER_OP, BATCH_SIZE, History, LAST_OP, LIMITS, UNKNOWN_OP, create_reports, create_seed,
@@ -10,8 +12,9 @@ use fixture::{
 };
 use vsrlog::{Execution, Standing};
 
+use super::availability::Availability;
 use super::ledger::compute_initial_summary;
-use super::{Check, Checker};
+use super::{Check, Checker, Report};
 use crate::digest::Digest;
 use crate::history::{
     Answer, Consistency, Consumer, Decision, Event, Outcome, Position, Read, ReplicaReport,
@@ -379,6 +382,39 @@ fn gap_despite_a_quorum_with_demoted_voters_is_rejected() {
         reports.iter_mut().for_each(|report| report.demoted = report.voters.split_off(4));
         assert_rejected(Check::Availability, |history| add_late_sample(history, reports));
     }
+}
+
+#[test]
+fn gap_with_three_full_disks_is_accepted_and_with_two_it_is_rejected() {
+    let add_gap = |history: &mut History, replicas| {
+        history.events.push(Event::FullDisks { replicas });
+        add_late_sample(history, create_reports(&[0, 1, 2, 3, 4, 5], Standing::Verified));
+    };
+    assert_accepted(|history| add_gap(history, vec![0, 2, 4]));
+    assert_rejected(Check::Availability, |history| add_gap(history, vec![0, 2]));
+}
+
+#[test]
+fn each_gap_over_a_second_is_kept_for_as_long_as_it_had_a_quorum() {
+    // One letter per 200 ms: a reply, a sample with or without a quorum, or nothing.
+    let list_gaps = |events: &str| {
+        let (mut availability, mut report) = (Availability::default(), Report::default());
+        for (index, event) in (0..).zip(events.chars()) {
+            let time = index * Duration::from_millis(200);
+            let replicas = &[0, 1, 2, 3][..if event == 'q' { 4 } else { 3 }];
+            let reports = create_reports(replicas, Standing::Verified);
+            match event {
+                'R' => availability.record_reply(time, &mut report),
+                'q' | 'n' => availability.check_sample(time, &reports, Duration::MAX, &mut report),
+                _ => {}
+            }
+        }
+        availability.record_end(&mut report);
+        let to_index = |time: Duration| time.as_millis() / 200;
+        report.gaps.iter().map(|gap| to_index(gap.start)..to_index(gap.end)).collect::<Vec<_>>()
+    };
+    assert_eq!(list_gaps("RqqqqRqqqqqRqqqqqqnqqqqqRqqqqqq"), [5..11, 11..17, 18..24, 24..30]);
+    assert_eq!(list_gaps("RqqqnqqqRnnnnnnnRq.........R"), []);
 }
 
 #[test]

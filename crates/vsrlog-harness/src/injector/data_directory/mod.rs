@@ -213,13 +213,19 @@ fn create_parents(path: PathBuf) -> io::Result<PathBuf> {
 /// sibling directory, and returns its path.
 pub fn copy_files(directory: &Path) -> io::Result<PathBuf> {
     let copy = create_sibling(directory)?;
+    copy_files_to(directory, &copy).map(|()| copy)
+}
+
+/// Does the same into the directory `copy`, which it creates if it is missing.
+pub fn copy_files_to(directory: &Path, copy: &Path) -> io::Result<()> {
+    fs::create_dir_all(copy)?;
     for (file, _) in list_files(directory)? {
         let path =
             create_parents(copy.join(file.strip_prefix(directory).map_err(io::Error::other)?))?;
         fs::copy(file, &path)?;
         File::open(path)?.sync_all()?;
     }
-    Ok(copy)
+    Ok(())
 }
 
 /// Overwrites `count` random blocks in the `directory` of a stopped replica, without knowing its format.
