@@ -14,7 +14,7 @@ use fernhollow::{
     compose_transfer_id,
 };
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query, apply_request};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use crate::input::{Input, read_u32};
@@ -87,9 +87,9 @@ fn check_body(
     body: &[u8],
 ) -> bool {
     answer_query(ledger, body, checkpoint).unwrap();
-    ledger.preview_request(body);
+    let prepared = ledger.prepare(&body.to_vec().into());
     ledger.prefetch_request(context, body, checkpoint).unwrap();
-    let reply = ledger.apply(context, body);
+    let reply = apply_request(ledger, context, body, prepared);
     ledger.finish_request();
 
     let write = Write::decode(body);

@@ -36,7 +36,8 @@ pub mod workload;
 pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, Now, Replica,
-    ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError,
+    MAX_PREPARED_COUNT, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress,
+    ViewChangeReport, WaitReason,
 };
 pub use restart_record::RestartRecord;

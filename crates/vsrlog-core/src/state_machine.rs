@@ -1,5 +1,7 @@
 //! The interface that an application implements.
 
+use std::any::Any;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,8 +12,8 @@ use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
 
-/// The number of requests that [`StateMachine::preview_request`] shows ahead of their `apply`.
-pub const MAX_PREVIEW_COUNT: usize = 16;
+/// What [`StateMachine::prepare`] has computed for a request.
+pub type Prepared = Box<dyn Any + Send>;
 
 /// The position, time and sender of a request. All fields are the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,26 +179,27 @@ pub trait StateMachine {
     /// Work on which the reply does not depend can be left until here.
     fn finish_request(&mut self) {}
 
-    /// Shows a large request as soon as it is in the log, so that lookups can be done, preferably on
-    /// other threads, while it waits for its commit. Up to [`MAX_PREVIEW_COUNT`] requests are shown, in
-    /// log order, before the first of them is applied.
+    /// Does or starts the work for `request` that does not depend on the requests before it, such as
+    /// decoding and lookups of immutable data. [`StateMachine::apply_prepared`] receives the result.
     ///
-    /// It may change only caches: the request may never be applied, others may be applied before it,
-    /// and other replicas may not preview it.
-    fn preview_request(&mut self, request: &[u8]) {
+    /// A large request is prepared while it waits for its commit, and up to 64 consecutive ones before the
+    /// first of them is applied. This call may change only caches: other requests are applied in between,
+    /// the order differs between replicas, and a view change may discard the request.
+    fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         let _ = request;
+        None
     }
 
-    /// Does what [`StateMachine::preview_request`] does, for a state machine that passes `request` to
-    /// another thread without a copy. A replica calls this method, which by default calls that one.
-    fn preview_shared_request(&mut self, request: &Bytes) {
-        self.preview_request(request);
-    }
-
-    /// Shows several small committed requests directly before the first of them is applied, so that
-    /// their cache misses can overlap. It may change only caches, and replicas group requests differently.
-    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
-        let _ = requests;
+    /// Takes the place of [`StateMachine::apply`] for a request that [`StateMachine::prepare`] has returned
+    /// a value for. It must have the same reply and effect.
+    fn apply_prepared(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        prepared: Prepared,
+    ) -> Vec<u8> {
+        let _ = prepared;
+        self.apply(context, request)
     }
 
     /// Loads from the latest `checkpoint` whatever the following [`StateMachine::apply`] of `request`
@@ -248,4 +251,34 @@ pub fn answer_query(
     }
     state_machine.prefetch_query(query, checkpoint)?;
     Ok(state_machine.read(query))
+}
+
+/// Calls [`StateMachine::apply_prepared`] if there is a `prepared` value, and else [`StateMachine::apply`].
+pub fn apply_request(
+    state_machine: &mut (impl StateMachine + ?Sized),
+    context: &ApplyContext,
+    request: &[u8],
+    prepared: Option<Prepared>,
+) -> Vec<u8> {
+    match prepared {
+        Some(prepared) => state_machine.apply_prepared(context, request, prepared),
+        None => state_machine.apply(context, request),
+    }
+}
+
+/// Returns why `validator` refuses `request` in `version`. A panic is a refusal.
+pub(crate) fn validate_request(
+    validator: Option<RequestValidator>,
+    request: &[u8],
+    version: u32,
+) -> Result<(), String> {
+    catch_unwind(|| validator.map_or(Ok(()), |validator| validator(request, version)))
+        .unwrap_or_else(|panic| Err(format!("the validator panicked: {}", describe_panic(&*panic))))
+}
+
+/// Returns the message of a caught panic.
+pub fn describe_panic(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<&str>().copied();
+    let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
+    text.unwrap_or("the panic payload is not a string").to_owned()
 }

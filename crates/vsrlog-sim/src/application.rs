@@ -14,7 +14,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
 use vsrlog_core::client::{CallError, Reply};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
+use vsrlog_core::state_machine::{
+    ApplyContext, Prepared, StateMachine, answer_query, apply_request,
+};
 use vsrlog_core::workload::{Rng, Workload};
 
 use crate::checker::history::CallKind;
@@ -94,9 +96,9 @@ pub(crate) trait ApplicationHooks: Send + Sync {
 
 /// One instance of the application's state machine. `version` counts the applied requests.
 pub(crate) trait Guest {
-    fn apply_call(&mut self, context: &ApplyContext, call: CallId);
+    fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>);
     fn answer_call(&mut self, call: CallId, version: u64);
-    fn preview_call(&mut self, call: CallId);
+    fn prepare_call(&mut self, call: CallId) -> Option<Prepared>;
     /// Returns the number of the checkpoint, and a function that writes it.
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>);
     fn finish_checkpoint(&mut self);
@@ -163,7 +165,7 @@ struct TypedGuest<S> {
 }
 
 impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
-    fn apply_call(&mut self, context: &ApplyContext, call: CallId) {
+    fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>) {
         // The simulator upgrades its own state machine, to versions that the application may lack.
         let context = &mut { *context };
         context.version = context.version.min(self.state_machine.get_version());
@@ -172,7 +174,7 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
             (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);
         (self.state_machine.prefetch_request(context, request, checkpoint))
             .expect("prefetch_request failed on an intact checkpoint");
-        let reply = Bytes::from(self.state_machine.apply(context, request));
+        let reply = Bytes::from(apply_request(&mut self.state_machine, context, request, prepared));
         self.state_machine.finish_request();
         let first_reply = tables.replies.entry(call).or_insert_with(|| reply.clone());
         assert!(
@@ -195,10 +197,9 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
         tables.answers.insert((call, version), answer.into());
     }
 
-    fn preview_call(&mut self, call: CallId) {
+    fn prepare_call(&mut self, call: CallId) -> Option<Prepared> {
         let request = lock_tables(&self.tables).inputs[call.0].clone();
-        self.state_machine.preview_small_requests(&[&request, &request]);
-        self.state_machine.preview_shared_request(&request);
+        self.state_machine.prepare(&request)
     }
 
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {

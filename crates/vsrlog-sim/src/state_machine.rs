@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot};
-use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
@@ -76,6 +76,8 @@ pub(crate) struct HashChain {
     changes: Changes,
     captured_changes: Changes,
     prefetched_cell: Option<u64>,
+    /// What the guest has prepared for the request that is being applied.
+    guest_value: Option<Prepared>,
     deviation: Deviation,
     supported_version: u32,
     guest: Option<Box<dyn Guest>>,
@@ -161,7 +163,7 @@ impl StateMachine for HashChain {
         self.changes.insert(u128::from(digest % CELL_COUNT), (value >= 6).then_some(value));
         self.error = self.find_deviation(Nondeterminism::Replies).unwrap_or(self.error);
         if let Some(guest) = &mut self.guest {
-            guest.apply_call(context, get_call(request));
+            guest.apply_call(context, get_call(request), self.guest_value.take());
         }
         self.executions.borrow_mut().push(Execution {
             call: get_call(request),
@@ -227,19 +229,24 @@ impl StateMachine for HashChain {
         self.supported_version
     }
 
-    fn preview_request(&mut self, request: &[u8]) {
-        assert!(request.len() >= MIN_PAYLOAD_SIZE, "the previewed entry is not a request");
-        // A preview between a prefetch and its request would change the next reply.
+    fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
+        // A call between a prefetch and its request would change the next reply.
         self.prefetched_cell = None;
-        self.guest.iter_mut().for_each(|guest| guest.preview_call(get_call(request)));
+        let guest = self.guest.as_mut().filter(|_| !request.is_empty());
+        let guest_value = guest.and_then(|guest| guest.prepare_call(get_call(request)));
+        Some(Box::new((request.clone(), guest_value)))
     }
 
-    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
-        assert!(requests.len() > 1, "a group of {} requests was previewed", requests.len());
-        requests
-            .iter()
-            .filter(|request| !request.is_empty())
-            .for_each(|request| self.preview_request(request));
+    fn apply_prepared(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        prepared: Prepared,
+    ) -> Vec<u8> {
+        let prepared_request: Bytes;
+        (prepared_request, self.guest_value) = *prepared.downcast().expect("`prepare` created it");
+        assert!(prepared_request == request, "op {} gets another request's value", context.op);
+        self.apply(context, request)
     }
 
     fn finish_checkpoint(&mut self) {

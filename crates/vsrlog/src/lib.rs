@@ -46,8 +46,7 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, MAX_PREVIEW_COUNT, ReadJob, RequestValidator, StateMachine, StoredData,
-    UnsupportedVersion,
+    ApplyContext, Prepared, ReadJob, RequestValidator, StateMachine, StoredData, UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,

@@ -17,7 +17,8 @@ enum Fault {
     OmitsTotalFromCheckpoint,
     MergesOnRestore,
     SharesStateWithSnapshot,
-    AppliesPreview,
+    ChangesStateInPrepare,
+    AppliesPreparedDifferently,
     ConsumesSnapshot,
     ClearsSnapshotAfterSuccess,
     IgnoresStoreError,
@@ -71,8 +72,13 @@ impl StateMachine for Histogram {
         if self.fault == Fault::ReadsClockInLastVersion { 3 } else { 1 }
     }
 
-    fn preview_request(&mut self, _request: &[u8]) {
-        self.extra = u64::from(self.fault == Fault::AppliesPreview);
+    fn prepare(&mut self, _request: &vsrlog::Bytes) -> Option<vsrlog::Prepared> {
+        self.extra = u64::from(self.fault == Fault::ChangesStateInPrepare);
+        (self.fault == Fault::AppliesPreparedDifferently).then(|| Box::new(()) as _)
+    }
+
+    fn apply_prepared(&mut self, _: &ApplyContext, _: &[u8], _: vsrlog::Prepared) -> Vec<u8> {
+        Vec::new()
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
@@ -166,7 +172,8 @@ fn conformance_check_names_the_rule_that_each_fault_violates() {
         (Fault::OmitsTotalFromCheckpoint, Some(Rule::Restore)),
         (Fault::MergesOnRestore, Some(Rule::RestoreOverState)),
         (Fault::SharesStateWithSnapshot, Some(Rule::DelayedCheckpoint)),
-        (Fault::AppliesPreview, Some(Rule::Caches)),
+        (Fault::ChangesStateInPrepare, Some(Rule::Caches)),
+        (Fault::AppliesPreparedDifferently, Some(Rule::Caches)),
         (Fault::ConsumesSnapshot, Some(Rule::StoreErrors)),
         (Fault::ClearsSnapshotAfterSuccess, Some(Rule::StoreErrors)),
         (Fault::IgnoresStoreError, Some(Rule::StoreErrors)),
@@ -194,7 +201,7 @@ fn simulator_accepts_a_correct_application() {
 fn simulator_catches_faults_of_the_state_machine() {
     for (fault, expected) in [
         (Fault::ReadsClock, "replicas reply"),
-        (Fault::AppliesPreview, "replicas reply"),
+        (Fault::ChangesStateInPrepare, "replicas reply"),
         (Fault::SerializesHashMap, "different checkpoints; look for a HashMap"),
         (Fault::OmitsTotalFromCheckpoint, "do not add up"),
         (Fault::MergesOnRestore, "do not add up"),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use fernhollow::Ledger;
+use vsrlog::testing::apply_request;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, Manifest,
     OpNumber, Snapshot, StateMachine, Timestamp,
@@ -105,17 +106,18 @@ impl LedgerDriver {
         self.uncaptured_bytes += request.len();
         self.context.op.0 += 1;
         let request = &vsrlog::Bytes::copy_from_slice(request);
-        let mut preview_time = Duration::ZERO;
+        let start = Instant::now();
+        let prepared = self.ledger.prepare(request);
+        let preview_time = start.elapsed();
+        let mut reply_delay = preview_time;
         if request.len() >= self.preview_bytes {
-            let start = Instant::now();
-            self.ledger.preview_shared_request(request);
-            preview_time = start.elapsed();
             std::thread::sleep(COMMIT_DELAY.saturating_sub(preview_time));
+            reply_delay = Duration::ZERO;
         }
         let committed_at = Instant::now();
         self.ledger.prefetch_request(&self.context, request, &self.checkpoint)?;
-        let reply = self.ledger.apply(&self.context, request);
-        let reply_time = duration + committed_at.elapsed();
+        let reply = apply_request(&mut self.ledger, &self.context, request, prepared);
+        let reply_time = duration + reply_delay + committed_at.elapsed();
         self.ledger.finish_request();
         let total_time = duration + preview_time + committed_at.elapsed();
         Ok((reply, RequestCost { reply_time, total_time }))

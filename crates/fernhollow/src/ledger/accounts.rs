@@ -95,6 +95,10 @@ impl AccountDirectory {
         self.lock_for_insertion().begin_load(account_count).map(|loader| load(&loader))
     }
 
+    pub(super) fn is_same_table(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     fn lock_for_insertion(&self) -> RwLockWriteGuard<'_, RowMap<StoredAccount>> {
         self.0.write().expect("no insertion has panicked")
     }

@@ -11,7 +11,7 @@ use super::history::{RawFields, TransferRecord};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::Transfer;
 use crate::results::TransferResult;
-use crate::wire::{MAX_BATCH_SIZE, PackedTransfers, TransferItem, encode_results};
+use crate::wire::{MAX_BATCH_SIZE, TransferItem, encode_results};
 
 /// The number of transfers whose cache lines are prefetched together.
 const GROUP_SIZE: usize = 128;
@@ -19,13 +19,8 @@ const GROUP_SIZE: usize = 128;
 const MAX_SAFE_TOTAL_AMOUNT: u128 = u128::MAX - MAX_BATCH_SIZE as u128 * u64::MAX as u128;
 
 impl Ledger {
-    pub(super) fn create_transfers(
-        &mut self,
-        context: &ApplyContext,
-        request: &[u8],
-        transfers: &PackedTransfers<'_>,
-    ) -> Vec<u8> {
-        self.previews.prepare_transfers(request, transfers, &self.accounts, &mut self.batch);
+    /// Decides the transfers in `self.batch`.
+    pub(super) fn create_transfers(&mut self, context: &ApplyContext) -> Vec<u8> {
         let item_count = self.batch.items.len();
         let window_move = self.plan_window_move(context, item_count);
         self.history.move_window(&window_move);

@@ -17,7 +17,7 @@ mod history_writes;
 mod id_filter;
 mod journal;
 pub(crate) mod name;
-mod previews;
+mod preparation;
 mod queries;
 mod small_batches;
 mod totals;
@@ -27,7 +27,8 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, ReadJob, Snapshot, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Prepared, ReadJob, Snapshot,
+    StateMachine,
 };
 
 use self::accounts::AccountTable;
@@ -37,7 +38,8 @@ use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
 pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState};
-use self::previews::PreviewQueue;
+use self::preparation::{PreparedBatch, Preparer};
+use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
 use crate::table::IdHasher;
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
@@ -109,7 +111,9 @@ pub struct Ledger {
     unrecorded_op: Option<OpNumber>,
     /// The buffer of `record_transfers`.
     postings: Vec<Posting>,
-    previews: PreviewQueue,
+    preparer: Preparer,
+    /// The accounts of the small batches that are about to be applied.
+    queued_account_ids: Vec<u128>,
 }
 
 impl Ledger {
@@ -145,7 +149,8 @@ impl Ledger {
             batch: TransferBatch::default(),
             unrecorded_op: None,
             postings: Vec::new(),
-            previews: PreviewQueue::start(hasher.clone()).map_err(add_context)?,
+            preparer: Preparer::start(hasher.clone()).map_err(add_context)?,
+            queued_account_ids: Vec::new(),
             hasher,
         })
     }
@@ -237,7 +242,11 @@ impl StateMachine for Ledger {
         self.begin_write(context);
         match write {
             Write::CreateAccounts(accounts) => self.create_accounts(accounts),
-            Write::CreateTransfers(transfers) => self.create_transfers(context, request, transfers),
+            Write::CreateTransfers(transfers) => {
+                self.prefetch_small_batches();
+                self.preparer.prepare_batch(transfers, &self.accounts, &mut self.batch);
+                self.create_transfers(context)
+            }
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
             Write::History(write) => self.edit_history(write),
         }
@@ -273,18 +282,28 @@ impl StateMachine for Ledger {
         }
     }
 
-    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
-        self.prefetch_small_batches(requests);
-    }
-
-    fn preview_request(&mut self, request: &[u8]) {
-        self.preview_shared_request(&Bytes::copy_from_slice(request));
-    }
-
-    fn preview_shared_request(&mut self, request: &Bytes) {
-        if let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) {
-            self.previews.preview_transfers(request, &transfers, &self.accounts);
+    fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
+        let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { return None };
+        if request.len() <= MAX_SMALL_REQUEST_BYTES {
+            self.queue_small_batch(&transfers);
+            return None;
         }
+        Some(Box::new(self.preparer.begin_batch(request, &transfers, &self.accounts)))
+    }
+
+    fn apply_prepared(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        prepared: Prepared,
+    ) -> Vec<u8> {
+        self.assert_finished();
+        let prepared: PreparedBatch = *prepared.downcast().expect("`prepare` created the value");
+        if !self.preparer.finish_batch(prepared, &self.accounts, &mut self.batch) {
+            return self.apply(context, request);
+        }
+        self.begin_write(context);
+        self.create_transfers(context)
     }
 
     fn prefetch_request(

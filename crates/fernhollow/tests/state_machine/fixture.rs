@@ -35,6 +35,8 @@ pub(crate) struct TestLedger {
     pub(crate) store: Arc<TestStore>,
     /// The latest finished checkpoint.
     pub(crate) checkpoint: Checkpoint,
+    /// The requests that were prepared ahead of others.
+    prepared: Vec<(vsrlog::Bytes, Option<vsrlog::Prepared>)>,
 }
 
 impl TestLedger {
@@ -52,6 +54,7 @@ impl TestLedger {
             history_budget_bytes: None,
             store,
             checkpoint,
+            prepared: Vec::new(),
         }
     }
 
@@ -99,17 +102,25 @@ impl TestLedger {
         Self::with_id_budget(LedgerLimits::default().id_budget)
     }
 
+    /// Prepares `transfers` for a later [`TestLedger::create_transfers`].
+    pub(crate) fn prepare_transfers(&mut self, transfers: &[Transfer]) {
+        let request = vsrlog::Bytes::from(encode_transfers(transfers));
+        let prepared = self.ledger.prepare(&request);
+        self.prepared.push((request, prepared));
+    }
+
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
         self.op.0 += 1;
-        // Some requests are previewed, and the others meet the preview of an earlier request.
-        if self.op.0.is_multiple_of(3) {
-            self.ledger.preview_request(request);
-        }
-        self.ledger.preview_small_requests(&[request, request]);
+        let early_value = self.prepared.iter().position(|(other, _)| other == request);
+        let prepared = match early_value {
+            Some(index) => self.prepared.remove(index).1,
+            None if self.op.0.is_multiple_of(3) => None,
+            None => self.ledger.prepare(&request.to_vec().into()),
+        };
         let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
-        let reply = self.ledger.apply(&context, request);
+        let reply = vsrlog::testing::apply_request(&mut self.ledger, &context, request, prepared);
         self.ledger.finish_request();
         reply
     }

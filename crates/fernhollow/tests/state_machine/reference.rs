@@ -1,14 +1,12 @@
 //! Compares the ledger with the harness's reference ledger, which was written from `docs/ledger.md`
 //! alone, on random histories.
 
-use fernhollow::wire::encode_transfers;
 use fernhollow::{Account, LedgerLimits, MAX_BATCH_SIZE, Transfer};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use vsrlog::{MAX_PREVIEW_COUNT, StateMachine};
 use vsrlog_harness::records::{self, Batch};
 use vsrlog_harness::verifier::ReferenceLedger;
 
@@ -83,15 +81,14 @@ fn batches_that_workers_prepare_while_accounts_are_created_match_the_reference_l
     let limits = LedgerLimits::default();
     let mut ledger = TestLedger::with_limits(limits);
     let mut reference = ReferenceLedger::with_id_budget(limits.id_budget as usize);
-    // The last distance exceeds the number of previews that the ledger keeps.
-    for (steps, distance) in steps.chunks(25).zip([1, 4, MAX_PREVIEW_COUNT, 25]) {
+    for (steps, distance) in steps.chunks(25).zip([1, 4, 16, 25]) {
         for steps in steps.chunks(distance) {
             for step in steps {
                 if let Step::CreateTransfers(transfers) = step {
-                    ledger.ledger.preview_request(&encode_transfers(transfers));
+                    ledger.prepare_transfers(transfers);
                 }
             }
-            // A view change discards some previewed requests.
+            // A view change discards some prepared requests.
             for step in steps.iter().filter(|_| rng.random_ratio(9, 10)) {
                 compare_step(&mut ledger, &mut reference, step);
             }

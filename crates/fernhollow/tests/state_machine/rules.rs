@@ -1,8 +1,7 @@
 //! Each result code, and the order of the checks.
 
-use fernhollow::wire::encode_transfers;
 use fernhollow::{Account, AccountResult, LedgerLimits, Transfer, TransferResult, TransferState};
-use vsrlog::{OpNumber, StateMachine};
+use vsrlog::OpNumber;
 
 use crate::fixture::{START_MS, TestLedger, build_account, build_state, build_transfer};
 
@@ -179,36 +178,47 @@ fn accounts_with_equal_hashes_stay_distinct() {
 }
 
 #[test]
-fn preview_does_not_affect_results_whatever_is_applied_after_it() {
+fn preparation_does_not_affect_results_whatever_is_applied_after_it() {
     use TransferResult::{ExceedsCredits, Exists, Ok};
-    let mut ledger = TestLedger::new();
-    let preview_transfers = |ledger: &mut TestLedger, transfers: &[Transfer]| {
-        // The fixture's own previews would replace this one.
-        ledger.op.0 = ledger.op.0.next_multiple_of(3);
-        ledger.ledger.preview_request(&encode_transfers(transfers));
+    // A small batch is not prepared, so these add ids that are out of the window.
+    let pad_batch = |transfers: &[Transfer]| {
+        let padding = (1..=200).map(|number| build_transfer(1, number << 56));
+        transfers.iter().copied().chain(padding).collect::<Vec<_>>()
     };
+    let create_transfers = |ledger: &mut TestLedger, transfers: &[Transfer]| {
+        ledger.create_transfers(&pad_batch(transfers))[..transfers.len()].to_vec()
+    };
+    let mut ledger = TestLedger::new();
     let deposit = Transfer { credit_account_id: 3, ..build_transfer(START_MS, 1) };
-    preview_transfers(&mut ledger, &[deposit]);
+    ledger.prepare_transfers(&pad_batch(&[deposit]));
     ledger.create_accounts(&[Account { flags: LIMITED, ..build_account(3) }]);
-    assert_eq!(ledger.create_transfer(deposit), Ok);
+    assert_eq!(create_transfers(&mut ledger, &[deposit]), [Ok]);
 
     let withdrawals =
         [2, 3].map(|suffix| Transfer { debit_account_id: 3, ..build_transfer(START_MS, suffix) });
-    preview_transfers(&mut ledger, &withdrawals);
+    ledger.prepare_transfers(&pad_batch(&withdrawals));
     assert_eq!(ledger.create_transfer(withdrawals[1]), Ok);
-    assert_eq!(ledger.create_transfers(&withdrawals), [ExceedsCredits, Exists]);
+    assert_eq!(create_transfers(&mut ledger, &withdrawals), [ExceedsCredits, Exists]);
 
     let transfer = build_transfer(START_MS, 4);
-    preview_transfers(&mut ledger, &[transfer]);
-    assert_eq!([(); 2].map(|()| ledger.create_transfer(transfer)), [Ok, Exists]);
+    (0..2).for_each(|_| ledger.prepare_transfers(&pad_batch(&[transfer])));
+    assert_eq!([(); 2].map(|()| create_transfers(&mut ledger, &[transfer])[0]), [Ok, Exists]);
     assert_eq!([1, 2, 3].map(|id| ledger.get_totals(id)), [(20, 0), (0, 20), (10, 10)]);
 
-    // These accounts move the rows that the preview found.
+    // These accounts move the rows that the preparation found.
     let transfer = build_transfer(START_MS, 5);
-    preview_transfers(&mut ledger, &[transfer]);
+    ledger.prepare_transfers(&pad_batch(&[transfer]));
     ledger.create_accounts(&(4..8_000).map(build_account).collect::<Vec<_>>());
-    assert_eq!(ledger.create_transfer(transfer), Ok);
+    assert_eq!(create_transfers(&mut ledger, &[transfer]), [Ok]);
     assert_eq!([1, 2].map(|id| ledger.get_totals(id)), [(30, 0), (0, 30)]);
+
+    // This restore removes an account that the preparation found.
+    ledger.take_checkpoint();
+    ledger.create_accounts(&[build_account(9_000)]);
+    let transfer = Transfer { credit_account_id: 9_000, ..build_transfer(START_MS, 6) };
+    ledger.prepare_transfers(&pad_batch(&[transfer]));
+    ledger.restore_checkpoint();
+    assert_eq!(create_transfers(&mut ledger, &[transfer]), [TransferResult::CreditAccountNotFound]);
 }
 
 #[test]

@@ -6,13 +6,13 @@ use bytes::Bytes;
 
 use super::DeferredRead;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
-use crate::entry::EntryRange;
+use crate::entry::{Entry, EntryRange};
 use crate::history_store::HistoryRoot;
 use crate::message::{Message, ReplyMark};
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionSummary;
-use crate::types::{ClientAddress, ConnectionId, RequestNumber, SessionId, View};
+use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
 /// An instruction from the replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,8 +31,8 @@ pub enum ExecutorCommand {
     RepeatReply { session: SessionId, number: RequestNumber },
     /// Sends the replies of `session` to `client` too, where that is worth the traffic.
     AwaitReply { session: SessionId, client: ClientAddress },
-    /// Shows the state machine a request ahead of its `Apply`.
-    Preview(Bytes),
+    /// Prepares a request that is in the log, ahead of its `Apply`.
+    Prepare(Entry),
     /// Answers `query` from the current state.
     Read { connection: ConnectionId, read_id: u64, query: Bytes },
     /// Captures the state, whose last entry is a `Checkpoint`.
@@ -80,6 +80,8 @@ pub enum ExecutorEvent {
     /// An entry or a checkpoint has valid checksums, but no correct replica writes it. It was not applied,
     /// and the replica stops with this message.
     Inconsistent(String),
+    /// The validator refuses the committed request at `op`, so nothing more is applied.
+    IncompatibleRequest { op: OpNumber, cause: String },
 }
 
 /// A result of a command.

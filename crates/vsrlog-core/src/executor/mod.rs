@@ -6,6 +6,7 @@
 //! command that needs a damaged chunk blocks the queue until the replica has repaired it.
 
 mod command;
+mod preparation;
 mod reads;
 mod rebase;
 mod replies;
@@ -18,6 +19,7 @@ use std::sync::{Arc, Mutex};
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use rebase::Rebase;
 
+use self::preparation::{PREPARATION_GROUP_SIZE, PreparedRequests};
 pub use self::reads::DeferredRead;
 use self::reads::PendingJobs;
 use self::replies::Routes;
@@ -28,25 +30,28 @@ use crate::checkpoint::{
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::config::ProtocolConfig;
-use crate::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
+use crate::entry::{Entry, EntryBody, EntryHeader, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::FIRST_FORMAT;
 use crate::load::LoadMeter;
 use crate::message::RejectionReason;
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::session::SessionError;
-use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion};
+use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion, apply_request};
 use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
-/// The entries whose small requests are previewed together.
-const PREVIEW_GROUP_SIZE: usize = 64;
 
 /// Why a command cannot be performed.
 enum Failure {
     Checkpoint(CheckpointError),
     /// See [`ExecutorEvent::Inconsistent`].
     Inconsistent(String),
+    /// See [`ExecutorEvent::IncompatibleRequest`].
+    Incompatible {
+        op: OpNumber,
+        cause: String,
+    },
 }
 
 impl From<CheckpointError> for Failure {
@@ -69,6 +74,7 @@ pub struct Executor<S> {
     state: ExecutorState,
     checkpoint: Checkpoint,
     routes: Routes,
+    prepared: PreparedRequests,
     pending_jobs: Arc<Mutex<PendingJobs>>,
     load: LoadMeter,
     /// A failed command, and those after it.
@@ -90,6 +96,7 @@ impl<S: StateMachine> Executor<S> {
             state: ExecutorState::default(),
             checkpoint: Checkpoint::new(store),
             routes: Routes::default(),
+            prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
             load: LoadMeter::default(),
             blocked_commands: VecDeque::new(),
@@ -137,6 +144,9 @@ impl<S: StateMachine> Executor<S> {
                 return emit(ExecutorOutput::Event(match failure {
                     Failure::Checkpoint(error) => ExecutorEvent::Blocked(error),
                     Failure::Inconsistent(message) => ExecutorEvent::Inconsistent(message),
+                    Failure::Incompatible { op, cause } => {
+                        ExecutorEvent::IncompatibleRequest { op, cause }
+                    }
                 }));
             }
         }
@@ -172,9 +182,9 @@ impl<S: StateMachine> Executor<S> {
                 let applied_count =
                     (self.state.applied.op + 1).count_since(entries.get_first_op()) as usize;
                 let result = entries[applied_count.min(entries.len())..]
-                    .chunks(PREVIEW_GROUP_SIZE)
+                    .chunks(PREPARATION_GROUP_SIZE)
                     .try_for_each(|group| {
-                        self.preview_group(group);
+                        group.iter().for_each(|entry| self.prepare_entry(entry, false));
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
                 emit(self.state.report_applied());
@@ -204,9 +214,7 @@ impl<S: StateMachine> Executor<S> {
                 self.await_replies(session, client);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
             }
-            ExecutorCommand::Preview(ref request) => {
-                self.state_machine.preview_shared_request(request)
-            }
+            ExecutorCommand::Prepare(ref entry) => self.prepare_entry(entry, true),
             ExecutorCommand::Read { connection, read_id, ref query } => {
                 self.answer_read(self.route_read(connection, read_id, query), query, emit)?;
             }
@@ -231,20 +239,6 @@ impl<S: StateMachine> Executor<S> {
     fn report_adopted(&self) -> ExecutorOutput {
         let history = Arc::clone(&self.checkpoint.manifest.history);
         ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history))
-    }
-
-    fn preview_group(&mut self, entries: &[Entry]) {
-        if entries.len() < 2 {
-            return;
-        }
-        let (mut requests, mut request_count) = ([&[][..]; PREVIEW_GROUP_SIZE], 0);
-        for entry in entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request) {
-            requests[request_count] = entry.get_body();
-            request_count += usize::from(entry.get_body().len() < self.config.large_request_bytes);
-        }
-        if request_count > 1 {
-            self.state_machine.preview_small_requests(&requests[..request_count]);
-        }
     }
 
     fn apply_entry(
@@ -352,8 +346,10 @@ impl<S: StateMachine> Executor<S> {
         request_checksum: Checksum,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
+        self.check_request(header, request, context.version)?;
         self.state_machine.prefetch_request(context, request, &self.checkpoint)?;
-        let reply = self.state_machine.apply(context, request);
+        let prepared = self.prepared.take_value(header);
+        let reply = apply_request(&mut self.state_machine, context, request, prepared);
         let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
         self.state.reply_checksum = checksum.to_u64();
         // A boxed slice has no spare capacity that the reply budget would not count.
@@ -411,6 +407,7 @@ impl<S: StateMachine> Executor<S> {
         descriptor: &CheckpointDescriptor,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
+        self.prepared = PreparedRequests::default();
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);
         let mut state = ExecutorState::read_from(&self.checkpoint)?;

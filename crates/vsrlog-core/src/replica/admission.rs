@@ -12,7 +12,6 @@
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::BTreeSet;
-use std::panic::catch_unwind;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -29,6 +28,7 @@ use crate::executor::ExecutorCommand;
 use crate::message::{CloseSession, HEADER_SIZE, Payload, Register, RejectionReason, Request};
 use crate::quorum::Membership;
 use crate::session::{Registration, SessionSummary};
+use crate::state_machine::validate_request;
 use crate::types::{
     ClientAddress, ClientRole, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
@@ -398,11 +398,7 @@ impl Replica {
     /// Returns the entry for `body`, which holds only its checksum if the validator refuses it in `version`.
     /// The session then stays in order, and the request gets its error reply like any other.
     fn filter_request(&self, body: &Body, version: u32) -> (EntryKind, Body) {
-        let request: &[u8] = body.get_bytes();
-        let is_valid = self.request_validator.is_none_or(|validator| {
-            matches!(catch_unwind(|| validator(request, version)), Ok(Ok(())))
-        });
-        if is_valid {
+        if validate_request(self.request_validator, body.get_bytes(), version).is_ok() {
             (EntryKind::Request, body.clone())
         } else {
             (EntryKind::RefusedRequest, Body::new(body.get_checksum().0.to_vec()))

@@ -10,8 +10,10 @@ use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
 use crate::message::{AwaitReply, Standing};
-use crate::state_machine::MAX_PREVIEW_COUNT;
 use crate::types::{ClientAddress, Instant, OpNumber};
+
+/// The large requests that the executor prepares before they are committed.
+pub const MAX_PREPARED_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ApplyFeed {
@@ -87,6 +89,10 @@ impl Replica {
                 self.handle_membership_applied(membership)
             }
             ExecutorEvent::Inconsistent(message) => stop_inconsistent(&mut self.actions, message),
+            ExecutorEvent::IncompatibleRequest { op, cause } => stop_inconsistent(
+                &mut self.actions,
+                format!("the validator refuses the committed request at op {op}: {cause}"),
+            ),
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;
@@ -178,13 +184,12 @@ impl Replica {
     fn send_previews(&mut self) {
         let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
         while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
-        while previewed_ops.len() < MAX_PREVIEW_COUNT
+        while previewed_ops.len() < MAX_PREPARED_COUNT
             && let Some(entry) =
                 self.log.find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
         {
             previewed_ops.push_back(entry.get_header().op);
-            self.actions
-                .push_back(Action::Execute(ExecutorCommand::Preview(entry.get_body().clone())));
+            self.actions.push_back(Action::Execute(ExecutorCommand::Prepare(entry.clone())));
         }
     }
 

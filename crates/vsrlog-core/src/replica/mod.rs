@@ -77,6 +77,7 @@ mod window;
 use std::time::Duration;
 
 pub use action::{Action, FatalError, TraceEvent};
+pub use apply::MAX_PREPARED_COUNT;
 pub use clock::Now;
 pub use determinism::Divergence;
 pub use log_time::{ClockStatus, ClockWarning};

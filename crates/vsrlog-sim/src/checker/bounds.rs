@@ -4,11 +4,11 @@
 
 use std::collections::VecDeque;
 
+use vsrlog_core::MAX_PREPARED_COUNT;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
 use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::session::Registration;
-use vsrlog_core::state_machine::MAX_PREVIEW_COUNT;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
 
@@ -69,9 +69,9 @@ impl QueueSizes {
                     config.max_queue_bytes + get_range_limit(entries),
                 );
             }
-            Action::Execute(ExecutorCommand::Preview(_)) => {
+            Action::Execute(ExecutorCommand::Prepare(_)) => {
                 self.preview_count += 1;
-                check_bound("a series of previews", self.preview_count, MAX_PREVIEW_COUNT);
+                check_bound("a series of previews", self.preview_count, MAX_PREPARED_COUNT);
             }
             Action::Execute(ExecutorCommand::Restore(_)) => {
                 self.preview_count = 0;

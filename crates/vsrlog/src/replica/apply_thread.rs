@@ -1,16 +1,16 @@
 //! The thread that owns the state machine. It sends replies directly to the transport and snapshots
 //! directly to the checkpointer, so they do not pass through the protocol thread.
 
-use std::cell::{Cell, OnceCell};
-use std::collections::VecDeque;
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
-use vsrlog_core::quorum::INITIAL_VERSION;
-use vsrlog_core::state_machine::{ApplyContext, MAX_PREVIEW_COUNT, ReadJob, StateMachine};
+use vsrlog_core::state_machine::{
+    ApplyContext, Prepared, ReadJob, RequestValidator, StateMachine, describe_panic,
+};
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
 
@@ -19,7 +19,6 @@ use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::{JobStore, ManagedStore, StoreContext};
 use super::client_output::ClientOutput;
 use super::command_queue::{CommandQueue, Task};
-use super::lifecycle::describe_panic;
 use super::protocol_host::Event;
 use super::query_threads::QueryPool;
 
@@ -29,8 +28,6 @@ struct CallTracker {
     /// The method, and its op unless that is the last applied one.
     current_call: Cell<Option<(&'static str, Option<OpNumber>)>>,
     restored_op: Cell<Option<OpNumber>>,
-    /// Why the executor is blocked permanently, before a committed request.
-    validation_error: OnceCell<ReplicaError>,
 }
 
 impl CallTracker {
@@ -50,35 +47,6 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
-    /// The version of the latest applied request.
-    active_version: u32,
-    /// The previewed requests that the validator accepted, and the version in which it did. This keeps
-    /// the decoding of a large typed request off the path from commit to reply.
-    valid_previews: VecDeque<(Bytes, u32)>,
-}
-
-impl<'a, S: StateMachine> TrackedStateMachine<'a, S> {
-    fn new(inner: S, tracker: &'a CallTracker) -> Self {
-        Self { inner, tracker, active_version: INITIAL_VERSION, valid_previews: VecDeque::new() }
-    }
-
-    /// Returns whether `request` was found valid in `version` or an earlier one, and forgets its preview.
-    fn take_valid_preview(&mut self, request: &[u8], version: u32) -> bool {
-        // The queue keeps its buffers alive, so an equal address means equal bytes.
-        let index = self.valid_previews.iter().position(|it| std::ptr::eq(&*it.0, request));
-        let preview = index.and_then(|index| self.valid_previews.drain(..=index).next_back());
-        preview.is_some_and(|(_, previewed_version)| previewed_version <= version)
-    }
-
-    /// Returns the reason why `request` must not be in the log while `version` is active. The primary
-    /// empties such a request, so a committed one was accepted by another binary.
-    fn validate_request(&self, request: &[u8], version: u32) -> Result<(), String> {
-        let validator = self.inner.get_request_validator().filter(|_| !request.is_empty());
-        let Some(validator) = validator else { return Ok(()) };
-        catch_unwind(|| validator(request, version)).unwrap_or_else(|panic| {
-            Err(format!("the validator panicked: {}", describe_panic(&*panic)))
-        })
-    }
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
@@ -118,22 +86,22 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
             .track_call("StateMachine::finish_request", None, || self.inner.finish_request());
     }
 
-    fn preview_shared_request(&mut self, request: &Bytes) {
-        if self.inner.get_request_validator().is_some()
-            && self.validate_request(request, self.active_version).is_ok()
-        {
-            if self.valid_previews.len() == MAX_PREVIEW_COUNT {
-                self.valid_previews.pop_front();
-            }
-            self.valid_previews.push_back((request.clone(), self.active_version));
-        }
-        let call = || self.inner.preview_shared_request(request);
-        self.tracker.track_call("StateMachine::preview_request", None, call);
+    fn get_request_validator(&self) -> Option<RequestValidator> {
+        self.inner.get_request_validator()
     }
 
-    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
-        let call = || self.inner.preview_small_requests(requests);
-        self.tracker.track_call("StateMachine::preview_small_requests", None, call);
+    fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
+        self.tracker.track_call("StateMachine::prepare", None, || self.inner.prepare(request))
+    }
+
+    fn apply_prepared(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        prepared: Prepared,
+    ) -> Vec<u8> {
+        let call = || self.inner.apply_prepared(context, request, prepared);
+        self.tracker.track_call("StateMachine::apply_prepared", Some(context.op), call)
     }
 
     fn prefetch_request(
@@ -142,14 +110,6 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        self.active_version = context.version;
-        if !self.take_valid_preview(request, context.version)
-            && let Err(cause) = self.validate_request(request, context.version)
-        {
-            let error = ReplicaError::IncompatibleRequest { op: context.op, cause };
-            let error = self.tracker.validation_error.get_or_init(|| error);
-            return Err(CheckpointError::from_cause(error));
-        }
         let call = || self.inner.prefetch_request(context, request, checkpoint);
         self.tracker.track_call("StateMachine::prefetch_request", Some(context.op), call)
     }
@@ -184,11 +144,12 @@ pub(super) fn run_executor(
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine::new(state_machine, &tracker);
+    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
     let store = ManagedStore::new(context);
     let mut executor =
         Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
+    let fatal_error = Cell::new(None);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
             drop(clients.queue_message(connection, message));
@@ -207,8 +168,10 @@ pub(super) fn run_executor(
                     job_store.cancel_calls();
                 }
                 ExecutorEvent::CheckpointAdopted(_) => store.set_restoring(false),
-                // This thread returns the error, which the protocol would report as a checkpoint's.
-                ExecutorEvent::Blocked(_) if tracker.validation_error.get().is_some() => return,
+                // This thread returns the error, which is more specific than the protocol's.
+                ExecutorEvent::IncompatibleRequest { op, cause } => {
+                    return fatal_error.set(Some(ReplicaError::IncompatibleRequest { op, cause }));
+                }
                 _ => {}
             }
             protocol.send_event(Event::Executor(event));
@@ -229,8 +192,8 @@ pub(super) fn run_executor(
                 }
                 _ => executor.handle_command(command, &mut emit),
             }
-            if let Some(error) = tracker.validation_error.get() {
-                return Err(error.clone());
+            if let Some(error) = fatal_error.take() {
+                return Err(error);
             }
         }
         Ok(())
@@ -243,55 +206,4 @@ pub(super) fn run_executor(
         },
         None => resume_unwind(panic),
     })?
-}
-
-#[cfg(test)]
-mod tests {
-    use serde::{Deserialize, Serialize};
-    use vsrlog_core::checkpoint::MemoryChunkStore;
-    use vsrlog_core::typed::{TypedStateMachine, encode_input};
-    use vsrlog_core::types::Timestamp;
-
-    use super::*;
-
-    thread_local!(static VALIDATION_COUNT: Cell<usize> = const { Cell::new(0) });
-
-    /// A request is the version that it requires.
-    #[derive(Clone, Serialize, Deserialize)]
-    struct VersionedMachine;
-
-    impl TypedStateMachine for VersionedMachine {
-        const NAME: &'static str = "versioned-machine";
-
-        type Request = u32;
-        type Reply = ();
-        type Query = ();
-        type Answer = ();
-
-        fn get_request_version(request: &u32) -> u32 {
-            VALIDATION_COUNT.set(VALIDATION_COUNT.get() + 1);
-            *request
-        }
-
-        fn apply_request(&mut self, _: &ApplyContext, _: u32) {}
-
-        fn answer_query(&self, (): ()) {}
-    }
-
-    #[test]
-    fn preview_replaces_the_validation_of_a_valid_request_only() {
-        let (tracker, checkpoint) =
-            (CallTracker::default(), Checkpoint::new(Arc::new(MemoryChunkStore::default())));
-        let mut machine = TrackedStateMachine::new(VersionedMachine, &tracker);
-        // The required version, the active one, whether it is accepted, and the validations in all.
-        let cases = [(1, 1, true, 1), (2, 1, false, 2), (2, 2, true, 2), (2, 1, false, 2)];
-        for (required, active, is_accepted, validation_count) in cases {
-            let request = Bytes::from(encode_input::<u32>(&required).unwrap());
-            let mut context = ApplyContext::new(OpNumber(1), Timestamp(0));
-            context.version = active;
-            machine.preview_shared_request(&request);
-            let result = machine.prefetch_request(&context, &request, &checkpoint);
-            assert_eq!((result.is_ok(), VALIDATION_COUNT.take()), (is_accepted, validation_count));
-        }
-    }
 }

@@ -3,7 +3,6 @@
 //! A replica is fail-stop: the first error or panic in any thread stops all of them, and becomes
 //! the result of [`Replica::wait`](super::Replica::wait). The host process keeps running.
 
-use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +12,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use tokio::sync::SetOnce;
+pub(crate) use vsrlog_core::state_machine::describe_panic;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
 use vsrlog_transport::{ConnectionError, ReplicaEvent, ThreadClass};
@@ -216,10 +216,4 @@ impl Drop for ThreadGroup {
             let _ = thread.join();
         }
     }
-}
-
-pub(crate) fn describe_panic(panic: &(dyn Any + Send)) -> String {
-    let text = panic.downcast_ref::<&str>().copied();
-    let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
-    text.unwrap_or("the panic payload is not a string").to_owned()
 }

@@ -16,7 +16,9 @@ use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore, Snapshot,
 };
 use vsrlog_core::client::Reply;
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query};
+use vsrlog_core::state_machine::{
+    ApplyContext, Prepared, StateMachine, answer_query, apply_request,
+};
 use vsrlog_core::types::{OpNumber, Timestamp};
 use vsrlog_core::workload::{Rng, Workload};
 
@@ -50,8 +52,10 @@ pub enum Rule {
     /// Snapshots are written and finished while later requests are applied.
     #[error("later requests must not change a snapshot, and finish_checkpoint no result")]
     DelayedCheckpoint,
-    /// Other requests are previewed, and other queries are answered.
-    #[error("previews, prefetches and reads may change only caches")]
+    /// Requests are prepared, also some that are never applied, and other queries are answered.
+    #[error(
+        "prepare, prefetches and reads may change only caches, and apply_prepared must equal apply"
+    )]
     Caches,
     /// Reads and writes of chunks fail, and their calls are repeated. A snapshot is also written again
     /// after it has succeeded.
@@ -109,6 +113,7 @@ pub fn check_conformance<S: StateMachine>(
             state_machine: create_state_machine(),
             checkpoint: Checkpoint::new(store.clone()),
             store,
+            prepared: None,
             snapshot: None,
             written_checkpoint: None,
         };
@@ -143,6 +148,8 @@ struct Run<S> {
     store: Arc<FailingStore>,
     /// What the prefetch methods see.
     checkpoint: Checkpoint,
+    /// For the next request.
+    prepared: Option<Prepared>,
     /// The captured snapshot, and the root that it must yield.
     snapshot: Option<(Box<dyn Snapshot>, ChunkId)>,
     written_checkpoint: Option<Checkpoint>,
@@ -189,14 +196,17 @@ impl<S: StateMachine> Run<S> {
         create_state_machine: impl Fn() -> S,
         workload: &impl Workload<S>,
     ) -> Result<(), String> {
+        let mut next_prepared = None;
         for (index, step) in script.iter().enumerate() {
             if self.rule == Rule::Caches {
                 let other = &script[self.rng.usize(..script.len())];
                 self.answer_query(&other.query)?;
-                self.state_machine.preview_shared_request(&step.request);
+                // A request is prepared before the previous one is applied, or not at all.
+                self.prepared = next_prepared.take();
+                let next_step = script.get(index + 1).filter(|_| self.rng.u8(..4) > 0);
+                next_prepared = next_step.and_then(|it| self.state_machine.prepare(&it.request));
                 if self.rng.bool() {
-                    self.state_machine.preview_shared_request(&other.request);
-                    self.state_machine.preview_small_requests(&[&step.request, &other.request]);
+                    self.state_machine.prepare(&other.request);
                 }
             }
             let reply = self.apply_request(&step.context, &step.request)?;
@@ -241,8 +251,7 @@ impl<S: StateMachine> Run<S> {
     fn apply_malformed_inputs(&mut self, script: &[Step]) -> Result<(), String> {
         for Step { context, request, query, .. } in script {
             let (request, query) = (self.damage_input(request), self.damage_input(query));
-            self.state_machine.preview_shared_request(&request.clone().into());
-            self.state_machine.preview_small_requests(&[&request, &request]);
+            self.prepared = self.state_machine.prepare(&request.clone().into());
             self.apply_request(context, &request)?;
             self.answer_query(&query)?;
         }
@@ -262,10 +271,10 @@ impl<S: StateMachine> Run<S> {
 
     fn apply_request(&mut self, context: &ApplyContext, request: &[u8]) -> Result<Bytes, String> {
         self.op = context.op;
-        let Self { state_machine, checkpoint, store, rule, .. } = self;
+        let Self { state_machine, checkpoint, store, rule, prepared, .. } = self;
         let prefetch = || state_machine.prefetch_request(context, request, checkpoint);
         store.repeat_call(*rule, "prefetch_request", prefetch)?;
-        let reply = state_machine.apply(context, request);
+        let reply = apply_request(state_machine, context, request, prepared.take());
         state_machine.finish_request();
         Ok(reply.into())
     }

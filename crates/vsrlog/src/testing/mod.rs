@@ -10,7 +10,7 @@ mod address;
 mod cluster;
 mod conformance;
 
-pub use vsrlog_core::state_machine::answer_query;
+pub use vsrlog_core::state_machine::{answer_query, apply_request};
 
 pub use address::find_free_address;
 pub use cluster::{TEST_TIMEOUT, TestCluster, TestClusterError};

@@ -82,12 +82,17 @@ impl StateMachine for NextVersion {
         self.0.finish_request();
     }
 
-    fn preview_shared_request(&mut self, request: &vsrlog::Bytes) {
-        self.0.preview_shared_request(request);
+    fn prepare(&mut self, request: &vsrlog::Bytes) -> Option<vsrlog::Prepared> {
+        self.0.prepare(request)
     }
 
-    fn preview_small_requests(&mut self, requests: &[&[u8]]) {
-        self.0.preview_small_requests(requests);
+    fn apply_prepared(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        prepared: vsrlog::Prepared,
+    ) -> Vec<u8> {
+        self.0.apply_prepared(context, request, prepared)
     }
 
     fn prefetch_request(

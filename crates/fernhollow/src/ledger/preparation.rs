@@ -1,4 +1,4 @@
-//! Prepares batches on worker threads while they wait for their commits.
+//! Prepares batches while they wait for their commits, the large ones on worker threads.
 //!
 //! Most of that work is account lookups, whose page walks overlap further only across cores. They are
 //! divided into *shares*, which any thread claims. The first thread that takes up a job does the rest.
@@ -7,7 +7,6 @@
 //! share repeats it, and the apply thread waits only briefly for a batch before it repeats that.
 //! `journal/account-pages.md` has the figures.
 
-use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -15,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use vsrlog::{Bytes, MAX_PREVIEW_COUNT, ThreadClass};
+use vsrlog::{Bytes, ThreadClass};
 
 use super::accounts::{AccountDirectory, AccountTable};
 use super::batch::{FoundAccount, TransferBatch, find_accounts};
@@ -27,6 +26,8 @@ const SHARE_SIZE: usize = 512;
 /// Fewer lookups are not worth waking one more thread.
 const MIN_ACCOUNTS_PER_THREAD: usize = 2_000;
 const MAX_WORKER_COUNT: usize = 3;
+/// The jobs that wait for each worker.
+const MAX_QUEUED_JOB_COUNT: usize = 16;
 const CORES_PER_WORKER: usize = 4;
 /// About half of what the apply thread would need to prepare a batch from finished shares.
 const TIMEOUT_PER_TRANSFER: Duration = Duration::from_nanos(40);
@@ -36,8 +37,6 @@ struct Job {
     request: Bytes,
     directory: AccountDirectory,
     hasher: IdHasher,
-    /// The number of accounts when the job was created.
-    account_count: usize,
     shares: Vec<OnceLock<Vec<Option<FoundAccount>>>>,
     claimed_share_count: AtomicUsize,
     /// The buffers of the batch, until a thread takes up the job.
@@ -102,10 +101,22 @@ impl Job {
     }
 }
 
-/// The jobs of the previewed requests. The workers end when it is dropped.
-pub(super) struct PreviewQueue {
-    /// In the order of the previews, which is that of the log.
-    jobs: VecDeque<Arc<Job>>,
+/// A batch whose preparation has begun.
+pub(super) struct PreparedBatch {
+    progress: Progress,
+    /// The table in which its accounts are looked up, and the number of accounts at the beginning.
+    directory: AccountDirectory,
+    account_count: usize,
+}
+
+#[expect(clippy::large_enum_variant, reason = "the value is boxed as a whole")]
+enum Progress {
+    Finished(TransferBatch),
+    Running(Arc<Job>),
+}
+
+/// The workers end when it is dropped.
+pub(super) struct Preparer {
     /// Batches whose buffers the next jobs reuse.
     spare_batches: Vec<TransferBatch>,
     workers: Sender<Arc<Job>>,
@@ -113,90 +124,84 @@ pub(super) struct PreviewQueue {
     hasher: IdHasher,
 }
 
-impl PreviewQueue {
+impl Preparer {
     /// Starts the workers. They hash transfer ids with `hasher`.
     pub(super) fn start(hasher: IdHasher) -> io::Result<Self> {
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
         let worker_count = (core_count / CORES_PER_WORKER).clamp(1, MAX_WORKER_COUNT);
-        let (workers, jobs) = bounded::<Arc<Job>>(worker_count * MAX_PREVIEW_COUNT);
+        let (workers, jobs) = bounded::<Arc<Job>>(worker_count * MAX_QUEUED_JOB_COUNT);
         for jobs in std::iter::repeat_n(jobs, worker_count) {
-            thread::Builder::new().name("ledger-preview".into()).spawn(move || {
+            thread::Builder::new().name("ledger-prepare".into()).spawn(move || {
                 // A worker must not preempt the apply thread that wakes it.
                 ThreadClass::Compute.assign_current_thread();
                 jobs.iter().for_each(|job| job.advance_work(&job.decode_transfers()));
             })?;
         }
-        Ok(Self { jobs: VecDeque::new(), spare_batches: Vec::new(), workers, worker_count, hasher })
+        Ok(Self { spare_batches: Vec::new(), workers, worker_count, hasher })
     }
 
     /// Begins to prepare `request`, whose items are `transfers`.
-    pub(super) fn preview_transfers(
+    pub(super) fn begin_batch(
         &mut self,
         request: &Bytes,
         transfers: &PackedTransfers<'_>,
         table: &AccountTable,
-    ) {
-        // The oldest request can only be one that a view change has discarded.
-        if self.jobs.len() == MAX_PREVIEW_COUNT {
-            self.jobs.pop_front();
-        }
-        let job = self.start_job(request.clone(), transfers, table);
-        self.jobs.push_back(job);
-    }
-
-    fn start_job(
-        &mut self,
-        request: Bytes,
-        transfers: &PackedTransfers<'_>,
-        table: &AccountTable,
-    ) -> Arc<Job> {
+    ) -> PreparedBatch {
+        let mut batch = self.spare_batches.pop().unwrap_or_default();
+        let (directory, account_count) = (table.get_directory().clone(), table.count_accounts());
         let id_count = transfers.count_account_ids();
-        let batch = self.spare_batches.pop().unwrap_or_default();
+        if id_count < MIN_ACCOUNTS_PER_THREAD {
+            self.prepare_batch(transfers, table, &mut batch);
+            return PreparedBatch { progress: Progress::Finished(batch), directory, account_count };
+        }
         let job = Arc::new(Job {
-            request,
-            directory: table.get_directory().clone(),
+            request: request.clone(),
+            directory: directory.clone(),
             hasher: self.hasher.clone(),
-            account_count: table.count_accounts(),
             shares: vec![OnceLock::new(); id_count.div_ceil(SHARE_SIZE)],
             claimed_share_count: AtomicUsize::new(0),
             empty_batch: Mutex::new(Some(batch)),
             prepared_batch: bounded(1),
         });
-        for _ in 0..(id_count / MIN_ACCOUNTS_PER_THREAD).clamp(1, self.worker_count) {
+        for _ in 0..(id_count / MIN_ACCOUNTS_PER_THREAD).min(self.worker_count) {
             // If the workers are that far behind, the apply thread does the job.
             let _ = self.workers.try_send(Arc::clone(&job));
         }
-        job
+        PreparedBatch { progress: Progress::Running(job), directory, account_count }
     }
 
-    /// Replaces `batch` with the `transfers` of the committed `request`, previewed or not.
-    pub(super) fn prepare_transfers(
+    /// Replaces `batch` with the `prepared` one. Returns false if that is outdated.
+    pub(super) fn finish_batch(
         &mut self,
-        request: &[u8],
+        prepared: PreparedBatch,
+        table: &AccountTable,
+        batch: &mut TransferBatch,
+    ) -> bool {
+        let finished_batch = match prepared.progress {
+            Progress::Finished(finished_batch) => Some(finished_batch),
+            Progress::Running(job) => {
+                let transfers = job.decode_transfers();
+                job.advance_work(&transfers);
+                let timeout = TIMEOUT_PER_TRANSFER * transfers.count_transfers() as u32;
+                job.wait_for_batch(timeout).or_else(|| {
+                    job.prepare_batch(&transfers, batch);
+                    None
+                })
+            }
+        };
+        self.spare_batches.extend(finished_batch.map(|it| std::mem::replace(batch, it)));
+        // A restore replaces the table, and an account that was not found may have been created since.
+        prepared.directory.is_same_table(table.get_directory())
+            && (!batch.lacks_accounts || prepared.account_count == table.count_accounts())
+    }
+
+    /// Replaces `batch` with `transfers`, on the calling thread.
+    pub(super) fn prepare_batch(
+        &self,
         transfers: &PackedTransfers<'_>,
         table: &AccountTable,
         batch: &mut TransferBatch,
     ) {
-        // A job keeps its buffer alive, so an equal address means equal bytes.
-        let is_match =
-            |job: &Arc<Job>| std::ptr::eq(&*job.request, request) || job.request == request;
-        let job = match self.jobs.iter().position(is_match) {
-            Some(index) => self.jobs.drain(..=index).next_back(),
-            None => (transfers.count_account_ids() >= 2 * MIN_ACCOUNTS_PER_THREAD)
-                .then(|| self.start_job(Bytes::copy_from_slice(request), transfers, table)),
-        };
-        if let Some(job) = job {
-            job.advance_work(transfers);
-            let timeout = TIMEOUT_PER_TRANSFER * transfers.count_transfers() as u32;
-            match job.wait_for_batch(timeout) {
-                Some(prepared) => self.spare_batches.push(std::mem::replace(batch, prepared)),
-                None => job.prepare_batch(transfers, batch),
-            }
-            // An account that the job did not find may have been created since.
-            if !batch.lacks_accounts || job.account_count == table.count_accounts() {
-                return;
-            }
-        }
         batch.prepare_transfers(transfers, &self.hasher, |ids, accounts| {
             find_accounts(table.get_directory(), ids, accounts);
         });
@@ -231,15 +236,15 @@ mod tests {
 
         // This test is the only worker. It takes up the job, claims two shares, and finishes one.
         let (workers, jobs) = bounded(1);
-        let mut queue = PreviewQueue { workers, ..PreviewQueue::start(IdHasher::new()).unwrap() };
-        queue.preview_transfers(&request, &transfers, &table);
+        let mut preparer = Preparer { workers, ..Preparer::start(IdHasher::new()).unwrap() };
+        let prepared = preparer.begin_batch(&request, &transfers, &table);
         let job = jobs.try_recv().unwrap();
         job.empty_batch.lock().unwrap().take().unwrap();
         job.claimed_share_count.store(2, Ordering::Relaxed);
         job.resolve_share(&transfers, 0);
 
         let mut batch = TransferBatch::default();
-        queue.prepare_transfers(&request, &transfers, &table, &mut batch);
+        assert!(preparer.finish_batch(prepared, &table, &mut batch));
         assert_eq!(batch.results, [TransferResult::Ok; 1_000]);
         let rows = batch.accounts.iter().map(|accounts| accounts.rows);
         assert!(rows.eq((0..1_000).map(|row| [row, 1_000 + row])));
