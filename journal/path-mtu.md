@@ -39,6 +39,23 @@ The fallback needs no estimate of the loss. Small and large probes go out in pai
 echo is equally likely to be either, and 30 small ones in a row have a probability of 2^-30. In the unit test's model, 6 million
 round trips without an ACK at 30% loss caused no fallback; with a threshold of 10 that test fails.
 
+## Results
+
+Scaled down to a million accounts on an otherwise idle machine, with under 0.1 cores of steal time, one run each.
+
+| Scenario | Build and data | p50 / p99 (ms) | Longest gap (ms) | Other |
+|---|---|---|---|---|
+| `small_mtu`, 20 s | Release, disk | 4.1 / **10.5** | 8 | Packets of 1,251 bytes on average, of 1,252 |
+| `small_mtu`, 15 s | No LTO, memory | 4.0 / **11.2** | 9 | |
+| `mtu_drop`, 27 s | Release, disk | 3.9 / 10.4 | 24 | Recovery in 1 s, no view change |
+| `mtu_drop`, 30 s | No LTO, memory | 3.7 / 9.8 | 25 | Recovery in **6 s**, no view change |
+| `loss_30`, 9 s | No LTO, memory | 17.5 / 44.4 | 18 | `a1dde4d`: 17.9 / 44.9, and 28 |
+| `loss_30_failover`, 9 s | No LTO, memory | 17.9 / 52.3 | 83 | `a1dde4d`: 18.3 / 57.1, and 81 |
+
+Bold figures miss their bounds. In the first run, the seconds with a p99 above 7 ms were the warm-up, the next four and one later. The run with jumbo
+frames had such seconds too before its fault, so the packet size does not seem to cause them. `recovery_s` allows twice the p99 from before the fault,
+which one slow batch exceeds. Lowering the MTU of the loopback interface itself from 9,000 to 1,280 under load (`EMSGSIZE`), on a busy machine, gave a gap of 72 ms.
+
 ## Details that matter
 
 - Older versions of Linux reject a batch of segments above the interface's MTU with `EINVAL`, and quinn-udp then turns
