@@ -79,6 +79,39 @@ it starts as "not lagging" for 400 ms, which promoted replicas 394,000 ops behin
 The delay fell to 20 ms, since a promotion is never worse than fixed membership. The last column of the table above is now 0, 105, 245, 245,
 1,514 (246) and 365.
 
-**What remains** are those 246 s: a zone is demoted, a second fails, and the first returns alone. Accepting four of all six replicas as a second kind
-of quorum would close that, because it intersects three of the four voters. But it does so in one replica, so the four voters would all be needed
-after any restart, which is the outage that demotion exists to survive. Not built.
+## Any four of six
+
+**Problem.** In those 246 s a zone is demoted, a second fails, and the first returns alone. Four of six replicas run, and fixed
+membership would continue. That contradicts "any two may be down".
+
+| Option | Verdict |
+|---|---|
+| Remove demotion, now that [a process restart costs no vote](resumption.md) | `zone_then_primary` leaves three of six running for 25 s, and no fixed membership survives that. |
+| Document the window | It is avoidable, as the next rows show. |
+| Weights of 2 for voters and 1 for demoted voters, with quorums of 6 and 5 | Works for six. Every count in the protocol changes, and one demoted replica would have a say by itself. |
+| **The demoted voters together are one more voter** | Chosen. Four voters become five with the same R = V = 3, so all arithmetic and proofs carry over. |
+
+I had rejected a second kind of quorum because it intersects three of the four voters in one replica, so that all four are needed after a restart. That
+is true, and the model check confirms it (`--without total-weight`, 7,166 states). But it now applies only to a reboot, and only with a fourth failure: the zone, another voter,
+and the rebooted one. Fixed membership stops there too. Recovery also needs three answers instead of two, which are there whenever the other three commit.
+
+An unexpected gain: the joint voter forgets only if both tie-breakers do. With a tolerance of 1 their vote counts in full even after a reboot, so two verified
+voters and a rebooted zone start a view, for which fixed membership needs five.
+
+**Other layouts.** A majority of n and a majority of the k remaining voters can be disjoint once k < n - 2, or k < n - 1 for an odd n, so no rule lets both continue. A demotion is now refused
+unless every quorum of the configured voters stays one, and a smaller one is gained. That leaves at most two demoted voters, of an even number whose R is half of it. Seven and nine voters
+had demoted without any gain, because R stayed a majority of all. The simulator enumerates every subset at each demotion.
+
+**What failed.** The first version started the view and then admitted nothing: two voters were no quorum of clocks. The tie-breakers now have one clock reading, the earlier of theirs.
+
+**What remains** is unavoidable. If A, B and D may start a view, then C, E and F must not commit, although a primary C could with fixed membership. Three replicas are down then.
+
+| Outages | Fixed | After 10 s, before | With tie-breakers |
+|---|--:|--:|--:|
+| + lost disks | 2,141 | 105 (0) | 1,868 (0) |
+| + zone crashes | 1,649 | 245 (0) | 277 (0) |
+| + short zone partitions | 2,059 | 1,514 (246) | 1,293 (22) |
+| + total power losses | 933 | 365 (0) | 365 (0) |
+
+I did not examine the remaining 22 s. The first row is the price, and larger than I had guessed. Two of its eight schedules end in a wait for an operator: one with two empty and two rebooted replicas,
+and one with two empty, one rebooted and one down. Four voters without tie-breakers survived those, and fixed membership does not. I kept the choice, because the guarantee is about two failures, not four.

@@ -236,7 +236,10 @@ async fn new_version_is_activated_after_the_last_restart_and_refuses_the_old_bin
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_it_is_set() {
-    let mut cluster = TestCluster::start(6, RequestCounter::default).unwrap();
+    let mut cluster = TestCluster::create(6, RequestCounter::default).unwrap();
+    // The expected quorums are those of six voters, however long the replicas take to stop in turn.
+    cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
+    cluster.start_stopped_replicas().unwrap();
     let primary = cluster.wait_until_ready().unwrap();
     let backup = ReplicaId((primary.0 + 1) % 6);
     cluster.stop_replica(backup).unwrap();
