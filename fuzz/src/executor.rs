@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpointer, MemoryChunkStore};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_core::executor::Retry;
 use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
-use vsrlog_core::types::{ConnectionId, ReplicaId, RequestNumber, SessionId, Timestamp, View};
-use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
+use vsrlog_core::types::{
+    ClientAddress, ConnectionId, ReplicaId, RequestNumber, SessionId, Timestamp, View,
+};
+use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 use zerocopy::TryFromBytes;
 
 use crate::host::{ByteCounter, create_membership};
@@ -18,16 +21,17 @@ const MAX_ENTRY_COUNT: usize = 32;
 /// version, and that leaves the applied op unchanged. Returns whether all were applied.
 pub fn check_executor(input: &[u8]) -> bool {
     let mut input = Input(input);
-    let (config, store) = (ProtocolConfig::default(), Arc::new(MemoryChunkStore::default()));
-    let mut executor = Executor::new(ReplicaId(0), &config, ByteCounter::default(), store);
+    let store = Arc::new(MemoryChunkStore::default());
+    let mut executor = Executor::new(ReplicaId(0), ByteCounter::default(), store);
     let mut log = LogBuilder::default();
     while !input.is_empty() && log.head.op.0 < MAX_ENTRY_COUNT as u64 {
         let (parent, entry) = (log.head, log.append_entry(&mut input));
         let (session, number) = (log.session, RequestNumber(input.take_byte().into()));
+        let client = ClientAddress { connection: ConnectionId(1), identity: Default::default() };
         let mut commands = vec![
-            ExecutorCommand::RouteReplies { view: View(1), session, connection: ConnectionId(1) },
+            ExecutorCommand::RouteReplies(vec![(entry.get_header().op, client)]),
             ExecutorCommand::Apply(EntryRange::new(vec![entry.clone()]).unwrap()),
-            ExecutorCommand::RepeatReply { session, number },
+            ExecutorCommand::RepeatReplies(vec![Retry { client, session, number }]),
             ExecutorCommand::LoadSessions { view: View(1) },
         ];
         if entry.get_header().kind == EntryKind::Checkpoint {

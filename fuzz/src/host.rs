@@ -106,7 +106,7 @@ impl Host {
         let storage = Storage::open(disk.clone(), &create_identity(id), &options)?;
         let tiers = TieredStore::open(storage.chunks.clone(), storage.segments.clone(), None);
         let tiers = Arc::new(tiers.expect("the disk has no faults"));
-        let executor = Executor::new(id, &config, ByteCounter::default(), storage.chunks.clone());
+        let executor = Executor::new(id, ByteCounter::default(), storage.chunks.clone());
         let options = ReplicaOptions {
             id,
             membership: storage.membership.clone(),

@@ -49,7 +49,7 @@ pub fn check_packed_entries(input: &[u8]) -> bool {
     let mut patches = Input(input.take_bytes(12 * patch_count));
     let entries = EntryRange::new(build_entries(&mut input, entry_count)).unwrap();
     let (epoch, view, commit) = Default::default();
-    let payload = Payload::Prepare(Prepare { commit, transfer_id: 0 }, entries);
+    let payload = Payload::Prepare(Prepare::new(commit, 0), entries);
     let original = Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload };
     let mut bytes = [&original.encode(CLUSTER), input.0].concat();
     assert_eq!(bytes[COMMAND_OFFSET], PACKED_PREPARE_COMMAND);

@@ -28,8 +28,9 @@ const MAX_ROUND_PACKET_COUNT: usize = 2000;
 const MAX_PATCH_COUNT: usize = 4;
 /// The commands that a run sends, the most varied ones several times. See `docs/wire-format.md`.
 const COMMANDS: &[u8] = &[
-    1, 1, 1, 1, 2, 2, 2, 2, 3, 4, 4, 5, 6, 7, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 41,
-    42, 43, 64, 65, 67, 69, 70, 71, 72, 128, 129, 130, 131, 132, 134, 135, 140,
+    1, 1, 1, 1, 2, 2, 2, 2, 3, 4, 4, 5, 6, 7, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 41, 42,
+    43, 50, 50, 51, 52, 53, 54, 55, 64, 65, 67, 69, 70, 71, 72, 128, 129, 130, 131, 132, 134, 135,
+    140,
 ];
 
 /// Changes the next `remaining_count` messages with `command`, from `first_round` on.
@@ -68,7 +69,13 @@ pub fn check_replicas(input: &[u8]) -> bool {
         round: 0,
         disks: std::array::from_fn(|index| format_disk(ReplicaId(index as u8), false)),
         hosts: Default::default(),
-        client: Client::new(create_membership(), ClientConfig::default(), random),
+        client: Client::new(
+            Instant(0),
+            create_membership(),
+            ClientConfig::default(),
+            random,
+            Default::default(),
+        ),
         packets: VecDeque::new(),
         patches: patches.collect(),
         isolated: None,

@@ -50,7 +50,10 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
     };
     let payload = if entry_count == 0 {
         let (session, number, acknowledged) = Default::default();
-        Payload::Request(Request { session, number, acknowledged }, create_body(BATCH_BYTES))
+        Payload::Request(
+            Request { session, number, acknowledged, retry_count: 0 },
+            create_body(BATCH_BYTES),
+        )
     } else {
         let body_size = BATCH_BYTES.div_ceil(entry_count) - vsrlog_core::entry::ENTRY_HEADER_SIZE;
         let mut head = LogHead::default();
@@ -61,7 +64,7 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
             entry
         });
         let entries = EntryRange::new(entries.collect()).expect("the entries form a chain");
-        Payload::Prepare(Prepare { commit: Default::default(), transfer_id: 0 }, entries)
+        Payload::Prepare(Prepare::new(Default::default(), 0), entries)
     };
     let (epoch, view) = Default::default();
     Message { epoch, view, sender: CLIENT, receiver: CLIENT, payload }.encode(CLUSTER)

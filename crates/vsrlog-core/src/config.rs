@@ -47,12 +47,11 @@ pub struct ProtocolConfig {
     pub rollback_tolerance: usize,
     /// The largest request or query.
     pub max_request_bytes: usize,
-    /// The size from which a request is worth extra messages and work that shorten its latency: every
-    /// replica counts its acknowledgements, previews it and answers it.
+    /// The size from which a request is worth extra messages and work that shorten its latency: its entry
+    /// point sends it to every replica, each previews it, and no batch delays it.
     pub large_request_bytes: usize,
-    /// The rate below which every replica counts the acknowledgements of small requests and answers
-    /// them too. Zero leaves small requests to the primary.
-    pub light_load_ops_per_s: u64,
+    /// The rate from which small requests wait for up to 1.5 ms, so that they share messages.
+    pub batching_ops_per_s: u64,
     /// The largest number of sessions.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
@@ -113,8 +112,8 @@ impl Default for ProtocolConfig {
             clock_jump_grace_ms: 7 * ONE_DAY_MS,
             rollback_tolerance: DEFAULT_ROLLBACK_TOLERANCE,
             max_request_bytes: MIB,
-            large_request_bytes: 16 * KIB,
-            light_load_ops_per_s: 2_000,
+            large_request_bytes: 4 * KIB,
+            batching_ops_per_s: 25_000,
             max_sessions: 65_536,
             max_requests_in_flight: 16_384,
             max_retained_reply_bytes: 256 * MIB,

@@ -1,7 +1,4 @@
-//! Tells whether the log grows slowly enough for every replica to commit and answer every request.
-//!
-//! That saves a round trip between zones and multiplies the small messages, so it is worthwhile only
-//! while they are few.
+//! Measures how fast the log grows, in log time, so that every replica finds the same rate.
 
 use crate::entry::LogHead;
 use crate::types::OpNumber;

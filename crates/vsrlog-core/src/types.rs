@@ -289,6 +289,11 @@ impl ReplicaSet {
         self.0 |= 1 << replica.0;
     }
 
+    /// Removes `replica` from the set.
+    pub fn remove(&mut self, replica: ReplicaId) {
+        self.0 &= !(1 << replica.0);
+    }
+
     /// Returns the number of replicas in the set.
     pub fn count_replicas(self) -> usize {
         self.0.count_ones() as usize

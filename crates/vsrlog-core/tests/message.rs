@@ -85,6 +85,7 @@ fn create_samples() -> Vec<Message> {
         linked: ReplicaSet(1),
         body_sources: ReplicaSet(4),
         successor: ReplicaSet(2),
+        entry_points: EntryPoints { replicas: ReplicaSet(5), version: 2 },
         distance_us: 8,
         standing,
         role: Role::Backup,
@@ -116,9 +117,16 @@ fn create_samples() -> Vec<Message> {
         has_discarded_tail: true,
         reserved: [0; 6],
     };
+    let registered = Registered {
+        nonce,
+        session,
+        session_timeout_ms: 1,
+        max_request_bytes: 2,
+        max_requests_in_flight: 3,
+    };
     let payloads = vec![
         Payload::Heartbeat(Box::new(heartbeat)),
-        Payload::Prepare(Prepare { commit: op, transfer_id: 1 }, entries.clone()),
+        Payload::Prepare(Prepare::new(op, 1), entries.clone()),
         Payload::PrepareOk(PrepareOk { op }),
         Payload::DoViewChange(Box::new(vote), history.clone()),
         Payload::ConfirmVote(confirmation),
@@ -143,11 +151,9 @@ fn create_samples() -> Vec<Message> {
             ForwardedRequest {
                 token: 1,
                 identity: ClientIdentity::new(2, false),
-                request: Request {
-                    session: SessionId(3),
-                    number: RequestNumber(5),
-                    acknowledged: RequestNumber(4),
-                },
+                session: SessionId(3),
+                number: RequestNumber(5),
+                acknowledged: RequestNumber(4),
                 holders: ReplicaSet(6),
                 reserved: [0; 4],
             },
@@ -155,7 +161,7 @@ fn create_samples() -> Vec<Message> {
         ),
         Payload::PrepareHeader(
             PrepareHeader {
-                prepare: Prepare { commit: op, transfer_id: 0 },
+                prepare: Prepare { entry_points: ReplicaSet(3), ..Prepare::new(op, 0) },
                 entry_point: ReplicaId(2),
                 reserved: [0; 7],
             },
@@ -169,10 +175,18 @@ fn create_samples() -> Vec<Message> {
         Payload::ConfirmEpochOk(NoFields {}),
         Payload::Membership(NoFields {}, Body::new(vec![1])),
         Payload::MembershipNotice(NoFields {}, Body::new(vec![2])),
-        Payload::Relay(Relay { token: 1, identity: 2.into() }, body.clone()),
+        Payload::Submissions(NoFields {}, body.clone()),
+        Payload::ForwardingFence(ForwardingFence { token: 1, op }),
+        Payload::FenceCommitted(ForwardingFence { token: 1, op }),
+        Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
+        Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),
+        Payload::Commit(Commit { op }),
         Payload::Register(Register { nonce, previous_session: Default::default() }),
-        Payload::Request(Request { session, number, acknowledged: number - 1 }, body.clone()),
-        Payload::AwaitReply(AwaitReply { session }),
+        Payload::Request(
+            Request { session, number, acknowledged: number - 1, retry_count: 0 },
+            body.clone(),
+        ),
+        Payload::Probe(Probe { sent_at: Instant(1) }),
         Payload::CloseSession(CloseSession { session }),
         Payload::Read(Read { read_id: 1 }, body.clone()),
         Payload::StaleRead(StaleRead { read_id: 1, min_op: op }, body.clone()),
@@ -184,18 +198,8 @@ fn create_samples() -> Vec<Message> {
         Payload::RequestStatus(StatusQuery { query_id: 1 }),
         Payload::OperatorRequest(StatusQuery { query_id: 1 }, body.clone()),
         Payload::OperatorResponse(StatusQuery { query_id: 1 }, body.clone()),
-        Payload::Registered(Registered {
-            nonce,
-            session,
-            session_timeout_ms: 1,
-            max_request_bytes: 2,
-            min_awaited_bytes: 1,
-            max_requests_in_flight: 3,
-        }),
-        Payload::Reply(
-            Reply { session, number, op, min_awaited_bytes: 1, request_checksum: 2 },
-            body.clone(),
-        ),
+        Payload::Registered(registered),
+        Payload::Reply(Reply { session, number, op, request_checksum: 2 }, body.clone()),
         Payload::ReplyUnavailable(ReplyUnavailable {
             session,
             number,
@@ -204,7 +208,12 @@ fn create_samples() -> Vec<Message> {
         }),
         Payload::ReadReply(ReadReply { read_id: 1, op }, body.clone()),
         Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
-        Payload::ViewNotice(ViewNotice { primary: ReplicaId(2) }),
+        Payload::ViewNotice(ViewNotice {
+            echo: Instant(1),
+            entry_points: heartbeat.entry_points,
+            primary: ReplicaId(2),
+            reserved: [0; 7],
+        }),
         Payload::StatusReply(StatusQuery { query_id: 1 }, body),
         create_varied_prepare(&[3, 4]).payload,
     ];
@@ -287,8 +296,7 @@ fn spliced_entries_are_rejected() {
         Err(DecodeError::BrokenChain)
     );
     let encode_prepare = |entries| {
-        wrap_payload(Payload::Prepare(Prepare { commit: OpNumber(0), transfer_id: 0 }, entries))
-            .encode(CLUSTER)
+        wrap_payload(Payload::Prepare(Prepare::new(OpNumber(0), 0), entries)).encode(CLUSTER)
     };
     let (left, right) =
         (encode_prepare(create_entries(&[1, 2])), encode_prepare(create_entries(&[2, 1])));
@@ -299,10 +307,7 @@ fn spliced_entries_are_rejected() {
 #[test]
 fn large_body_is_shared_instead_of_copied() {
     let entries = create_entries(&[10, 100_000, 10]);
-    let message = wrap_payload(Payload::Prepare(
-        Prepare { commit: OpNumber(0), transfer_id: 0 },
-        entries.clone(),
-    ));
+    let message = wrap_payload(Payload::Prepare(Prepare::new(OpNumber(0), 0), entries.clone()));
     let mut encoded = EncodedMessages::default();
     encoded.push_message(&message, CLUSTER);
     let chunks = encoded.take_chunks();
@@ -327,7 +332,7 @@ fn create_varied_prepare(views: &[u32]) -> Message {
         entry
     });
     let entries = EntryRange::new(entries.collect()).unwrap();
-    wrap_payload(Payload::Prepare(Prepare { commit: OpNumber(7), transfer_id: 8 }, entries))
+    wrap_payload(Payload::Prepare(Prepare::new(OpNumber(7), 8), entries))
 }
 
 #[test]
@@ -340,7 +345,7 @@ fn packed_entries_round_trip_with_headers_of_nine_bytes() {
 
 #[test]
 fn entries_of_two_views_or_with_a_large_body_are_not_packed() {
-    let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+    let prepare = Prepare::new(OpNumber(0), 0);
     let large = wrap_payload(Payload::Prepare(prepare, create_entries(&[10, 4096])));
     for message in [create_varied_prepare(&[3, 4]), large] {
         assert_eq!(message.encode(CLUSTER).len(), message.estimate_size());
@@ -351,7 +356,7 @@ fn entries_of_two_views_or_with_a_large_body_are_not_packed() {
 fn packed_entries_that_exceed_the_largest_body_when_unpacked_are_rejected() {
     let entries = create_entries(&vec![0; MAX_BODY_SIZE / ENTRY_HEADER_SIZE + 1]);
     let size = entries.compute_encoded_size();
-    let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+    let prepare = Prepare::new(OpNumber(0), 0);
     let bytes = wrap_payload(Payload::Prepare(prepare, entries)).encode(CLUSTER);
     assert_eq!(Message::decode(bytes, CLUSTER), Err(DecodeError::BodyTooLarge(size)));
 }
@@ -364,7 +369,7 @@ fn malformed_control_entry_is_rejected_in_both_encodings() {
         for size in [3, 5000] {
             let content = EntryContent::new(kind, Body::new(vec![0xff; size]));
             let entry = Entry::new(&LogHead::default(), Epoch(0), View(1), Timestamp(0), content);
-            let prepare = Prepare { commit: OpNumber(0), transfer_id: 0 };
+            let prepare = Prepare::new(OpNumber(0), 0);
             let message =
                 wrap_payload(Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()));
             let expected = DecodeError::InvalidField("body of a control entry");

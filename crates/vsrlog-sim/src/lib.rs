@@ -39,7 +39,9 @@ pub use application::{Application, SimulationError, simulate_application};
 pub use archive::ArchiveFaults;
 pub use bandwidth::Bottleneck;
 pub use clock::get_true_wall_time;
-pub use cluster::{Answer, BootFailure, CallOptions, Cluster, ClusterOptions, HostDelays, Stage};
+pub use cluster::{
+    Answer, BootFailure, CallOptions, ClientLocation, Cluster, ClusterOptions, HostDelays, Stage,
+};
 pub use coverage::Coverage;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use driver::{Report, Verbosity, run_seed};

@@ -3,7 +3,7 @@
 use vsrlog_core::TraceEvent;
 use vsrlog_core::message::{Payload, Standing};
 use vsrlog_core::types::View;
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, D, E, F, Stage};
+use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, Stage};
 
 #[test]
 fn every_cluster_size_survives_a_total_power_loss() {
@@ -86,7 +86,8 @@ fn damaged_entry_is_repaired_from_a_peer() {
 fn acknowledgement_of_an_earlier_view_does_not_count() {
     let zones = vec![0, 1, 2, 3, 4];
     let mut cluster = Cluster::start(ClusterOptions { zones, ..Default::default() });
-    let [first_client, second_client] = [cluster.add_client(), cluster.add_client()];
+    let [first_client, second_client] =
+        [cluster.add_client_at(ClientLocation::At(B)), cluster.add_client()];
     cluster.commit_request(first_client);
     cluster.commit_request(second_client);
     // B acknowledges ten ops that the next view discards.
@@ -100,6 +101,7 @@ fn acknowledgement_of_an_earlier_view_does_not_count() {
     assert_eq!(cluster.get_status(B).synced_op, old_op);
     cluster.remove_rule(acknowledgements);
     cluster.restart_client(first_client);
+    cluster.drop_packets(|packet| matches!(packet.message.payload, Payload::Submissions(..)));
     cluster.wait_for_primary_after(View(1));
     // A leads again, and only C receives its new entries.
     cluster.heal_links();
@@ -116,21 +118,4 @@ fn acknowledgement_of_an_earlier_view_does_not_count() {
 
     assert!(commit < old_op);
     assert_eq!(cluster.get_status(A).commit, commit);
-}
-
-#[test]
-fn backup_answers_a_small_request_only_under_a_light_load() {
-    for (light_load_ops_per_s, is_answered) in [(2_000, true), (1, false)] {
-        let mut options = ClusterOptions::default();
-        options.protocol.light_load_ops_per_s = light_load_ops_per_s;
-        let mut cluster = Cluster::start(options);
-        let client = cluster.add_client();
-        cluster.commit_request(client);
-        let replies = cluster.copy_packets(|packet| {
-            packet.message.sender == C && matches!(packet.message.payload, Payload::Reply(..))
-        });
-        cluster.commit_request(client);
-        cluster.wait_for_convergence();
-        assert_eq!(!cluster.get_matched_packets(replies).is_empty(), is_answered);
-    }
 }

@@ -1,6 +1,6 @@
 //! The transport of a client.
 //!
-//! A client has its own connection to every replica, but shares a socket, and the tokio task that
+//! A client has its own connections, but shares a socket, and the tokio task that
 //! drives it, with other clients of its [`ClientSocketPool`]. A socket is opened when a client
 //! needs it and closed with its last client.
 
@@ -188,7 +188,7 @@ impl PoolState {
     }
 }
 
-/// The connections of one client to all replicas. Dropping it closes them.
+/// The connections of one client. Dropping it closes them.
 pub struct ClientTransport {
     socket: Arc<SharedSocket>,
     /// One for each possible replica, in the order of their ids.
@@ -201,6 +201,20 @@ impl ClientTransport {
     /// Starts connecting to every replica and returns at once. Must be called inside a tokio
     /// runtime with I/O and timers enabled. A task of it calls `sink`, which must not block.
     pub fn connect(
+        pool: &ClientSocketPool,
+        config: ClientTransportConfig,
+        sink: impl Fn(ClientEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let addresses = config.replica_addresses.clone();
+        let transport = Self::open(pool, config, sink)?;
+        for (id, address) in (0..).zip(addresses) {
+            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
+        }
+        Ok(transport)
+    }
+
+    /// Like [`Self::connect`], but dials a replica only after [`Self::set_replica_address`].
+    pub fn open(
         pool: &ClientSocketPool,
         config: ClientTransportConfig,
         sink: impl Fn(ClientEvent) + Send + Sync + 'static,
@@ -226,18 +240,14 @@ impl ClientTransport {
                 }
             });
         };
-        let ClientTransportConfig { cluster_id, credentials, replica_addresses, .. } = config;
+        let ClientTransportConfig { cluster_id, credentials, .. } = config;
         let owner = Arc::new(LinkOwner {
             cluster_id,
             process: None,
             credentials,
             sink: Box::new(handle_event),
         });
-        let transport = Self { socket, links, owner, counters: state.counters.clone() };
-        for (id, address) in (0..).zip(replica_addresses) {
-            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
-        }
-        Ok(transport)
+        Ok(Self { socket, links, owner, counters: state.counters.clone() })
     }
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a

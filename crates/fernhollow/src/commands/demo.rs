@@ -51,7 +51,6 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if core_count < MIN_DEFAULT_TUNING_CORE_COUNT {
         options.status_interval = Some(Duration::from_millis(100));
         scenario.cluster.insert("heartbeat_interval_ms".into(), 10.into());
-        scenario.cluster.insert("light_load_ops_per_s".into(), 0.into());
     }
     let report = run_on_ledger("demo", &scenario, &options)?;
     let details = match report.coverage {

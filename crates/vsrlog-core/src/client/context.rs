@@ -3,17 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::primary::PrimaryTracker;
-use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply};
+use super::router::Router;
+use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply, Topology};
 use crate::entry::Body;
-use crate::message::{AwaitReply, CLIENT, HEADER_SIZE, Message, Payload};
-use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{Instant, RegistrationNonce, ReplicaId, ReplicaSet, SessionId};
-
-/// A replica that lacks the session or is catching up ignores `AwaitReply`, so the client repeats it,
-/// at intervals that double between these bounds.
-const MIN_AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_AWAIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+use crate::message::{CLIENT, HEADER_SIZE, Message, Payload, Probe};
+use crate::quorum::Membership;
+use crate::types::{Instant, RegistrationNonce, ReplicaId};
 
 /// An accepted call. It counts against `max_pending_bytes` until it is released.
 #[derive(Clone, Debug)]
@@ -34,28 +29,29 @@ pub(super) struct Context {
     pub(super) now: Instant,
     pub(super) config: ClientConfig,
     pub(super) rng: fastrand::Rng,
-    pub(super) primary: PrimaryTracker,
+    pub(super) router: Router,
     pub(super) actions: VecDeque<ClientAction>,
     pub(super) pending_count: usize,
     pending_bytes: usize,
-    connected: ReplicaSet,
-    /// The session for which `AwaitReply` was last sent, when it was first sent, and when to send it again.
-    awaited: Option<(SessionId, Instant, Instant)>,
     random: RandomSource,
 }
 
 impl Context {
-    pub(super) fn new(membership: Membership, config: ClientConfig, random: RandomSource) -> Self {
+    pub(super) fn new(
+        membership: Membership,
+        config: ClientConfig,
+        random: RandomSource,
+        topology: Topology,
+    ) -> Self {
+        let mut rng = fastrand::Rng::with_seed(random.draw_number() as u64);
         Self {
             now: Instant(0),
             config,
-            rng: fastrand::Rng::with_seed(random.draw_number() as u64),
-            connected: ReplicaSet((1 << MAX_REPLICA_COUNT) - 1),
-            primary: PrimaryTracker::new(membership),
+            router: Router::new(membership, topology, rng.fork()),
+            rng,
             actions: VecDeque::new(),
             pending_count: 0,
             pending_bytes: 0,
-            awaited: None,
             random,
         }
     }
@@ -93,71 +89,38 @@ impl Context {
         self.report_result(call.id, result);
     }
 
-    pub(super) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
-        self.awaited = None;
-        self.primary.handle_connection(replica, is_connected);
-        let others = self.connected.iter().filter(|&other| other != replica);
-        self.connected = others.chain(is_connected.then_some(replica)).collect();
+    pub(super) fn is_entry_point_connected(&self) -> bool {
+        self.router.is_connected(self.router.get_entry_point())
     }
 
-    pub(super) fn is_connected(&self, replica: ReplicaId) -> bool {
-        self.connected.contains(replica) && self.primary.get_membership().contains(replica)
-    }
-
-    /// Returns the first connected member from `skip_count` members after the next hop on, cyclically.
-    pub(super) fn find_connected_replica(&self, skip_count: usize) -> Option<ReplicaId> {
-        let members = self.primary.get_membership().get_members();
-        let first_index =
-            members.partition_point(|it| it.id < self.primary.get_next_hop()) + skip_count;
-        (first_index..first_index + members.len())
-            .map(|index| members[index % members.len()].id)
-            .find(|&replica| self.is_connected(replica))
-    }
-
-    /// Returns a random connected backup that is not the current relay.
-    pub(super) fn draw_relay(&mut self) -> Option<ReplicaId> {
-        let excluded = [self.primary.get_replica(), self.primary.get_next_hop()];
-        let backups: Vec<_> = self
-            .connected
-            .iter()
-            .filter(|&id| self.is_connected(id) && !excluded.contains(&id))
-            .collect();
-        self.rng.choice(backups)
+    /// Returns the connected member that is `skip_count` such members after `first`, cyclically.
+    pub(super) fn find_connected_replica(
+        &self,
+        first: ReplicaId,
+        skip_count: usize,
+    ) -> Option<ReplicaId> {
+        let members = self.router.get_membership().get_members();
+        let (before, after) = members.split_at(members.partition_point(|it| it.id < first));
+        let ids = after.iter().chain(before).map(|member| member.id);
+        let mut connected = ids.filter(|&replica| self.router.is_connected(replica));
+        connected.nth(skip_count.checked_rem(connected.clone().count())?)
     }
 
     pub(super) fn send(&mut self, receiver: ReplicaId, payload: Payload) {
-        self.send_through(receiver, receiver, payload);
-    }
-
-    pub(super) fn send_through(
-        &mut self,
-        next_hop: ReplicaId,
-        receiver: ReplicaId,
-        payload: Payload,
-    ) {
-        if self.is_connected(next_hop) {
-            let epoch = self.primary.get_membership().get_epoch();
-            let view = self.primary.get_view();
+        if self.router.is_connected(receiver) {
+            let (epoch, view) = (self.router.get_membership().get_epoch(), self.router.get_view());
             let message = Message { epoch, view, sender: CLIENT, receiver, payload };
-            self.actions.push_back(ClientAction::Send(next_hop, message));
+            self.actions.push_back(ClientAction::Send(receiver, message));
         }
     }
 
-    pub(super) fn send_to_primary(&mut self, payload: Payload) {
-        self.send_through(self.primary.get_next_hop(), self.primary.get_replica(), payload);
+    pub(super) fn send_to_entry_point(&mut self, payload: Payload) {
+        self.send(self.router.get_entry_point(), payload);
     }
 
-    /// Asks every replica to answer the requests of `session`, unless that was done recently.
-    pub(super) fn await_backup_replies(&mut self, session: SessionId) {
-        let (_, first_sent_at, renew_at) = (self.awaited.filter(|awaited| awaited.0 == session))
-            .unwrap_or((session, self.now, self.now));
-        if self.now >= renew_at {
-            let interval = (self.now - first_sent_at)
-                .clamp(MIN_AWAIT_RENEWAL_INTERVAL, MAX_AWAIT_RENEWAL_INTERVAL);
-            self.awaited = Some((session, first_sent_at, self.now + interval));
-            for replica in self.connected.iter() {
-                self.send(replica, Payload::AwaitReply(AwaitReply { session }));
-            }
+    pub(super) fn send_probes(&mut self) {
+        for replica in self.router.take_unprobed().iter() {
+            self.send(replica, Payload::Probe(Probe { sent_at: self.now.max(Instant(1)) }));
         }
     }
 

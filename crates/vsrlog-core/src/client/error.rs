@@ -132,7 +132,7 @@ fn describe_parting(op: OpNumber, restored_op: OpNumber, next_op: OpNumber) -> S
 fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
     match reason {
         Some(RejectionReason::TooManySessions) => " (the session table is full)",
-        Some(RejectionReason::Overloaded) => " (the primary is overloaded)",
+        Some(RejectionReason::Overloaded) => " (the cluster is overloaded)",
         Some(RejectionReason::LogFull) => " (the primary's log is full)",
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
         Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",

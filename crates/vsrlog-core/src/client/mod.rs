@@ -3,20 +3,22 @@
 //! A *call* is a request, a read or a status query. It gets a [`CallId`] when it is accepted and
 //! ends with exactly one [`ClientAction::Complete`]. Requests go through one session at a time
 //! (`requests`); reads and status queries need none (`queries`). Both send to the replica that
-//! `primary` believes to be the primary.
+//! `router` has chosen as the entry point.
 //!
 //! The driver calls [`Client::handle_time`] at [`Client::get_next_deadline`], and drains
-//! [`Client::poll_action`] after any other method. The network may lose, duplicate and reorder
+//! [`Client::poll_action`] after any other method. It then makes its connections those of
+//! [`Client::find_required_replicas`]. The network may lose, duplicate and reorder
 //! messages, but the timers assume that it rarely does.
 
 mod context;
 mod error;
-mod primary;
 mod queries;
 mod random;
 mod requests;
+mod router;
 #[cfg(test)]
 mod tests;
+mod topology;
 mod window;
 
 use std::time::Duration;
@@ -28,10 +30,11 @@ pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
+pub use self::topology::Topology;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
 use crate::quorum::Membership;
-use crate::types::{Instant, OpNumber, ReplicaId, SessionId};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
 /// The limits and timers of a client. Each call counts as its size plus one message header.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,8 +92,8 @@ pub struct Reply {
 /// The replica that answers a read. The read is linearizable in either case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadTarget {
-    /// The primary, or another replica if the primary does not answer.
-    Primary,
+    /// The client's entry point, or another replica if that does not answer.
+    Any,
     /// Only this replica.
     Replica(ReplicaId),
 }
@@ -109,9 +112,11 @@ pub enum ClientAction {
 pub struct Client {
     context: Context,
     requests: RequestPipeline,
-    /// One queue for each replica id that has been a target, and a last one for [`ReadTarget::Primary`], so that an
+    /// One queue for each replica id that has been a target, and a last one for [`ReadTarget::Any`], so that an
     /// unreachable target delays no other.
     queries: Vec<QueryQueue>,
+    /// The replica to which the unanswered requests were sent.
+    entry_point: ReplicaId,
     next_call_id: CallId,
     /// When to look for calls whose deadline has passed.
     next_expiry_scan: Option<Instant>,
@@ -119,16 +124,23 @@ pub struct Client {
 }
 
 impl Client {
-    /// Creates a client, which assumes that it is connected to every replica. It registers a
-    /// session when it has a request to send.
-    pub fn new(membership: Membership, config: ClientConfig, random: RandomSource) -> Self {
-        let mut context = Context::new(membership, config, random);
+    /// Creates a client that has no connection yet. It registers a session when it has a request to send.
+    pub fn new(
+        now: Instant,
+        membership: Membership,
+        config: ClientConfig,
+        random: RandomSource,
+        topology: Topology,
+    ) -> Self {
+        let mut context = Context::new(membership, config, random, topology);
+        context.router.handle_activity(now, true);
         // A random start keeps the id of another client's call from naming one of this client.
         let next_call_id = CallId(context.rng.u64(..1 << 62));
         Self {
+            entry_point: context.router.get_entry_point(),
             context,
             requests: RequestPipeline::default(),
-            queries: vec![QueryQueue::new(ReadTarget::Primary)],
+            queries: vec![QueryQueue::new(ReadTarget::Any)],
             next_call_id,
             next_expiry_scan: None,
             is_closed: false,
@@ -214,7 +226,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<CallId, CallError> {
         let body = Body::new(Bytes::new());
-        self.start_query(now, ReadTarget::Primary, QueryKind::Status, body, deadline)
+        self.start_query(now, ReadTarget::Any, QueryKind::Status, body, deadline)
     }
 
     /// Sends an encoded [operator's command](crate::operator) to `replica`, perhaps more than once.
@@ -261,12 +273,31 @@ impl Client {
 
     /// Returns the latest membership that a replica has announced, or the configured one.
     pub fn get_membership(&self) -> &Membership {
-        self.context.primary.get_membership()
+        self.context.router.get_membership()
     }
 
     /// Returns the replica that the client believes to be the primary.
     pub fn get_primary(&self) -> ReplicaId {
-        self.context.primary.get_replica()
+        self.context.router.get_primary()
+    }
+
+    /// Returns the replica to which the client sends its requests.
+    pub fn get_entry_point(&self) -> ReplicaId {
+        self.entry_point
+    }
+
+    /// Returns the replicas to which the driver keeps connections, or `None` for all whose addresses it
+    /// has. It closes the others, and reports that with [`Self::handle_released`].
+    pub fn find_required_replicas(&self) -> Option<ReplicaSet> {
+        self.context.router.find_required_replicas()
+    }
+
+    /// Makes `replica` the entry point whenever it is recommended, for example because it runs in the
+    /// client's process. With `None`, the measured round trips decide.
+    pub fn set_nearest_replica(&mut self, now: Instant, replica: Option<ReplicaId>) {
+        self.context.now = now;
+        self.context.router.set_nearest_replica(replica);
+        self.follow_router();
     }
 
     /// Returns when [`Self::handle_time`] is due, or `None` if the client is idle.
@@ -285,25 +316,20 @@ impl Client {
         if self.next_expiry_scan.is_some_and(|scan_time| scan_time <= now) {
             self.expire_calls();
         }
-        let previous_view = self.context.primary.get_view();
+        self.context.router.handle_activity(now, false);
+        self.follow_router();
         self.requests.handle_time(&mut self.context);
         for queue in &mut self.queries {
             queue.handle_time(&mut self.context);
         }
-        if self.context.primary.get_view() != previous_view {
-            self.resend_to_primary();
-        }
+        self.follow_router();
     }
 
     /// Handles a message from a replica.
     pub fn handle_message(&mut self, now: Instant, message: Message) {
         self.context.now = now;
-        let has_new_primary = self.context.primary.observe_message(&message);
-        if has_new_primary {
-            // First, so that requests for which this message opens the window are sent only once.
-            self.requests.rewind_all();
-        }
-        let is_stale = self.context.primary.is_stale(message.view);
+        self.context.router.observe_message(now, &message);
+        let is_stale = self.context.router.is_stale(message.view);
         let context = &mut self.context;
         let to_reply = |op, body: Body| Ok(Reply { op, body: body.get_bytes().clone() });
         match message.payload {
@@ -311,7 +337,6 @@ impl Client {
                 self.requests.handle_registered(context, &registered, self.is_closed);
             }
             Payload::Reply(reply, body) => {
-                self.requests.set_min_awaited_bytes(context, reply.min_awaited_bytes);
                 self.requests.handle_reply(context, &reply, body.get_bytes().clone());
             }
             Payload::ReplyUnavailable(notice) => {
@@ -335,7 +360,7 @@ impl Client {
             }
             Payload::MembershipNotice(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
-                    context.primary.learn_membership(membership);
+                    context.router.learn_membership(membership);
                     self.queries.iter_mut().for_each(|queue| queue.check_target(context));
                 }
             }
@@ -360,36 +385,45 @@ impl Client {
                     }
                 }
                 RejectionReason::NotPermitted => self.requests.refuse_waiting_calls(context),
-                _ if is_stale => {}
+                // Copies that an earlier entry point holds may be refused much later.
+                _ if is_stale || message.sender != self.entry_point => {}
                 _ => self.requests.handle_rejection(context, &rejection),
             },
             _ => {}
         }
-        if has_new_primary {
-            self.resend_to_primary();
-        }
+        self.follow_router();
     }
 
     /// Handles a new connection to `replica`. Whatever was sent on an earlier one may be lost.
     pub fn handle_connected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
-        self.context.set_connected(replica, true);
-        if replica == self.context.primary.get_next_hop() {
-            self.requests.rewind_all();
-            self.requests.restart_sending(&mut self.context);
+        self.context.router.handle_connection(replica, true);
+        if replica == self.entry_point && replica == self.context.router.get_entry_point() {
+            self.requests.resend_all(&mut self.context);
         }
         for queue in &mut self.queries {
-            queue.resend_queries(&mut self.context, Some(replica));
+            queue.resend_queries(&mut self.context, replica);
         }
+        self.follow_router();
     }
 
-    /// Handles the loss of the connection to `replica`. Nothing is sent to it until
+    /// Handles the loss of the connection to `replica`, or a failed dial. Nothing is sent to it until
     /// [`Self::handle_connected`].
     pub fn handle_disconnected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
-        self.context.set_connected(replica, false);
+        self.context.router.handle_connection(replica, false);
         for queue in &mut self.queries {
-            queue.resend_queries(&mut self.context, Some(replica));
+            queue.resend_queries(&mut self.context, replica);
+        }
+        self.follow_router();
+    }
+
+    /// Handles the end of a connection that the driver has closed, because it is not required.
+    pub fn handle_released(&mut self, now: Instant, replica: ReplicaId) {
+        self.context.now = now;
+        self.context.router.handle_released(replica);
+        for queue in &mut self.queries {
+            queue.resend_queries(&mut self.context, replica);
         }
     }
 
@@ -417,6 +451,8 @@ impl Client {
         self.next_expiry_scan = self.next_expiry_scan.into_iter().chain([deadline]).min();
         self.context.now = now;
         self.context.retain_call(&call);
+        self.context.router.handle_activity(now, !self.requests.has_unanswered_requests());
+        self.follow_router();
         Ok(call)
     }
 
@@ -429,7 +465,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<CallId, CallError> {
         let index = match target {
-            ReadTarget::Primary => self.queries.len() - 1,
+            ReadTarget::Any => self.queries.len() - 1,
             ReadTarget::Replica(replica) if self.get_membership().contains(replica) => {
                 for index in self.queries.len() - 1..=replica.to_index() {
                     let target = ReadTarget::Replica(ReplicaId(index as u8));
@@ -457,10 +493,16 @@ impl Client {
         }
     }
 
-    fn resend_to_primary(&mut self) {
-        self.requests.restart_sending(&mut self.context);
-        let primary_queue = self.queries.last_mut().expect("the primary has a queue");
-        primary_queue.resend_queries(&mut self.context, None);
+    /// Sends the router's probes, and moves the calls if it has chosen another entry point.
+    fn follow_router(&mut self) {
+        self.context.send_probes();
+        let entry_point = self.context.router.get_entry_point();
+        let previous = std::mem::replace(&mut self.entry_point, entry_point);
+        if previous != entry_point {
+            self.requests.resend_all(&mut self.context);
+            let queue = self.queries.last_mut().expect("`ReadTarget::Any` has a queue");
+            queue.resend_queries(&mut self.context, previous);
+        }
     }
 
     /// Deadlines rarely pass, so calls are scanned instead of being kept in a heap. Scans are

@@ -15,6 +15,9 @@ use crate::message::{
 };
 use crate::types::{Instant, OpNumber, ReplicaId};
 
+/// After this many attempts, the entry point and the spare have each failed twice.
+const SURVEY_RETRY_COUNT: u32 = 4;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) enum QueryKind {
     Read,
@@ -41,10 +44,24 @@ struct Query {
 
 impl Query {
     fn send_attempt(&mut self, context: &mut Context, target: ReadTarget) {
-        self.receiver = match target {
-            ReadTarget::Replica(replica) => Some(replica),
-            ReadTarget::Primary => context.find_connected_replica(self.retry_count as usize),
+        let skip_count = self.retry_count as usize;
+        self.receiver = match (target, self.kind) {
+            (ReadTarget::Replica(replica), _) => {
+                context.router.record_query_target(replica);
+                Some(replica)
+            }
+            (ReadTarget::Any, QueryKind::Status) => {
+                let primary = context.router.get_primary();
+                context.router.record_query_target(primary);
+                context.find_connected_replica(primary, skip_count)
+            }
+            (ReadTarget::Any, _) => {
+                context.find_connected_replica(context.router.get_entry_point(), skip_count)
+            }
         };
+        if target == ReadTarget::Any && self.retry_count >= SURVEY_RETRY_COUNT {
+            context.router.begin_survey(context.now, true);
+        }
         self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
         let id = self.id;
         let payload = match self.kind {
@@ -143,7 +160,7 @@ impl QueryQueue {
 
     /// Fails all calls if the target has been removed from the cluster.
     pub(super) fn check_target(&mut self, context: &mut Context) {
-        let membership = context.primary.get_membership();
+        let membership = context.router.get_membership();
         if let ReadTarget::Replica(replica) = self.target
             && !membership.contains(replica)
         {
@@ -191,10 +208,10 @@ impl QueryQueue {
         }
     }
 
-    /// Resends the queries whose last attempt went to `receiver` or nowhere; with `None`, all.
-    pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: Option<ReplicaId>) {
+    /// Resends the queries whose last attempt went to `receiver` or nowhere.
+    pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: ReplicaId) {
         for query in self.in_flight.values_mut() {
-            if receiver.is_none() || query.receiver.is_none() || query.receiver == receiver {
+            if query.receiver.is_none_or(|it| it == receiver) {
                 (query.retry_count, query.is_rejected) = (0, false);
                 query.send_attempt(context, self.target);
             }

@@ -5,11 +5,11 @@
 //! retried until it is answered or the session ends, even if its caller has timed out or
 //! cancelled; that also keeps it ordered before the caller's later requests.
 //!
-//! Retransmission is go-back-N: `send_index` returns to the first request that the primary may
-//! lack. That happens at once when a loss is likely (a new view, a new connection, a rejection). A
+//! Retransmission is go-back-N: `send_index` returns to the first request that the entry point may
+//! lack. That happens at once when a loss is likely (another entry point or connection, a rejection). A
 //! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
 //! if that prefix is answered and the remainder still is not. A large request is resent only after the
-//! answer to a probe, which follows it through every queue, has shown that it waits in none of them.
+//! answer to a probe, which follows it on its connection, has shown that it does not wait there.
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
@@ -28,14 +28,6 @@ use crate::message::{
 };
 use crate::session::RequestChain;
 use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
-
-/// While the primary is connected, only every so many timeouts probe all replicas, and a relay is tried
-/// from then on. An overloaded primary makes all of its clients time out at once, and probes and relays
-/// would multiply the work.
-const RETRIES_PER_BROADCAST: u32 = 3;
-/// An older report of a light load is no reason to send `AwaitReply`. Otherwise, when many idle clients
-/// start at once, each would write to every replica.
-const MAX_LOAD_REPORT_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 enum Session {
@@ -59,6 +51,7 @@ struct NumberedRequest {
     is_reported: bool,
     /// When the window last admitted the request.
     sent_at: Instant,
+    transmission_count: u64,
 }
 
 impl NumberedRequest {
@@ -99,8 +92,6 @@ pub(super) struct RequestPipeline {
     retry_time: Option<Instant>,
     retry_count: u32,
     partial_retry: Option<PartialRetry>,
-    /// Whether a repeated registration has been answered since the last timeout and the last progress.
-    is_probe_answered: bool,
     /// After a rejection, nothing is transmitted before this time.
     resume_time: Option<Instant>,
     rejection_count: u32,
@@ -187,14 +178,17 @@ impl RequestPipeline {
         }
         if self.retry_time.take_if(|time| *time <= context.now).is_some() {
             self.retry_count = self.retry_count.saturating_add(1);
-            let is_unreachable = !context.primary.has_primary_answered()
-                || !context.is_connected(context.primary.get_next_hop());
-            if context.primary.handle_timeout() {
-                self.rewind_all();
-            } else {
-                self.probe_replicas(context, is_unreachable);
-                self.retry_requests(context);
+            let entry_point = context.router.get_entry_point();
+            let is_rejected = self.last_rejection.is_some_and(|it| it != RejectionReason::Lost);
+            let is_probe_answered =
+                self.retry_count > 1 && context.router.is_entry_point_responsive();
+            context.router.handle_timeout(context.now, self.retry_count, is_rejected);
+            if context.router.get_entry_point() != entry_point {
+                // The caller resends everything.
+                return;
             }
+            self.send_registration(context);
+            self.retry_requests(context, is_probe_answered);
         }
         self.send_requests(context);
     }
@@ -205,7 +199,6 @@ impl RequestPipeline {
         registered: &Registered,
         is_closed: bool,
     ) {
-        self.record_probe_answer(context);
         match self.session {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
@@ -221,18 +214,9 @@ impl RequestPipeline {
                 if nonce == registered.nonce && self.get_session() != Some(registered.session) =>
             {
                 let session = registered.session;
-                context.send_to_primary(Payload::CloseSession(CloseSession { session }));
+                context.send_to_entry_point(Payload::CloseSession(CloseSession { session }));
             }
             _ => {}
-        }
-    }
-
-    pub(super) fn set_min_awaited_bytes(&mut self, context: &mut Context, size: u64) {
-        if let Session::Active { registered, .. } = &mut self.session {
-            registered.min_awaited_bytes = size.try_into().unwrap_or(u32::MAX);
-            if size == 0 {
-                context.await_backup_replies(registered.session);
-            }
         }
     }
 
@@ -307,9 +291,6 @@ impl RequestPipeline {
         let number = RequestNumber(id);
         let index = self.find_unanswered(session, number);
         let is_registering = matches!(self.session, Session::Registering(_));
-        if session == SessionId(0) && reason != RejectionReason::Overloaded {
-            self.record_probe_answer(context);
-        }
         match (reason, index) {
             (RejectionReason::SessionExpired, _) if self.get_session() == Some(session) => {
                 self.end_session(context, CallError::SessionExpired);
@@ -321,6 +302,10 @@ impl RequestPipeline {
             (RejectionReason::Overloaded | RejectionReason::LogFull, Some(index)) => {
                 self.rewind_to(index);
                 self.window.reduce_to(context.now, self.in_flight_bytes);
+                self.start_backoff(context, reason);
+            }
+            (RejectionReason::Lost, Some(index)) => {
+                self.rewind_to(index);
                 self.start_backoff(context, reason);
             }
             _ if is_registering && session == SessionId(0) => self.start_backoff(context, reason),
@@ -340,17 +325,17 @@ impl RequestPipeline {
         }
     }
 
-    /// Marks everything that is unanswered as unsent, because the primary probably lacks it.
-    pub(super) fn rewind_all(&mut self) {
+    /// Sends everything that is unanswered again, because the entry point probably lacks it.
+    pub(super) fn resend_all(&mut self, context: &mut Context) {
         (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
         self.window = SendWindow::default();
         self.rewind_to(0);
-    }
-
-    /// Transmits after [`Self::rewind_all`].
-    pub(super) fn restart_sending(&mut self, context: &mut Context) {
         self.send_registration(context);
         self.send_requests(context);
+    }
+
+    pub(super) fn has_unanswered_requests(&self) -> bool {
+        !self.numbered.is_empty()
     }
 
     fn is_idle(&self) -> bool {
@@ -364,19 +349,8 @@ impl RequestPipeline {
     }
 
     fn record_progress(&mut self) {
-        (self.retry_time, self.retry_count, self.is_probe_answered) = (None, 0, false);
+        (self.retry_time, self.retry_count) = (None, 0);
         (self.last_rejection, self.rejection_count) = (None, 0);
-    }
-
-    /// The first request has left the queues. If it is large, it gets a whole timeout to commit.
-    fn record_probe_answer(&mut self, context: &mut Context) {
-        let size = self.numbered.front().map_or(0, NumberedRequest::get_unanswered_bytes);
-        if self.retry_count > 0
-            && size > context.config.max_retry_bytes
-            && !std::mem::replace(&mut self.is_probe_answered, true)
-        {
-            self.retry_time = Some(context.draw_retry_time(0, size));
-        }
     }
 
     fn start_backoff(&mut self, context: &mut Context, reason: RejectionReason) {
@@ -397,7 +371,7 @@ impl RequestPipeline {
     fn end_session(&mut self, context: &mut Context, error: CallError) {
         let previous_session = self.get_session().unwrap_or(self.previous_session);
         if let Some(session) = self.get_session() {
-            context.send_to_primary(Payload::CloseSession(CloseSession { session }));
+            context.send_to_entry_point(Payload::CloseSession(CloseSession { session }));
         }
         for request in &mut self.numbered {
             request.report_result(context, Err(error.clone()));
@@ -409,44 +383,16 @@ impl RequestPipeline {
         *self = Self { waiting, previous_session, ..Self::default() };
     }
 
-    fn create_registration(&self, nonce: RegistrationNonce) -> Payload {
-        Payload::Register(Register { nonce, previous_session: self.previous_session })
-    }
-
     fn send_registration(&self, context: &mut Context) {
         if let Session::Registering(nonce) = self.session
             && !self.is_idle()
         {
-            context.send_to_primary(self.create_registration(nonce));
+            let register = Register { nonce, previous_session: self.previous_session };
+            context.send_to_entry_point(Payload::Register(register));
         }
     }
 
-    /// Repeats the registration, to the primary or to every replica. It is small and idempotent, and each
-    /// replica answers it with its view: a backup in a `ViewNotice`, a primary in a `Registered`. If the
-    /// primary `is_unreachable`, one more copy tries a backup as a relay.
-    fn probe_replicas(&self, context: &mut Context, is_unreachable: bool) {
-        if let Session::Registering(nonce)
-        | Session::Active { registered: Registered { nonce, .. }, .. } = self.session
-        {
-            let (primary, next_hop) =
-                (context.primary.get_replica(), context.primary.get_next_hop());
-            let has_no_path = self.get_session().is_none() || !context.is_connected(next_hop);
-            let is_for_all = has_no_path || self.retry_count.is_multiple_of(RETRIES_PER_BROADCAST);
-            let needs_relay =
-                is_unreachable && (has_no_path || self.retry_count >= RETRIES_PER_BROADCAST);
-            let replicas = context.primary.get_membership().iter_replicas();
-            for replica in replicas.filter(|&replica| is_for_all || replica == primary) {
-                context.send(replica, self.create_registration(nonce));
-            }
-            let new_relay = needs_relay.then(|| context.draw_relay()).flatten();
-            for relay in (next_hop != primary).then_some(next_hop).into_iter().chain(new_relay) {
-                context.send_through(relay, primary, self.create_registration(nonce));
-            }
-        }
-    }
-
-    fn retry_requests(&mut self, context: &mut Context) {
-        let is_probe_answered = std::mem::take(&mut self.is_probe_answered);
+    fn retry_requests(&mut self, context: &mut Context, is_probe_answered: bool) {
         let is_loss_confirmed = self
             .partial_retry
             .take()
@@ -477,7 +423,7 @@ impl RequestPipeline {
         // Without a connection, requests stay unnumbered, so that their outcome stays certain.
         if let Session::Active { registered, .. } = self.session
             && self.resume_time.is_none()
-            && context.is_connected(context.primary.get_next_hop())
+            && context.is_entry_point_connected()
         {
             while self.window.has_room(self.in_flight_bytes, context.config.max_in_flight_bytes)
                 && (self.send_index < self.numbered.len()
@@ -518,6 +464,7 @@ impl RequestPipeline {
                     call: Some(call),
                     is_reported: false,
                     sent_at: context.now,
+                    transmission_count: 0,
                 };
                 self.numbered.push_back(request);
                 return true;
@@ -526,21 +473,15 @@ impl RequestPipeline {
         false
     }
 
-    fn transmit_request(&self, context: &mut Context, index: usize) {
-        if let (Session::Active { registered, last_answer_time }, Some(call)) =
-            (&self.session, &self.numbered[index].call)
-        {
+    fn transmit_request(&mut self, context: &mut Context, index: usize) {
+        let NumberedRequest { call, transmission_count, .. } = &mut self.numbered[index];
+        if let (Session::Active { registered, .. }, Some(call)) = (&self.session, call) {
             let (session, acknowledged) = (registered.session, self.acknowledged);
             let number = acknowledged + (index as u64 + 1);
-            let request = Request { session, number, acknowledged };
-            context.send_to_primary(Payload::Request(request, call.body.clone()));
-            let is_awaited = match registered.min_awaited_bytes {
-                0 => context.now - *last_answer_time <= MAX_LOAD_REPORT_AGE,
-                min_size => call.body.get_bytes().len() >= min_size as usize,
-            };
-            if is_awaited {
-                context.await_backup_replies(session);
-            }
+            let request =
+                Request { session, number, acknowledged, retry_count: *transmission_count };
+            *transmission_count += 1;
+            context.send_to_entry_point(Payload::Request(request, call.body.clone()));
         }
     }
 }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::message::{self, CLIENT, Registered, Rejection, ViewNotice};
+use crate::message::{self, CLIENT, EntryPoints, Registered, Rejection, ViewNotice};
 use crate::session::RequestChain;
 use crate::types::{Epoch, RegistrationNonce, RequestNumber, View};
 
@@ -11,27 +11,31 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A client of three replicas. The primary of view `v` is replica `(v - 1) % 3`.
+/// A client of three replicas, of which replica 0 is nearest. The primary of view `v` is replica
+/// `(v - 1) % 3`.
 struct Fixture {
     client: Client,
     now: Instant,
     sent: Vec<(u8, Payload)>,
     /// The checksum of the last request that was sent with each number.
     checksums: BTreeMap<u64, u64>,
+    /// The receivers of probes, which `sent` omits.
+    probed: Vec<u8>,
     results: BTreeMap<CallId, Result<Reply, CallError>>,
 }
 
 impl Fixture {
     fn new(config: ClientConfig, seed: u128) -> Self {
-        let client = Client::new(
-            Membership::new(Epoch(0), vec![0; 3]).unwrap(),
-            config,
-            RandomSource::from_seed(seed),
-        );
+        let membership = Membership::new(Epoch(0), vec![0; 3]).unwrap();
+        let (now, random) = (Instant(0), RandomSource::from_seed(seed));
+        let mut client = Client::new(now, membership, config, random, Topology::default());
+        client.set_nearest_replica(now, Some(ReplicaId(0)));
+        (0..3).for_each(|replica| client.handle_connected(now, ReplicaId(replica)));
         Self {
             client,
             now: Instant(0),
             sent: Vec::new(),
+            probed: Vec::new(),
             checksums: BTreeMap::new(),
             results: BTreeMap::new(),
         }
@@ -48,6 +52,9 @@ impl Fixture {
     fn drain_actions(&mut self) {
         while let Some(action) = self.client.poll_action() {
             match action {
+                ClientAction::Send(replica, Message { payload: Payload::Probe(_), .. }) => {
+                    self.probed.push(replica.0)
+                }
                 ClientAction::Send(replica, message) => {
                     if let Payload::Request(request, body) = &message.payload {
                         self.checksums.insert(request.number.0, body.get_checksum().to_u64());
@@ -81,17 +88,23 @@ impl Fixture {
         self.drain_actions();
     }
 
-    fn deliver_from_primary(&mut self, view: u32, payload: Payload) {
-        self.deliver_from(((view - 1) % 3) as u8, view, payload);
+    fn deliver_from_entry_point(&mut self, view: u32, payload: Payload) {
+        self.deliver_from(self.client.get_entry_point().0, view, payload);
     }
 
-    fn deliver_notice(&mut self, view: u32) {
-        let primary = ReplicaId(((view - 1) % 3) as u8);
-        self.deliver_from_primary(view, Payload::ViewNotice(ViewNotice { primary }));
+    /// Delivers the answer to a probe, with the mask `entry_points`.
+    fn deliver_notice(&mut self, sender: u8, view: u32, entry_points: u32) {
+        let notice = ViewNotice {
+            echo: self.now,
+            entry_points: EntryPoints { replicas: ReplicaSet(entry_points), version: 1 },
+            primary: ReplicaId(((view - 1) % 3) as u8),
+            reserved: [0; 7],
+        };
+        self.deliver_from(sender, view, Payload::ViewNotice(notice));
     }
 
     fn deliver_reply(&mut self, view: u32, number: u64) {
-        self.deliver_from_primary(view, self.create_reply(number));
+        self.deliver_from_entry_point(view, self.create_reply(number));
     }
 
     /// Reports that the reply to request `number` is dropped, after requests with `checksums` have executed.
@@ -100,27 +113,21 @@ impl Fixture {
             checksums.iter().copied().fold(RequestChain::default(), RequestChain::append_request);
         let (number, last_number) = (RequestNumber(number), RequestNumber(checksums.len() as u64));
         let notice = message::ReplyUnavailable { session: SESSION, number, last_number, chain };
-        self.deliver_from_primary(1, Payload::ReplyUnavailable(notice));
+        self.deliver_from_entry_point(1, Payload::ReplyUnavailable(notice));
     }
 
     fn create_reply(&self, number: u64) -> Payload {
         let request_checksum = self.checksums.get(&number).copied().unwrap_or_default();
         let (number, op) = (RequestNumber(number), OpNumber(100 + number));
         Payload::Reply(
-            message::Reply {
-                session: SESSION,
-                number,
-                op,
-                min_awaited_bytes: u64::MAX,
-                request_checksum,
-            },
+            message::Reply { session: SESSION, number, op, request_checksum },
             Body::new("reply"),
         )
     }
 
     fn deliver_rejection(&mut self, view: u32, reason: RejectionReason, id: u64) {
         let rejection = Rejection { reason, session: SESSION, id };
-        self.deliver_from_primary(view, Payload::Rejection(rejection));
+        self.deliver_from_entry_point(view, Payload::Rejection(rejection));
     }
 
     fn get_last_nonce(&self) -> RegistrationNonce {
@@ -134,7 +141,7 @@ impl Fixture {
     fn answer_registration(&mut self, view: u32, session: SessionId) {
         let nonce = self.get_last_nonce();
         self.sent.clear();
-        self.deliver_from_primary(view, create_registered(nonce, session));
+        self.deliver_from_entry_point(view, create_registered(nonce, session));
     }
 
     fn advance_to_deadline(&mut self) {
@@ -173,8 +180,7 @@ fn create_registered(nonce: RegistrationNonce, session: SessionId) -> Payload {
         session,
         session_timeout_ms: SESSION_TIMEOUT.as_millis() as u64,
         max_request_bytes: MAX_REQUEST_BYTES as u32,
-        min_awaited_bytes: u32::MAX,
-        max_requests_in_flight: WINDOW.into(),
+        max_requests_in_flight: WINDOW,
     })
 }
 
@@ -192,31 +198,42 @@ fn window_advances_with_cumulative_acknowledgement() {
 }
 
 #[test]
-fn only_a_recent_report_of_a_light_load_makes_the_client_await_backups() {
+fn client_leaves_a_silent_entry_point_only_for_a_replica_that_has_a_primary() {
     let (mut fixture, _) = Fixture::with_requests(1, 1);
-    fixture.sent.clear();
-    for number in 1..=2 {
-        let Payload::Reply(reply, body) = fixture.create_reply(number) else { unreachable!() };
-        let reply = message::Reply { min_awaited_bytes: 0, ..reply };
-        fixture.deliver_from_primary(1, Payload::Reply(reply, body));
-        assert!(fixture.sent.iter().all(|(_, payload)| matches!(payload, Payload::AwaitReply(_))));
-        assert_eq!(fixture.take_receivers(), [0, 1, 2]);
-        fixture.now = fixture.now + Duration::from_secs(100);
-        fixture.submit_request(1);
-        assert_eq!(fixture.take_receivers(), [0], "request {}", number + 1);
+    for spare_entry_points in [None, Some(0b000), Some(0b000), Some(0b111)] {
+        fixture.sent.clear();
+        fixture.probed.clear();
+        fixture.advance_to_deadline();
+        assert!([0, 1, 2].iter().all(|replica| fixture.probed.contains(replica)));
+        assert_eq!(fixture.take_requests(), [(0, 1)]);
+        spare_entry_points.inspect(|&mask| fixture.deliver_notice(2, 1, mask));
     }
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.take_requests(), [(2, 1)]);
 }
 
 #[test]
-fn timeouts_at_a_connected_primary_involve_the_backups_from_the_third_on() {
+fn client_stays_with_a_slow_entry_point_that_answers_probes() {
     let (mut fixture, _) = Fixture::with_requests(1, 1);
-    fixture.sent.clear();
-    let backup_message_counts = [(); 6].map(|()| {
+    let entry_points = [(); 8].map(|()| {
         fixture.advance_to_deadline();
-        fixture.take_receivers().into_iter().filter(|&replica| replica != 0).count()
+        (0..3).for_each(|replica| fixture.deliver_notice(replica, 1, 0b111));
+        fixture.client.get_entry_point() == ReplicaId(0)
     });
-    // A broadcast reaches two backups, and a relay is one of them.
-    assert_eq!(backup_message_counts, [0, 0, 3, 1, 1, 3]);
+    assert_eq!(entry_points, [true, true, true, true, true, true, true, false]);
+}
+
+#[test]
+fn lost_request_is_resent_with_its_successors_unless_an_earlier_entry_point_reports_it() {
+    let (mut fixture, _) = Fixture::with_requests(3, 1);
+    fixture.sent.clear();
+    let rejection = Rejection { reason: RejectionReason::Lost, session: SESSION, id: 1 };
+    fixture.deliver_from(1, 1, Payload::Rejection(rejection));
+    fixture.deliver_rejection(1, RejectionReason::Lost, 2);
+    fixture.advance_to_deadline();
+    assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
+    assert!(matches!(fixture.sent[0].1, Payload::Request(request, _) if request.retry_count == 1));
+    assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
 }
 
 #[test]
@@ -260,13 +277,15 @@ fn c1_lost_reply_is_requested_again_despite_later_replies() {
 }
 
 #[test]
-fn c2_new_view_and_new_connection_resend_in_order_once() {
+fn c2_new_entry_point_and_new_connection_resend_in_order_once() {
     let (mut fixture, _) = Fixture::with_requests(3, 1);
     fixture.deliver_reply(1, 1);
     fixture.sent.clear();
-    fixture.deliver_notice(2);
-    fixture.deliver_notice(2);
-    fixture.deliver_notice(1);
+    fixture.deliver_notice(1, 2, 0b111);
+    assert_eq!(fixture.take_requests(), [], "the entry point resends in a new view");
+    fixture.deliver_notice(1, 3, 0b010);
+    fixture.deliver_notice(2, 3, 0b010);
+    fixture.deliver_notice(0, 2, 0b111);
     assert_eq!(fixture.take_requests(), [(1, 2), (1, 3)]);
     fixture.client.handle_connected(fixture.now, ReplicaId(0));
     fixture.client.handle_connected(fixture.now, ReplicaId(1));
@@ -275,16 +294,18 @@ fn c2_new_view_and_new_connection_resend_in_order_once() {
 }
 
 #[test]
-fn c3_registration_keeps_its_nonce_and_finds_the_primary() {
+fn c3_registration_keeps_its_nonce_and_finds_a_working_replica() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     fixture.submit_request(1);
     let nonce = fixture.get_last_nonce();
     fixture.sent.clear();
     fixture.advance_to_deadline();
     assert_eq!(fixture.get_last_nonce(), nonce);
-    // The last copy tries a backup as a relay.
-    assert!(matches!(fixture.take_receivers()[..], [0, 1, 2, 1 | 2]));
-    fixture.deliver_from_primary(3, create_registered(nonce, SESSION));
+    fixture.deliver_notice(2, 3, 0b111);
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.get_last_nonce(), nonce);
+    assert_eq!(fixture.take_receivers(), [0, 2]);
+    fixture.deliver_from_entry_point(3, create_registered(nonce, SESSION));
     assert_eq!(fixture.take_requests().last(), Some(&(2, 1)));
 }
 
@@ -328,10 +349,11 @@ fn rejection_from_deposed_primary_is_ignored() {
 #[test]
 fn c5_client_returns_from_a_silent_higher_view() {
     let (mut fixture, calls) = Fixture::with_requests(1, 1);
-    fixture.deliver_notice(9);
+    fixture.deliver_notice(2, 9, 0b100);
+    assert_eq!(fixture.take_requests(), [(0, 1), (2, 1)]);
     fixture.advance_to_deadline();
-    fixture.answer_registration(1, SESSION);
-    fixture.deliver_notice(9);
+    fixture.deliver_notice(0, 1, 0b011);
+    fixture.sent.clear();
     fixture.advance_to_deadline();
     assert_eq!(fixture.take_requests(), [(0, 1)]);
     fixture.deliver_reply(1, 1);
@@ -344,7 +366,7 @@ fn c6_cancelled_request_keeps_its_number_only_if_sent() {
     fixture.sent.clear();
     fixture.client.cancel(fixture.now, calls[0]);
     fixture.client.cancel(fixture.now, calls[4]);
-    fixture.deliver_notice(2);
+    fixture.deliver_notice(1, 2, 0b010);
     assert_eq!(fixture.get_error(calls[0]).get_execution(), Execution::Unknown);
     assert_eq!(fixture.get_error(calls[4]).get_execution(), Execution::NotExecuted);
     assert_eq!(fixture.take_requests(), [(1, 1), (1, 2), (1, 3), (1, 4)]);
@@ -356,7 +378,7 @@ fn c6_cancelled_request_keeps_its_number_only_if_sent() {
 #[test]
 fn c6_close_completes_every_call_and_ends_the_session() {
     let (mut fixture, calls) = Fixture::with_requests(5, 1);
-    let read = fixture.start_read(ReadTarget::Primary);
+    let read = fixture.start_read(ReadTarget::Any);
     fixture.sent.clear();
     fixture.client.close(fixture.now);
     fixture.drain_actions();
@@ -371,9 +393,12 @@ fn c6_close_completes_every_call_and_ends_the_session() {
 
 #[test]
 fn c7_second_session_of_one_nonce_is_closed_unused() {
-    let (mut fixture, _) = Fixture::with_requests(1, 1);
-    fixture.advance_to_deadline();
-    fixture.answer_registration(1, SessionId(9));
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.submit_request(1);
+    let nonce = fixture.get_last_nonce();
+    fixture.answer_registration(1, SESSION);
+    fixture.sent.clear();
+    fixture.deliver_from_entry_point(1, create_registered(nonce, SessionId(9)));
     let session = SessionId(9);
     assert_eq!(fixture.sent, [(0, Payload::CloseSession(message::CloseSession { session }))]);
     assert_eq!(fixture.client.get_session(), Some(SESSION));
@@ -394,10 +419,10 @@ fn timeout_is_certain_only_for_unsent_requests_and_leaves_the_session_usable() {
 }
 
 #[test]
-fn request_is_not_numbered_while_the_primary_is_disconnected() {
+fn request_is_not_numbered_while_no_replica_is_connected() {
     let (mut fixture, _) = Fixture::with_requests(1, 1);
     fixture.deliver_reply(1, 1);
-    fixture.client.handle_disconnected(fixture.now, ReplicaId(0));
+    (0..3).for_each(|id| fixture.client.handle_disconnected(fixture.now, ReplicaId(id)));
     let call = fixture.submit_request(1);
     fixture.advance_until_complete(call);
     assert_eq!(fixture.get_error(call).get_execution(), Execution::NotExecuted);
@@ -448,9 +473,8 @@ fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
     for _ in 0..2 {
         // While the probes are unanswered, the request may be queued ahead of them.
         (0..3).for_each(|_| fixture.advance_to_deadline());
-        let nonce = fixture.get_last_nonce();
         assert_eq!(fixture.take_requests(), []);
-        fixture.deliver_from_primary(1, create_registered(nonce, SESSION));
+        fixture.deliver_notice(0, 1, 0b111);
         fixture.advance_to_deadline();
         assert_eq!(fixture.take_requests(), [(0, 1)]);
     }
@@ -475,7 +499,7 @@ fn overload_pauses_and_shrinks_the_window() {
 #[test]
 fn read_moves_between_replicas_unless_one_is_chosen() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    let id = fixture.start_read(ReadTarget::Primary);
+    let id = fixture.start_read(ReadTarget::Any);
     let Some(&(_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.last() else {
         panic!("no Read")
     };
@@ -484,8 +508,10 @@ fn read_moves_between_replicas_unless_one_is_chosen() {
     fixture.deliver_from(0, 1, Payload::Rejection(rejection));
     fixture.advance_to_deadline();
     fixture.advance_to_deadline();
-    fixture.deliver_notice(2);
-    assert_eq!(fixture.take_receivers(), [0, 1, 2, 1]);
+    fixture.client.handle_disconnected(fixture.now, ReplicaId(2));
+    fixture.client.handle_connected(fixture.now, ReplicaId(2));
+    fixture.drain_actions();
+    assert_eq!(fixture.take_receivers(), [0, 1, 2, 0]);
     let reply = message::ReadReply { read_id, op: OpNumber(5) };
     fixture.deliver_from(2, 2, Payload::ReadReply(reply, Body::new("value")));
     assert_eq!(fixture.results[&id], Ok(Reply { op: OpNumber(5), body: "value".into() }));
@@ -499,7 +525,7 @@ fn read_moves_between_replicas_unless_one_is_chosen() {
 #[test]
 fn linearizable_read_that_expired_in_a_queue_is_repeated() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    let id = fixture.start_read(ReadTarget::Primary);
+    let id = fixture.start_read(ReadTarget::Any);
     let Some(&(_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.last() else {
         panic!("no Read")
     };
@@ -518,7 +544,7 @@ fn read_window_is_per_target() {
         Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);
     let first = fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
     fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
-    fixture.start_read(ReadTarget::Primary);
+    fixture.start_read(ReadTarget::Any);
     assert_eq!(fixture.take_receivers(), [2, 0]);
     fixture.client.cancel(fixture.now, first);
     fixture.drain_actions();
@@ -528,8 +554,8 @@ fn read_window_is_per_target() {
     assert_eq!(result, Err(CallError::UnknownReplica { replica, epoch: Epoch(0) }));
 }
 
-/// A model primary behind a network that loses, duplicates and reorders messages, with view
-/// changes whose notices are never sent.
+/// A model cluster behind a network that loses, duplicates and reorders messages. Only the primary of
+/// the current view responds, and only probes reveal which one that is.
 #[test]
 fn requests_execute_once_in_order_on_an_unreliable_network() {
     for seed in 0..200 {
@@ -549,6 +575,10 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
             if fixture.sent.is_empty() {
                 view += u32::from(rng.u8(..10) == 0);
                 fixture.advance_to_deadline();
+                let primary = ((view - 1) % 3) as u8;
+                if std::mem::take(&mut fixture.probed).contains(&primary) && rng.u8(..5) != 0 {
+                    fixture.deliver_notice(primary, view, 0b111);
+                }
                 continue;
             }
             let index = rng.usize(..fixture.sent.len());
@@ -580,7 +610,7 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
                 payload => panic!("unexpected {payload:?}"),
             };
             if rng.u8(..5) != 0 {
-                fixture.deliver_from_primary(view, answer);
+                fixture.deliver_from_entry_point(view, answer);
             }
         }
         assert_eq!(executed_sizes, Vec::from_iter(0..30));

@@ -1,6 +1,6 @@
 //! How many bytes of requests a client keeps in flight.
 //!
-//! Under overload, requests should wait at their clients. At the primary they would overflow its
+//! Under overload, requests should wait at their clients. At the entry point they would overflow its
 //! queue, and each rejection wastes a window of bytes. So the window halves when an answer has waited
 //! in queues for long, and otherwise grows while it limits the client. See `journal/overload.md`.
 

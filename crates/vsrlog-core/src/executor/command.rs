@@ -14,6 +14,17 @@ use crate::quorum::Membership;
 use crate::session::SessionSummary;
 use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
 
+/// A request that a client has sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retry {
+    /// The sender.
+    pub client: ClientAddress,
+    /// The session that it has named.
+    pub session: SessionId,
+    /// The position in the session.
+    pub number: RequestNumber,
+}
+
 /// An instruction from the replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
@@ -22,15 +33,11 @@ pub enum ExecutorCommand {
     Apply(EntryRange),
     /// Reports the session table to the new primary of `view`.
     LoadSessions { view: View },
-    /// Sends the replies of `session` to `connection` until a view after `view` starts.
-    RouteReplies { view: View, session: SessionId, connection: ConnectionId },
-    /// The same before the primary knows the sessions. Does nothing unless `client` owns `session`.
-    RouteEarlyReplies { view: View, session: SessionId, client: ClientAddress },
-    /// Repeats the reply to a request, or to the registration if `number` is zero. Does nothing if
-    /// it has not been applied yet.
-    RepeatReply { session: SessionId, number: RequestNumber },
-    /// Sends the replies of `session` to `client` too, where that is worth the traffic.
-    AwaitReply { session: SessionId, client: ClientAddress },
+    /// Sends the replies to these ops of the next `Apply`, in ascending order, to those of the clients that
+    /// own their sessions.
+    RouteReplies(Vec<(OpNumber, ClientAddress)>),
+    /// Repeats the replies to those requests that have been applied, and whose clients own their sessions.
+    RepeatReplies(Vec<Retry>),
     /// Prepares a request that is in the log, ahead of its `Apply`.
     Prepare(Entry),
     /// Answers `query` from the current state.
@@ -58,12 +65,10 @@ pub enum ExecutorEvent {
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
     /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
     ReadAnswered { connection: ConnectionId, query_bytes: usize },
-    /// This message is for a client that is connected through a backup.
-    RelayedReply(ConnectionId, Box<Message>),
     /// A `SessionTick` entry was applied.
     SessionTickApplied,
-    /// A command that names a session was performed.
-    SessionCommandDone,
+    /// A [`ExecutorCommand::RepeatReplies`] of `retry_count` requests has `answered` these.
+    RepliesRepeated { retry_count: usize, answered: Vec<Retry> },
     /// The answer to [`ExecutorCommand::Probe`].
     ProbeAnswered,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.

@@ -16,28 +16,24 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 
-pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput};
+pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, Retry};
 pub use rebase::Rebase;
 
 use self::preparation::{PREPARATION_GROUP_SIZE, PreparedRequests};
 pub use self::reads::DeferredRead;
 use self::reads::PendingJobs;
-use self::replies::Routes;
 use self::state::ExecutorState;
 use crate::age::TimeSteps;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
-use crate::config::ProtocolConfig;
 use crate::entry::{Entry, EntryBody, EntryHeader, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::FIRST_FORMAT;
-use crate::load::LoadMeter;
 use crate::message::RejectionReason;
 use crate::quorum::{INITIAL_VERSION, Membership};
-use crate::session::SessionError;
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion, apply_request};
-use crate::types::{Checksum, OpNumber, ReplicaId, SessionId};
+use crate::types::{Checksum, ClientAddress, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
@@ -69,36 +65,28 @@ fn refuse_entry(header: &EntryHeader, cause: &dyn Display) -> Failure {
 /// A state machine with exactly-once sessions and checkpoints.
 pub struct Executor<S> {
     replica: ReplicaId,
-    config: ProtocolConfig,
     state_machine: S,
     state: ExecutorState,
     checkpoint: Checkpoint,
-    routes: Routes,
+    /// What remains of the last [`ExecutorCommand::RouteReplies`].
+    routes: VecDeque<(OpNumber, ClientAddress)>,
     prepared: PreparedRequests,
     pending_jobs: Arc<Mutex<PendingJobs>>,
-    load: LoadMeter,
     /// A failed command, and those after it.
     blocked_commands: VecDeque<ExecutorCommand>,
 }
 
 impl<S: StateMachine> Executor<S> {
     /// Creates an executor for a state machine in its initial state.
-    pub fn new(
-        replica: ReplicaId,
-        config: &ProtocolConfig,
-        state_machine: S,
-        store: Arc<dyn ChunkStore>,
-    ) -> Self {
+    pub fn new(replica: ReplicaId, state_machine: S, store: Arc<dyn ChunkStore>) -> Self {
         Self {
             replica,
-            config: config.clone(),
             state_machine,
             state: ExecutorState::default(),
             checkpoint: Checkpoint::new(store),
-            routes: Routes::default(),
+            routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
-            load: LoadMeter::default(),
             blocked_commands: VecDeque::new(),
         }
     }
@@ -160,12 +148,7 @@ impl<S: StateMachine> Executor<S> {
                     let route = self.route_read(*connection, *read_id, query);
                     route.send_result(Err(RejectionReason::ReadUnavailable), emit);
                 }
-                ExecutorCommand::RouteReplies { .. }
-                | ExecutorCommand::RouteEarlyReplies { .. }
-                | ExecutorCommand::RepeatReply { .. }
-                | ExecutorCommand::AwaitReply { .. } => {
-                    self.blocked_commands.push_back(command);
-                }
+                ExecutorCommand::RepeatReplies(_) => self.blocked_commands.push_back(command),
                 _ => {}
             }
         }
@@ -196,23 +179,15 @@ impl<S: StateMachine> Executor<S> {
                 let event = ExecutorEvent::SessionsLoaded { view, version, sessions };
                 emit(ExecutorOutput::Event(event));
             }
-            ExecutorCommand::RouteReplies { view, session, connection } => {
-                self.routes.insert_route(view, session, connection);
-                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            ExecutorCommand::RouteReplies(ref routes) => {
+                self.routes.clear();
+                self.routes.extend(routes);
             }
-            ExecutorCommand::RouteEarlyReplies { view, session, client } => {
-                if self.is_session_owner(session, client) {
-                    self.routes.insert_route(view, session, client.connection);
-                }
-                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
-            }
-            ExecutorCommand::RepeatReply { session, number } => {
-                self.repeat_reply(session, number, emit);
-                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
-            }
-            ExecutorCommand::AwaitReply { session, client } => {
-                self.await_replies(session, client);
-                emit(ExecutorOutput::Event(ExecutorEvent::SessionCommandDone));
+            ExecutorCommand::RepeatReplies(ref retries) => {
+                let answered = retries.iter().copied().filter(|&it| self.repeat_reply(it, emit));
+                let (retry_count, answered) = (retries.len(), answered.collect());
+                let event = ExecutorEvent::RepliesRepeated { retry_count, answered };
+                emit(ExecutorOutput::Event(event));
             }
             ExecutorCommand::Prepare(ref entry) => self.prepare_entry(entry, true),
             ExecutorCommand::Read { connection, read_id, ref query } => {
@@ -268,15 +243,16 @@ impl<S: StateMachine> Executor<S> {
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
                 time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
                 self.state.view_start_op = header.op;
-                self.routes.advance_view(header.view);
             }
             EntryBody::Register(registration) => {
                 if header.session != SessionId(0) {
-                    self.end_session(header.session).map_err(|error| refuse(&error))?;
+                    self.state
+                        .sessions
+                        .expire_session(header.session)
+                        .map_err(|error| refuse(&error))?;
                 }
                 (self.state.sessions.register_session(SessionId(original_op.0), registration))
                     .map_err(|error| refuse(&error))?;
-                self.send_registered(SessionId(original_op.0), emit);
             }
             EntryBody::Request(request) => {
                 let context = self.create_context(header, original_op, time_steps)?;
@@ -286,9 +262,11 @@ impl<S: StateMachine> Executor<S> {
                 let context = self.create_context(header, original_op, time_steps)?;
                 self.apply_request(header, &context, &[], checksum, emit)?
             }
-            EntryBody::Expire => {
-                self.end_session(header.session).map_err(|error| refuse(&error))?
-            }
+            EntryBody::Expire => self
+                .state
+                .sessions
+                .expire_session(header.session)
+                .map_err(|error| refuse(&error))?,
             EntryBody::SessionTick(units) => {
                 self.state.sessions.record_tick(units);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionTickApplied));
@@ -307,16 +285,10 @@ impl<S: StateMachine> Executor<S> {
             self.state.time_steps = time_steps;
         }
         self.state.applied = header.to_head();
-        self.load.record_head(&self.state.applied);
         if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
             self.state.periodic_mark = self.state.get_latest_mark();
         }
         Ok(())
-    }
-
-    fn end_session(&mut self, session: SessionId) -> Result<(), SessionError> {
-        self.routes.remove_route(session);
-        self.state.sessions.expire_session(session)
     }
 
     fn create_context(
@@ -355,14 +327,16 @@ impl<S: StateMachine> Executor<S> {
         // A boxed slice has no spare capacity that the reply budget would not count.
         let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
         let (request_checksum, is_too_large) = (request_checksum.to_u64(), reply.is_none());
-        if let Some(reply) = &reply {
-            self.send_first_reply(header, request_checksum, reply, emit);
+        let client = self.take_route(header.op, context.caller);
+        if let (Some(client), Some(reply)) = (client, &reply) {
+            self.send_first_reply(client.connection, header, request_checksum, reply, emit);
         }
         self.state_machine.finish_request();
         let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
         self.state.sessions.record_reply(header, stored_checksum, reply);
-        if is_too_large {
-            self.repeat_reply(header.session, header.request_number, emit);
+        if let Some(client) = client.filter(|_| is_too_large) {
+            let (session, number) = (header.session, header.request_number);
+            self.repeat_reply(Retry { client, session, number }, emit);
         }
         Ok(())
     }
@@ -427,8 +401,6 @@ impl<S: StateMachine> Executor<S> {
             let message = "a state machine cannot return to its initial state; restart the replica";
             return Err(CheckpointError::Fatal(message.to_owned()).into());
         }
-        self.routes.advance_view(state.applied.view);
-        self.routes.retain_awaited(&state.sessions);
         self.state = state;
         Ok(())
     }

@@ -98,7 +98,6 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::ProtocolConfig;
     use crate::checkpoint::{Checkpoint, CheckpointError, MemoryChunkStore, Snapshot};
     use crate::entry::{Body, EntryContent, LogHead};
     use crate::state_machine::{ApplyContext, RequestValidator};
@@ -147,8 +146,8 @@ mod tests {
     }
 
     fn create_executor() -> Executor<VersionedMachine> {
-        let (config, store) = (ProtocolConfig::default(), Arc::new(MemoryChunkStore::default()));
-        Executor::new(ReplicaId(0), &config, VersionedMachine::default(), store)
+        let store = Arc::new(MemoryChunkStore::default());
+        Executor::new(ReplicaId(0), VersionedMachine::default(), store)
     }
 
     fn create_entry(op: u64, request: u8) -> Entry {

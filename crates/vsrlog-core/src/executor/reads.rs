@@ -200,10 +200,10 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::ExecutorCommand;
     use crate::checkpoint::{Checkpoint, MemoryChunkStore, Snapshot, capture_value};
     use crate::state_machine::ApplyContext;
     use crate::types::ReplicaId;
-    use crate::{ExecutorCommand, ProtocolConfig};
 
     struct DeferringMachine;
 
@@ -239,8 +239,8 @@ mod tests {
 
     #[test]
     fn jobs_are_bounded_and_not_duplicated() {
-        let (config, store) = (ProtocolConfig::default(), Arc::new(MemoryChunkStore::default()));
-        let mut executor = Executor::new(ReplicaId(0), &config, DeferringMachine, store);
+        let store = Arc::new(MemoryChunkStore::default());
+        let mut executor = Executor::new(ReplicaId(0), DeferringMachine, store);
         let mut send_read = |connection: usize, read_id: usize| {
             let (connection, read_id) = (ConnectionId(connection as u64), read_id as u64);
             let command = ExecutorCommand::Read { connection, read_id, query: Bytes::new() };

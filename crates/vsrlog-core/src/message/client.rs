@@ -2,9 +2,9 @@
 
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::define_wire_struct;
+use super::{EntryPoints, define_wire_struct};
 use crate::session::RequestChain;
-use crate::types::{OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
+use crate::types::{Instant, OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
 
 define_wire_struct! {
     /// Asks the primary for a new session.
@@ -28,16 +28,14 @@ define_wire_struct! {
         session_timeout_ms: u64,
         /// The largest request that the primary admits, in bytes.
         max_request_bytes: u32,
-        /// The size from which [`AwaitReply`] applies to a request.
-        min_awaited_bytes: u32,
         /// The largest allowed value of `number - acknowledged` in a [`Request`].
-        max_requests_in_flight: u64,
+        max_requests_in_flight: u32,
     }
 }
 
 define_wire_struct! {
     /// Asks the primary to append the body to the log. The primary ignores a request whose
-    /// predecessor it has not admitted, and answers a repeated one with the original reply.
+    /// predecessor it has not admitted. The entry point answers, and a retry gets the original reply.
     Request {
         /// The session.
         session: SessionId,
@@ -45,6 +43,8 @@ define_wire_struct! {
         number: RequestNumber,
         /// The client needs no reply up to this number again. Lower than `number`.
         acknowledged: RequestNumber,
+        /// How often the client has sent the request before. Only a retry may have executed already.
+        retry_count: u64,
     }
 }
 
@@ -57,8 +57,6 @@ define_wire_struct! {
         number: RequestNumber,
         /// The request's position in the log.
         op: OpNumber,
-        /// Replaces [`Registered::min_awaited_bytes`], which depends on the load.
-        min_awaited_bytes: u64,
         /// The low half of the checksum of the request that executed. A client whose request has
         /// another checksum shares its session with a clone, and must not use the reply.
         request_checksum: u64,
@@ -80,11 +78,10 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Asks a backup to send a [`Reply`] too, for large requests or under a light load. A backup in
-    /// the client's zone learns of the commit a round trip before the primary's reply can arrive.
-    AwaitReply {
-        /// The session.
-        session: SessionId,
+    /// Asks for a [`ViewNotice`], to measure the round trip or to learn whether the replica is of use.
+    Probe {
+        /// The client's monotonic time, which is not zero.
+        sent_at: Instant,
     }
 }
 
@@ -180,7 +177,7 @@ pub enum RejectionReason {
     /// [`Request`]: the session does not exist or has another owner. An earlier attempt may have
     /// executed.
     SessionExpired = 2,
-    /// [`Register`] or [`Request`]: the primary's queue is full. Retry after a delay.
+    /// [`Register`] or [`Request`]: the entry point's queue is full. Retry after a delay.
     Overloaded = 3,
     /// [`Register`] or [`Request`]: the primary's log has no room. Retry after a delay.
     LogFull = 4,
@@ -197,6 +194,8 @@ pub enum RejectionReason {
     NotPermitted = 10,
     /// [`Read`] or [`StaleRead`]: it needs a part of the history of which no intact copy is left.
     DataDamaged = 11,
+    /// [`Register`] or [`Request`]: it did not reach the log. Resend it, and the requests after it.
+    Lost = 12,
 }
 
 define_wire_struct! {
@@ -212,11 +211,17 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Says that the message's view has started. A replica sends it to a client that connects or
-    /// addresses a backup as the primary, and a new primary sends it to all of its clients.
+    /// Describes the message's view. A replica sends it to a client that connects or probes, and to all of
+    /// its clients when the view or the entry points change.
     ViewNotice {
-        /// The primary of the view.
+        /// The `sent_at` of the [`Probe`] that this answers, or zero.
+        echo: Instant,
+        /// Empty if the sender is not linked to a primary.
+        entry_points: EntryPoints,
+        /// The primary, or [`CLIENT`](super::CLIENT) if the sender has not seen the view start.
         primary: ReplicaId,
+        /// Zero.
+        reserved: [u8; 7],
     }
 }
 

@@ -117,6 +117,8 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
+            Payload::Prepare(prepare, _) => is_zero(&prepare.reserved),
+            Payload::ViewNotice(notice) => is_zero(&notice.reserved),
             Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
             Payload::ForwardedRequest(fields, _) => is_zero(&fields.reserved),
             Payload::PrepareHeader(fields, _) => is_zero(&fields.reserved),
@@ -140,7 +142,7 @@ impl Message {
                 | Payload::PrepareHeader(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
-                | Payload::Relay(_, body)
+                | Payload::Submissions(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -248,10 +250,15 @@ define_commands! {
         RequestMembership = 40,
         ConfirmEpoch = 42,
         ConfirmEpochOk = 43,
+        ForwardingFence = 51,
+        FenceCommitted = 52,
+        ForwardedRejection = 53,
+        ForwardedRegistration = 54,
+        Commit = 55,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
-        AwaitReply = 69,
+        Probe = 69,
         RequestEntries = 71,
         CheckOp = 80,
         Registered = 128,
@@ -265,9 +272,9 @@ define_commands! {
         Chunk = 17,
         Membership = 41,
         MembershipNotice = 140,
-        Relay = 19,
         ForwardedRequest = 24,
         PrepareHeader = 25,
+        Submissions = 50,
         Request = 65,
         Read = 67,
         StaleRead = 70,

@@ -13,7 +13,7 @@ pub const PROTOCOL_VERSION: u16 = 3;
 pub const HEADER_SIZE: usize = 128;
 const _: () = assert!(size_of::<Header>() == HEADER_SIZE);
 
-/// The largest body of any message, in bytes: a relayed message, which is larger than an entry.
+/// The largest body of any message, in bytes: a bundle of one submission, which is larger than an entry.
 pub const MAX_BODY_SIZE: usize = MAX_PAYLOAD_SIZE + HEADER_SIZE;
 const _: () = assert!(ENTRY_HEADER_SIZE <= HEADER_SIZE);
 

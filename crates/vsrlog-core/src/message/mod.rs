@@ -6,12 +6,14 @@
 
 mod client;
 mod codec;
+mod forwarding;
 mod header;
 mod packed;
 mod replica;
 
 pub use client::*;
 pub use codec::EncodedMessages;
+pub use forwarding::*;
 pub use header::{DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION};
 pub use replica::*;
 
@@ -70,11 +72,16 @@ pub enum Payload {
     Membership(NoFields, Body),
     ConfirmEpoch(NoFields),
     ConfirmEpochOk(NoFields),
-    Relay(Relay, Body),
+    Commit(Commit),
+    Submissions(NoFields, Body),
+    ForwardingFence(ForwardingFence),
+    FenceCommitted(ForwardingFence),
+    ForwardedRejection(ForwardedRejection),
+    ForwardedRegistration(ForwardedRegistration),
     // From a client.
     Register(Register),
     Request(Request, Body),
-    AwaitReply(AwaitReply),
+    Probe(Probe),
     CloseSession(CloseSession),
     Read(Read, Body),
     StaleRead(StaleRead, Body),
@@ -105,7 +112,7 @@ pub enum Lane {
     Heartbeat,
     /// Small messages between replicas on which latency depends.
     Control,
-    /// New entries from the primary, requested ones that have not committed, and relayed clients.
+    /// New entries from the primary, requested ones that have not committed, and forwarded submissions.
     Replication,
     /// Committed entries and chunks for a replica that is catching up.
     Bulk,
@@ -127,13 +134,18 @@ impl Payload {
             {
                 Lane::Replication
             }
-            Self::Relay(..)
+            Self::Submissions(..)
+            | Self::ForwardingFence(_)
             | Self::ForwardedRequest(..)
             | Self::PrepareHeader(..)
             | Self::BodyFence(_) => Lane::Replication,
             Self::ReplicationFence(_) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
             Self::PrepareOk(_)
+            | Self::Commit(_)
+            | Self::FenceCommitted(_)
+            | Self::ForwardedRejection(_)
+            | Self::ForwardedRegistration(_)
             | Self::DoViewChange(..)
             | Self::ConfirmVote(_)
             | Self::ConfirmVoteOk(_)
@@ -155,7 +167,7 @@ impl Payload {
             | Self::ReadIndex(_) => Lane::Control,
             Self::Register(_)
             | Self::Request(..)
-            | Self::AwaitReply(_)
+            | Self::Probe(_)
             | Self::CloseSession(_)
             | Self::OperatorRequest(..)
             | Self::Read(..)

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::define_wire_struct;
+use super::{Request, define_wire_struct};
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::history_store::HistorySummary;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{
-    BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, Timestamp, View,
+    BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber,
+    SessionId, Timestamp, View,
 };
 
 /// How far a replica's state can be relied on.
@@ -143,6 +144,17 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
+    /// The replicas that the primary of the message's view recommends to clients as entry points.
+    #[derive(Default)]
+    EntryPoints {
+        /// Empty if the sender does not know them.
+        replicas: ReplicaSet,
+        /// Increases with each change within the view.
+        version: u32,
+    }
+}
+
+define_wire_struct! {
     /// Sent periodically by every replica to every other.
     Heartbeat {
         /// The sender's boot.
@@ -203,6 +215,8 @@ define_wire_struct! {
         body_sources: ReplicaSet,
         /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
         successor: ReplicaSet,
+        /// The replicas that clients should use.
+        entry_points: EntryPoints,
         /// Twice the sender's round trip to a replication quorum, plus that to its farthest peer.
         distance_us: u32,
         /// The sender's standing.
@@ -255,6 +269,25 @@ define_wire_struct! {
         commit: OpNumber,
         /// The [`RequestRange::transfer_id`] that this answers, or zero for new entries.
         transfer_id: u64,
+        /// The replicas whose clients wait for the entries.
+        entry_points: ReplicaSet,
+        /// Zero.
+        reserved: [u8; 4],
+    }
+}
+
+impl Prepare {
+    /// Returns the fields of a message for which no entry point waits.
+    pub fn new(commit: OpNumber, transfer_id: u64) -> Self {
+        Self { commit, transfer_id, entry_points: ReplicaSet::default(), reserved: [0; 4] }
+    }
+}
+
+define_wire_struct! {
+    /// Tells an entry point that waits for entries that they have committed.
+    Commit {
+        /// The primary's commit number.
+        op: OpNumber,
     }
 }
 
@@ -262,16 +295,28 @@ define_wire_struct! {
     /// A large request, from its entry point to every other replica. The primary admits it, and a backup
     /// keeps its body for the [`PrepareHeader`].
     ForwardedRequest {
-        /// Stands for the client's connection to the entry point.
+        /// Its position among the entry point's submissions.
         token: u64,
         /// The identity that the entry point has authenticated.
         identity: ClientIdentity,
-        /// The client's fields.
-        request: super::Request,
+        /// See [`Request::session`].
+        session: SessionId,
+        /// See [`Request::number`].
+        number: RequestNumber,
+        /// See [`Request::acknowledged`].
+        acknowledged: RequestNumber,
         /// The entry point, and the replicas to which it sends this message.
         holders: ReplicaSet,
         /// Zero.
         reserved: [u8; 4],
+    }
+}
+
+impl ForwardedRequest {
+    /// Returns the client's fields.
+    pub fn to_request(&self) -> Request {
+        let Self { session, number, acknowledged, .. } = *self;
+        Request { session, number, acknowledged, retry_count: 0 }
     }
 }
 
@@ -300,7 +345,7 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// A cumulative acknowledgement, for the primary or for every replica.
+    /// A cumulative acknowledgement, for the primary and for entry points.
     PrepareOk {
         /// The sender has synced the log of its view up to this op.
         op: OpNumber,
@@ -414,16 +459,6 @@ define_wire_struct! {
         round: u64,
         /// In the answer, the last op of the view's log that the sender holds. Otherwise zero.
         held_op: OpNumber,
-    }
-}
-
-define_wire_struct! {
-    /// Carries an encoded message between a client and the primary, on the hop to or from a backup.
-    Relay {
-        /// Stands for the client's connection to the backup.
-        token: u64,
-        /// Towards the primary, the identity that the backup has authenticated. Otherwise zero.
-        identity: ClientIdentity,
     }
 }
 

@@ -185,11 +185,19 @@ define_trace_events! {
     RepairedDamage,
     /// A message of another replica was relayed.
     RelayedMessage,
-    /// A client's message was relayed to the primary.
-    RelayedClientMessage,
+    /// An entry point resent its submissions to the primary of a new view or epoch.
+    ResentSubmissions,
+    /// A fence showed that a forwarded submission has no entry.
+    ReportedLostSubmission,
+    /// A retry was not forwarded, because its submission was still pending.
+    AbsorbedRetry,
+    /// An entry point answered the retry of an executed request.
+    RepeatedReply,
+    /// The primary stopped recommending an entry point.
+    ExcludedEntryPoint,
     /// A repeated request or registration was recognized.
     DeduplicatedRequest,
-    /// A request was refused because the primary's queue was full.
+    /// A request was refused because its entry point's queue was full.
     RejectedOverload,
     /// A request was refused because the log was full.
     RejectedLogFull,

@@ -1,62 +1,61 @@
-//! Turns clients' submissions into log entries at the primary: each request once, in its session's
+//! Turns forwarded submissions into log entries at the primary: each request once, in its session's
 //! order, and no faster than the pipeline drains.
 //!
 //! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
 //! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
 //! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
-//! log never contains it twice. A client that resends its requests meanwhile gets the replies to those
-//! in the backlog as they are applied.
+//! log never contains it twice.
+//!
+//! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
 //!
 //! The executor reports the state machine's version together with the table. Admission pauses from a
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
 use super::action::{Action, TraceEvent};
+use super::batch_timer::BatchTimer;
 use super::checkpoint_schedule::CheckpointSchedule;
-use super::fair_queue::FairQueue;
 use super::log_time::NextTimestamp;
-use super::sessions::{Session, Sessions};
+use super::sessions::Sessions;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::executor::ExecutorCommand;
-use crate::message::{CloseSession, HEADER_SIZE, Payload, Register, RejectionReason, Request};
-use crate::quorum::Membership;
+use crate::message::{
+    BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
+    ForwardingFence, Payload, Register, Registered, RejectionReason, Request, Submission,
+};
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::session::{Registration, SessionSummary};
 use crate::state_machine::validate_request;
-use crate::types::{
-    ClientAddress, ClientRole, OpNumber, RequestNumber, SessionId, Timestamp, View,
-};
+use crate::types::{ClientIdentity, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View};
 
-/// A client message that may become an entry.
+/// The shortest time between two admissions under a high load.
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Debug)]
-enum Submission {
-    Register(Register),
-    Request(Request, Body),
-    Close(CloseSession),
-}
-
-impl Submission {
-    fn get_size(&self) -> usize {
-        match self {
-            Self::Request(_, body) => HEADER_SIZE + body.get_bytes().len(),
-            Self::Register(_) | Self::Close(_) => HEADER_SIZE,
-        }
-    }
+enum QueueItem {
+    Submission(Forwarded),
+    Fence { token: u64 },
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Admission {
     has_requested_sessions: bool,
     sessions: Option<Sessions>,
-    /// Until then, the sessions whose replies are routed already.
-    early_sessions: BTreeSet<SessionId>,
-    queue: FairQueue<(ClientAddress, Submission)>,
+    /// Each item has its entry point.
+    queue: VecDeque<(ReplicaId, QueueItem)>,
+    queued_bytes: [usize; MAX_REPLICA_COUNT],
+    batch_timer: BatchTimer,
+    /// The answers that wait for the commit of an op, in ascending order, and their entry points.
+    answers: VecDeque<(OpNumber, ReplicaId, Payload)>,
+    /// The entry points that have a fence in `queue` or `answers`.
+    has_fence: [bool; MAX_REPLICA_COUNT],
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     pub(super) checkpoint_schedule: CheckpointSchedule,
@@ -100,45 +99,49 @@ struct Batch {
     bytes: usize,
     head: LogHead,
     timestamp: Timestamp,
+    entry_points: ReplicaSet,
 }
 
 impl Replica {
-    pub(super) fn handle_submission(&mut self, client: ClientAddress, payload: Payload) {
-        let submission = match payload {
-            Payload::Register(register) => Submission::Register(register),
-            Payload::Request(request, body) => Submission::Request(request, body),
-            Payload::CloseSession(close) => Submission::Close(close),
-            _ => return,
-        };
-        // A relayed submission arrives here too, with the identity that the backup has authenticated.
-        if client.identity.get_role() < ClientRole::Client {
-            return self.reject_submission(client, &submission, RejectionReason::NotPermitted);
+    pub(super) fn handle_bundle(&mut self, entry_point: ReplicaId, body: &Body) {
+        for item in BundleReader::new(body).map_while(Result::ok) {
+            self.queue_forwarded(entry_point, item);
         }
-        let now = self.get_now();
-        let Phase::Primary(primary) = &mut self.phase else {
-            return self.send_view_notice(client.connection);
-        };
-        let admission = &mut primary.admission;
-        if !admission.queue.has_room(client.connection, &self.config) {
-            self.trace_event(TraceEvent::RejectedOverload);
-            return self.reject_submission(client, &submission, RejectionReason::Overloaded);
+    }
+
+    pub(super) fn handle_forwarded_request(
+        &mut self,
+        entry_point: ReplicaId,
+        view: View,
+        fields: ForwardedRequest,
+        body: Body,
+    ) {
+        self.store_body(entry_point, &fields, body.clone());
+        if view == self.view {
+            let ForwardedRequest { token, identity, .. } = fields;
+            let submission = Submission::Request(fields.to_request(), body);
+            self.queue_forwarded(entry_point, Forwarded { token, identity, submission });
         }
-        let early_session = match submission {
-            Submission::Request(Request { session, .. }, _)
-                if admission.sessions.is_none()
-                    && self.apply_feed.get_session_command_count()
-                        < self.config.max_pipeline_ops =>
-            {
-                admission.early_sessions.insert(session).then_some(session)
-            }
-            _ => None,
-        };
-        let (size, pipeline_bytes) = (submission.get_size(), admission.pipeline.get_bytes());
-        let item = ((client, submission), size);
-        admission.queue.push_item(now, client.connection, item, pipeline_bytes, &self.config);
-        if let Some(session) = early_session {
-            let view = self.view;
-            self.send_session_command(ExecutorCommand::RouteEarlyReplies { view, session, client });
+    }
+
+    /// Drops what exceeds the window of `entry_point`, which only copies and an earlier boot can cause.
+    pub(super) fn queue_forwarded(&mut self, entry_point: ReplicaId, item: Forwarded) {
+        let max_bytes = self.get_max_window_bytes();
+        if let Phase::Primary(primary) = &mut self.phase
+            && let Admission { queue, queued_bytes, batch_timer, .. } = &mut primary.admission
+            && queued_bytes[entry_point.to_index()] < max_bytes
+        {
+            queued_bytes[entry_point.to_index()] += item.submission.get_size();
+            batch_timer.record_item(&item.submission, &self.config);
+            queue.push_back((entry_point, QueueItem::Submission(item)));
+        }
+    }
+
+    pub(super) fn queue_fence(&mut self, entry_point: ReplicaId, token: u64) {
+        if let Phase::Primary(primary) = &mut self.phase
+            && !std::mem::replace(&mut primary.admission.has_fence[entry_point.to_index()], true)
+        {
+            primary.admission.queue.push_back((entry_point, QueueItem::Fence { token }));
         }
     }
 
@@ -152,7 +155,6 @@ impl Replica {
         if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
             && primary.admission.sessions.is_none()
         {
-            primary.admission.early_sessions.clear();
             let timeout = Duration::from_millis(self.config.session_timeout_ms);
             primary.admission.sessions =
                 Some(Sessions::new(active_version, timeout, summaries, now));
@@ -169,16 +171,35 @@ impl Replica {
             self.actions
                 .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
         }
-        if !has_clock_quorum {
-            return;
-        }
         let mut admission = std::mem::take(&mut primary.admission);
         admission.pipeline.release_through(self.get_processed_op());
-        admission.queue.release_through(self.get_now(), self.get_processed_op(), &self.config);
-        self.admit_submissions(&mut admission);
-        admission.queue.record_head(self.log.get_head().op);
+        if has_clock_quorum {
+            self.admit_submissions(&mut admission);
+        }
+        self.send_committed_answers(&mut admission);
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission = admission;
+        }
+    }
+
+    fn send_committed_answers(&mut self, admission: &mut Admission) {
+        let commit = self.log.get_commit();
+        while let Some((_, entry_point, answer)) =
+            admission.answers.pop_front_if(|(op, ..)| *op <= commit)
+        {
+            if matches!(answer, Payload::FenceCommitted(_)) {
+                admission.has_fence[entry_point.to_index()] = false;
+            }
+            self.has_new_events |= !admission.queue.is_empty();
+            self.send_answer(entry_point, answer);
+        }
+    }
+
+    fn send_answer(&mut self, entry_point: ReplicaId, answer: Payload) {
+        if entry_point == self.id {
+            self.handle_primary_answer(answer);
+        } else {
+            self.send_to_replica(entry_point, answer);
         }
     }
 
@@ -186,6 +207,9 @@ impl Replica {
         let Admission {
             sessions: Some(sessions),
             queue,
+            queued_bytes,
+            batch_timer,
+            answers,
             pipeline,
             checkpoint_schedule,
             next_membership,
@@ -199,7 +223,7 @@ impl Replica {
         self.scan_idle_sessions(sessions);
         let mut due_tick = self.find_due_session_tick(sessions);
         let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
-        if queue.is_empty()
+        if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
             && !is_checkpoint_due
@@ -215,7 +239,8 @@ impl Replica {
             NextTimestamp::Continuous(timestamp) => (timestamp, None),
             NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
         };
-        let mut batch = Batch { entries: Vec::new(), bytes: 0, head, timestamp };
+        let (entries, entry_points) = Default::default();
+        let mut batch = Batch { entries, bytes: 0, head, timestamp, entry_points };
         // It is exempt from the limits, because it is what frees a full log.
         if is_checkpoint_due {
             self.push_entry(
@@ -243,16 +268,24 @@ impl Replica {
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
-            && self.apply_feed.get_session_command_count() < self.config.max_pipeline_ops
+            && answers.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
             && batch.bytes < self.get_send_room_bytes()
             && checkpoint_schedule.can_admit(self.get_now(), &self.config)
         {
             let op = batch.head.op + 1;
+            let mut waiter = None;
             let content = if let Some(elapsed_time) = due_tick.take() {
                 Some(sessions.create_tick(elapsed_time, self.get_now(), op))
-            } else if let Some((client, submission)) = queue.pop_item() {
-                self.judge_submission(sessions, client, submission, op)
+            } else if let Some((entry_point, item)) = queue.pop_front() {
+                if let QueueItem::Submission(item) = &item {
+                    queued_bytes[entry_point.to_index()] -= item.submission.get_size();
+                }
+                let (content, answer) = self.judge_item(sessions, entry_point, item, op);
+                let last_op = if content.is_some() { op } else { batch.head.op };
+                waiter = answer.is_none().then_some(entry_point);
+                answers.extend(answer.map(|answer| (last_op, entry_point, answer)));
+                content
             } else if let Some(id) = sessions.idle_ids.pop() {
                 let content = sessions.expire_idle_session(id, self.get_now(), op);
                 content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
@@ -264,6 +297,10 @@ impl Replica {
                     .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
                 self.push_entry(&mut batch, content, pipeline);
             }
+            waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
+        }
+        if batch.head.op > head.op {
+            *batch_timer = BatchTimer::start(&self.clock, ADMISSION_INTERVAL);
         }
         self.flush_batch(&mut batch, pipeline);
     }
@@ -286,53 +323,84 @@ impl Replica {
     }
 
     fn flush_batch(&mut self, batch: &mut Batch, pipeline: &mut ByteWindow) {
-        if !batch.entries.is_empty() {
+        let entry_points = std::mem::take(&mut batch.entry_points);
+        if batch.entries.is_empty() {
+            // They have sent requests that the log holds already.
+            self.send_commit_of(batch.head.op, entry_points);
+        } else {
             pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
             self.record_timestamp_used();
             self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
-            self.send_prepare(&entries);
+            self.send_prepare(&entries, entry_points);
         }
     }
 
-    /// Returns the entry for `submission` at `op`, or answers it without one.
-    fn judge_submission(
+    /// Returns the entry for `item` at `op`, and the answer that is due when the log up to it has committed.
+    fn judge_item(
         &mut self,
         sessions: &mut Sessions,
-        client: ClientAddress,
-        submission: Submission,
+        entry_point: ReplicaId,
+        item: QueueItem,
         op: OpNumber,
-    ) -> Option<EntryContent> {
-        let result = match &submission {
-            Submission::Register(register) => {
-                self.judge_registration(sessions, client, *register, op)
-            }
-            Submission::Request(request, body) => {
-                self.judge_request(sessions, client, *request, body, op)
-            }
-            Submission::Close(close) => {
-                sessions.find_owned(close.session, client)?;
-                Ok(sessions.remove_session(close.session, op))
+    ) -> (Option<EntryContent>, Option<Payload>) {
+        let Forwarded { token, identity, submission } = match item {
+            QueueItem::Submission(forwarded) => forwarded,
+            QueueItem::Fence { token } => {
+                return (
+                    None,
+                    Some(Payload::FenceCommitted(ForwardingFence { token, op: op - 1 })),
+                );
             }
         };
-        result.inspect_err(|&reason| self.reject_submission(client, &submission, reason)).ok()?
+        let result = match submission {
+            Submission::Register(register) => self
+                .judge_registration(sessions, identity, register, op)
+                .map(|(content, session)| {
+                    let registered = self.create_registered(register, session);
+                    let answer = ForwardedRegistration { token, registered };
+                    (content, Some(Payload::ForwardedRegistration(answer)))
+                }),
+            Submission::Request(request, body) => {
+                self.judge_request(sessions, identity, request, body, op).map(|it| (it, None))
+            }
+            Submission::Close(close) => {
+                let is_owner = sessions.find_owned(close.session, identity).is_some();
+                Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
+            }
+        };
+        result.unwrap_or_else(|reason| {
+            let rejection = ForwardedRejection { token, reason };
+            self.send_answer(entry_point, Payload::ForwardedRejection(rejection));
+            (None, None)
+        })
+    }
+
+    fn create_registered(&self, register: Register, session: SessionId) -> Registered {
+        Registered {
+            nonce: register.nonce,
+            session,
+            session_timeout_ms: self.config.session_timeout_ms,
+            max_request_bytes: self.config.max_request_bytes as u32,
+            max_requests_in_flight: self.config.max_requests_in_flight.into(),
+        }
     }
 
     fn judge_registration(
         &mut self,
         sessions: &mut Sessions,
-        client: ClientAddress,
+        identity: ClientIdentity,
         register: Register,
         op: OpNumber,
-    ) -> Result<Option<EntryContent>, RejectionReason> {
-        let registration = Registration { nonce: register.nonce, owner: client.identity };
+    ) -> Result<(Option<EntryContent>, SessionId), RejectionReason> {
+        let registration = Registration { nonce: register.nonce, owner: identity };
         let existing_id = sessions.find_id(&registration);
         let id = existing_id.unwrap_or(SessionId(op.0));
         let mut ended_id = SessionId(0);
         if existing_id.is_none() {
             self.require_space()?;
-            if sessions.find_owned(register.previous_session, client).is_some() {
+            if sessions.find_owned(register.previous_session, identity).is_some() {
                 ended_id = register.previous_session;
                 sessions.remove_session(ended_id, op);
             } else if sessions.count_sessions() >= self.config.max_sessions {
@@ -342,35 +410,36 @@ impl Replica {
             let summary = SessionSummary { id, registration, last_request, idle_units };
             sessions.insert_session(summary, self.get_now());
         }
-        let session = sessions.find_owned(id, client).expect("the registration names its owner");
-        self.attach_session(id, session, client);
+        let session = sessions.find_owned(id, identity).expect("the registration names its owner");
+        session.attach_client(self.get_now());
         if existing_id.is_some() {
-            self.repeat_reply(id, RequestNumber(0));
-            return Ok(None);
+            self.trace_event(TraceEvent::DeduplicatedRequest);
+            return Ok((None, id));
         }
         session.last_op = op;
         let body = Body::new(registration.as_bytes().to_vec());
-        Ok(Some(EntryContent { session: ended_id, ..EntryContent::new(EntryKind::Register, body) }))
+        let content = EntryContent::new(EntryKind::Register, body);
+        Ok((Some(EntryContent { session: ended_id, ..content }), id))
     }
 
     fn judge_request(
         &mut self,
         sessions: &mut Sessions,
-        client: ClientAddress,
+        identity: ClientIdentity,
         request: Request,
-        body: &Body,
+        body: Body,
         op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
-        let Request { session: id, number, acknowledged } = request;
+        let Request { session: id, number, acknowledged, .. } = request;
         if sessions.expiring.contains_key(&id) {
             // A view change may still drop the `Expire` entry. After a rejection, a delayed copy of
             // the request could then execute behind the client's next session. The client retries.
             return Ok(None);
         }
-        let session = sessions.find_owned(id, client).ok_or(RejectionReason::SessionExpired)?;
-        self.attach_session(id, session, client);
+        let session = sessions.find_owned(id, identity).ok_or(RejectionReason::SessionExpired)?;
+        session.attach_client(self.get_now());
         if number <= session.last_request {
-            self.repeat_reply(id, number);
+            self.trace_event(TraceEvent::DeduplicatedRequest);
             return Ok(None);
         }
         if number > session.last_request + 1 {
@@ -397,9 +466,9 @@ impl Replica {
 
     /// Returns the entry for `body`, which holds only its checksum if the validator refuses it in `version`.
     /// The session then stays in order, and the request gets its error reply like any other.
-    fn filter_request(&self, body: &Body, version: u32) -> (EntryKind, Body) {
+    fn filter_request(&self, body: Body, version: u32) -> (EntryKind, Body) {
         if validate_request(self.request_validator, body.get_bytes(), version).is_ok() {
-            (EntryKind::Request, body.clone())
+            (EntryKind::Request, body)
         } else {
             (EntryKind::RefusedRequest, Body::new(body.get_checksum().0.to_vec()))
         }
@@ -411,39 +480,5 @@ impl Replica {
         }
         self.trace_event(TraceEvent::RejectedLogFull);
         Err(RejectionReason::LogFull)
-    }
-
-    fn attach_session(&mut self, id: SessionId, session: &mut Session, client: ClientAddress) {
-        session.record_activity(self.get_now());
-        let connection = client.connection;
-        if session.connection.replace(connection) != Some(connection) {
-            self.send_session_command(ExecutorCommand::RouteReplies {
-                view: self.view,
-                session: id,
-                connection,
-            });
-        }
-    }
-
-    fn repeat_reply(&mut self, session: SessionId, number: RequestNumber) {
-        self.trace_event(TraceEvent::DeduplicatedRequest);
-        self.send_session_command(ExecutorCommand::RepeatReply { session, number });
-    }
-
-    fn reject_submission(
-        &mut self,
-        client: ClientAddress,
-        submission: &Submission,
-        reason: RejectionReason,
-    ) {
-        match submission {
-            Submission::Register(_) => {
-                self.send_rejection(client.connection, reason, SessionId(0), 0)
-            }
-            Submission::Request(request, _) => {
-                self.send_rejection(client.connection, reason, request.session, request.number.0);
-            }
-            Submission::Close(_) => {}
-        }
     }
 }

@@ -9,8 +9,7 @@ use super::{Phase, Replica};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
-use crate::message::{AwaitReply, Standing};
-use crate::types::{ClientAddress, Instant, OpNumber};
+use crate::types::{Instant, OpNumber};
 
 /// The large requests that the executor prepares before they are committed.
 pub const MAX_PREPARED_COUNT: usize = 16;
@@ -29,8 +28,6 @@ pub(super) struct ApplyFeed {
     /// The restores that the executor has not seen yet. Until it has, its reports are of a state
     /// that is being replaced.
     unseen_restore_count: usize,
-    /// The session commands that the executor has not performed yet.
-    session_command_count: usize,
     /// When the executor last reported a `SessionTick` entry, or else the time of the boot or the restore.
     /// Every such entry up to `applied_op` was created earlier.
     session_tick_at: Instant,
@@ -48,10 +45,6 @@ impl ApplyFeed {
 
     pub(super) fn get_bytes_since_checkpoint(&self) -> usize {
         self.bytes_since_checkpoint
-    }
-
-    pub(super) fn get_session_command_count(&self) -> usize {
-        self.session_command_count
     }
 
     pub(super) fn get_session_tick_time(&self) -> Instant {
@@ -74,13 +67,12 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 self.handle_sessions_loaded(view, version, sessions)
             }
-            ExecutorEvent::SessionCommandDone => self.apply_feed.session_command_count -= 1,
+            ExecutorEvent::RepliesRepeated { retry_count, answered } => {
+                self.handle_replies_repeated(retry_count, &answered)
+            }
             ExecutorEvent::SessionTickApplied => self.apply_feed.session_tick_at = self.get_now(),
             ExecutorEvent::ReadAnswered { connection, query_bytes } => {
                 self.read_budget.release_read(Some(connection), query_bytes)
-            }
-            ExecutorEvent::RelayedReply(connection, message) => {
-                self.route_to_client(connection, *message)
             }
             ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
             ExecutorEvent::ProbeAnswered => self.health.record_probe_answer(),
@@ -109,29 +101,11 @@ impl Replica {
         self.apply_feed.applied_op.min(self.log.get_synced_op())
     }
 
-    pub(super) fn send_session_command(&mut self, command: ExecutorCommand) {
-        self.apply_feed.session_command_count += 1;
-        self.actions.push_back(Action::Execute(command));
-    }
-
-    pub(super) fn handle_await_reply(
-        &mut self,
-        client: ClientAddress,
-        AwaitReply { session }: AwaitReply,
-    ) {
-        if self.standing == Standing::Verified
-            && self.apply_feed.session_command_count < self.config.max_pipeline_ops
-        {
-            self.send_session_command(ExecutorCommand::AwaitReply { session, client });
-        }
-    }
-
     /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
     pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
         self.apply_feed = ApplyFeed {
             sent_op: checkpoint.head.op,
             unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
-            session_command_count: self.apply_feed.session_command_count,
             session_tick_at: self.get_now(),
             ..ApplyFeed::default()
         };
@@ -209,6 +183,7 @@ impl Replica {
         feed.window.push_range(feed.sent_op, bytes);
         feed.bytes_since_checkpoint =
             if is_checkpoint { 0 } else { feed.bytes_since_checkpoint + bytes };
+        self.route_replies(&entries);
         self.actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
         if is_checkpoint {
             self.begin_capture();

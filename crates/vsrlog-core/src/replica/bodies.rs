@@ -21,7 +21,7 @@ use crate::message::{
     BodyFence, Fence, ForwardedRequest, Message, Payload, Prepare, PrepareHeader, Request,
 };
 use crate::types::{
-    ClientAddress, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
+    ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
 };
 
 /// A backup waits for a body for this many suspicion timeouts, while its entry point is linked.
@@ -109,10 +109,11 @@ pub(super) struct Bodies {
 }
 
 impl Replica {
-    /// Sends a large request of `client` to the primary, and its body to the other backups.
+    /// Sends a large request to the primary, and its body to the other backups.
     pub(super) fn forward_large_request(
         &mut self,
-        client: ClientAddress,
+        token: u64,
+        identity: ClientIdentity,
         request: Request,
         body: Body,
     ) {
@@ -121,8 +122,9 @@ impl Replica {
             .map(|(replica, _)| replica)
             .chain([self.id, self.get_primary()])
             .collect();
-        let (token, identity) = (client.connection.0, client.identity);
-        let fields = ForwardedRequest { token, identity, request, holders, reserved: [0; 4] };
+        let (Request { session, number, acknowledged, .. }, reserved) = (request, [0; 4]);
+        let fields =
+            ForwardedRequest { token, identity, session, number, acknowledged, holders, reserved };
         // The primary is first, because its copy has the longest path.
         let (own_id, primary) = (self.id, self.get_primary());
         let backups = holders.iter().filter(|&it| it != own_id && it != primary);
@@ -143,7 +145,7 @@ impl Replica {
         }
         let (holders, received_at) = (fields.holders, self.get_now());
         let stored = StoredBody { body, entry_point, holders, received_at };
-        self.bodies.store.insert_body(fields.request, stored);
+        self.bodies.store.insert_body(fields.to_request(), stored);
     }
 
     /// Returns the entry points from which this replica wants bodies.

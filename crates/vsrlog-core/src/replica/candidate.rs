@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use super::action::{Action, TraceEvent};
+use super::action::TraceEvent;
 use super::log_time::NextTimestamp;
 use super::normal::Primary;
 use super::target::{TargetLog, check_selected_log};
@@ -15,9 +15,7 @@ use super::{Phase, Replica, ResendTimer};
 use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::format::{CURRENT_FORMAT, ViewParameters};
 use crate::history::ViewHistory;
-use crate::message::{
-    CLIENT, DoViewChange, Payload, Standing, StartView, ViewNotice, VoteConfirmation,
-};
+use crate::message::{DoViewChange, Payload, Standing, StartView, VoteConfirmation};
 use crate::quorum::VoteSummary;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -312,10 +310,7 @@ impl Replica {
             flow_control: Default::default(),
         }));
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
-        self.send_prepare(&entries);
-        let notice =
-            self.create_message(CLIENT, Payload::ViewNotice(ViewNotice { primary: self.id }));
-        self.actions.push_back(Action::SendToAllClients(notice));
+        self.send_prepare(&entries, ReplicaSet::default());
         self.election.withdraw_complaint();
         self.is_heartbeat_due = true;
         self.trace_event(TraceEvent::StartedView);

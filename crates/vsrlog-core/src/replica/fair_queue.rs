@@ -1,4 +1,4 @@
-//! The submissions that wait at the primary, in an order in which no client delays another for long.
+//! The submissions that wait at an entry point, in an order in which no client delays another for long.
 //!
 //! The log is applied in order, so a request waits for everything that was admitted before it. Taking
 //! turns at the head of the queue would not help, because the pipeline behind it is far longer. So each
@@ -13,15 +13,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::config::ProtocolConfig;
-use crate::types::{ConnectionId, Instant, OpNumber};
+use crate::types::{ConnectionId, Instant};
 
-/// A connection is alone if no other has submitted anything for this long.
+/// A connection is alone if no other has submitted anything, at any entry point, for this long.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connection that is alone has this many shares, which by default hold a client's whole window.
 const UNCONTENDED_SHARE_COUNT: usize = 8;
 
+/// The part of its connection's share that a popped item takes.
 #[derive(Clone, Copy, Debug)]
-struct Charge {
+pub(super) struct Charge {
     connection: ConnectionId,
     size: usize,
 }
@@ -47,8 +48,6 @@ pub(super) struct FairQueue<T> {
     /// The size of the items in `queue` and of the deferred ones.
     total_bytes: usize,
     accounts: BTreeMap<ConnectionId, Account<T>>,
-    /// The charges of popped items, each with the op that releases it once that is known.
-    popped_charges: VecDeque<(Option<OpNumber>, Charge)>,
     last_connection: Option<ConnectionId>,
     contended_until: Instant,
 }
@@ -59,7 +58,6 @@ impl<T> Default for FairQueue<T> {
             queue: VecDeque::new(),
             total_bytes: 0,
             accounts: BTreeMap::new(),
-            popped_charges: VecDeque::new(),
             last_connection: None,
             contended_until: Instant(0),
         }
@@ -89,7 +87,7 @@ impl<T> FairQueue<T> {
         config: &ProtocolConfig,
     ) {
         if self.last_connection.replace(connection).is_some_and(|last| last != connection) {
-            self.contended_until = now + CONTENTION_TIMEOUT;
+            self.record_contention(now);
         }
         let share_bytes = self.compute_share_bytes(now, config);
         let is_charged = self.total_bytes + pipeline_bytes >= config.client_pipeline_bytes;
@@ -108,28 +106,27 @@ impl<T> FairQueue<T> {
         account.promote_items(share_bytes, &mut self.queue);
     }
 
-    /// Removes the next item. It counts against its connection's share until the op of the next
-    /// [`Self::record_head`] is released.
-    pub(super) fn pop_item(&mut self) -> Option<T> {
+    /// Records that more than one connection is submitting.
+    pub(super) fn record_contention(&mut self, now: Instant) {
+        self.contended_until = now + CONTENTION_TIMEOUT;
+    }
+
+    /// Removes the next item. It counts against its connection's share until its charge is released.
+    pub(super) fn pop_item(&mut self) -> Option<(T, Option<Charge>)> {
         let QueuedItem { item, size, charged_connection } = self.queue.pop_front()?;
         self.total_bytes -= size;
-        let charge = charged_connection.map(|connection| (None, Charge { connection, size }));
-        self.popped_charges.extend(charge);
-        Some(item)
+        Some((item, charged_connection.map(|connection| Charge { connection, size })))
     }
 
-    /// Records that the entries of all popped items are at or before `head_op`.
-    pub(super) fn record_head(&mut self, head_op: OpNumber) {
-        let ops = self.popped_charges.iter_mut().rev().map(|(op, _)| op);
-        ops.take_while(|op| op.is_none()).for_each(|op| *op = Some(head_op));
-    }
-
-    /// Returns the shares of the entries up to `op`, and moves deferred items into the queue.
-    pub(super) fn release_through(&mut self, now: Instant, op: OpNumber, config: &ProtocolConfig) {
+    /// Returns `charges` to their connections, and moves deferred items into the queue.
+    pub(super) fn release_charges(
+        &mut self,
+        now: Instant,
+        charges: impl IntoIterator<Item = Charge>,
+        config: &ProtocolConfig,
+    ) {
         let share_bytes = self.compute_share_bytes(now, config);
-        while let Some((_, Charge { connection, size })) =
-            self.popped_charges.pop_front_if(|(last_op, _)| last_op.is_some_and(|it| it <= op))
-        {
+        for Charge { connection, size } in charges {
             let account = self.accounts.get_mut(&connection).expect("a charge keeps its account");
             account.charged_bytes -= size;
             account.promote_items(share_bytes, &mut self.queue);
@@ -166,8 +163,7 @@ mod tests {
     /// A queue of `(connection, sequence number)` before a pipeline, with shares of two items.
     struct Fixture {
         queue: FairQueue<(u64, usize)>,
-        pipeline: VecDeque<(u64, usize)>,
-        applied_op: u64,
+        pipeline: VecDeque<((u64, usize), Option<Charge>)>,
         now: Instant,
         config: ProtocolConfig,
     }
@@ -179,8 +175,8 @@ mod tests {
                 max_queue_bytes: 120 * ITEM_SIZE,
                 ..Default::default()
             };
-            let (queue, pipeline, applied_op, now) = Default::default();
-            Self { queue, pipeline, applied_op, now, config }
+            let (queue, pipeline, now) = Default::default();
+            Self { queue, pipeline, now, config }
         }
 
         /// Returns the number of accepted items.
@@ -200,15 +196,13 @@ mod tests {
 
         fn admit_items(&mut self) {
             self.pipeline.extend(std::iter::from_fn(|| self.queue.pop_item()));
-            self.queue.record_head(OpNumber(self.applied_op + self.pipeline.len() as u64));
         }
 
         fn apply_all(&mut self) -> Vec<(u64, usize)> {
             let mut applied = Vec::new();
-            while let Some(item) = self.pipeline.pop_front() {
+            while let Some((item, charge)) = self.pipeline.pop_front() {
                 applied.push(item);
-                self.applied_op += 1;
-                self.queue.release_through(self.now, OpNumber(self.applied_op), &self.config);
+                self.queue.release_charges(self.now, charge, &self.config);
                 self.admit_items();
             }
             assert!(self.queue.total_bytes == 0 && self.queue.accounts.is_empty());

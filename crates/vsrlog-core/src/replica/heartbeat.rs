@@ -62,6 +62,7 @@ impl Replica {
             linked: self.peers.get_linked(),
             body_sources: self.get_body_sources(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
+            entry_points: self.describe_entry_points(),
             distance_us: self
                 .peers
                 .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),

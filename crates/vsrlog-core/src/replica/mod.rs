@@ -6,9 +6,11 @@
 //!
 //! | File | Job |
 //! |---|---|
-//! | `normal` | `Prepare`, `PrepareOk` and the commit rule |
-//! | `admission`, `sessions`, `fair_queue`, `relay` | Sessions and backpressure at the primary, and the way there through a backup |
+//! | `normal`, `acknowledgements` | `Prepare`, `PrepareOk` and the commit rule |
+//! | `entry_point`, `fair_queue`, `forwarding` | Taking and answering clients' submissions, and their way to the primary |
 //! | `bodies` | Large bodies, which their entry point sends to every replica |
+//! | `admission`, `sessions`, `batch_timer` | Sessions and backpressure at the primary |
+//! | `recommendation` | Which entry points clients should use |
 //! | `flow_control`, `drain_window` | How fast the primary sends new entries, and to which backups |
 //! | `heartbeat`, `peers`, `election` | Failure detection, complaints and the end of a view |
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
@@ -25,9 +27,11 @@
 //! | `history_upkeep` | Copying, archiving and freeing the segments of the history |
 //! | `determinism` | Comparing the state machine's results between replicas |
 
+mod acknowledgements;
 mod action;
 mod admission;
 mod apply;
+mod batch_timer;
 mod bodies;
 mod cache;
 mod candidate;
@@ -39,9 +43,11 @@ mod continuation;
 mod determinism;
 mod drain_window;
 mod election;
+mod entry_point;
 mod epoch;
 mod fair_queue;
 mod flow_control;
+mod forwarding;
 mod handover;
 mod health;
 mod heartbeat;
@@ -56,9 +62,9 @@ mod range_fetcher;
 mod range_server;
 mod read_budget;
 mod reads;
+mod recommendation;
 mod reconfiguration;
 mod recovery;
-mod relay;
 mod repair;
 mod resumption;
 mod rollback_tolerance;
@@ -85,6 +91,7 @@ pub use state_transfer::TransferProgress;
 pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
 pub use view_reason::ViewChangeReport;
 
+use self::acknowledgements::Acknowledgements;
 use self::action::Actions;
 use self::apply::ApplyFeed;
 use self::bodies::Bodies;
@@ -94,6 +101,7 @@ use self::clock::Clock;
 use self::continuation::Continuation;
 use self::determinism::Determinism;
 use self::election::Election;
+use self::entry_point::EntryPoint;
 use self::epoch::Epochs;
 use self::handover::Handover;
 use self::health::Health;
@@ -102,12 +110,13 @@ use self::history_upkeep::HistoryUpkeep;
 use self::local_reads::LocalReads;
 use self::log::{Log, Reader};
 use self::log_time::LogTime;
-use self::normal::{Acknowledgements, Backup, Primary};
+use self::normal::{Backup, Primary};
 use self::peers::Peers;
 use self::placement::Placement;
 use self::range_server::RangeServer;
 use self::read_budget::ReadBudget;
 use self::reads::Reads;
+use self::recommendation::Recommendation;
 use self::reconfiguration::MemberHealth;
 use self::recovery::RecoveryProgress;
 use self::repair::Repair;
@@ -118,10 +127,8 @@ use self::state_transfer::StateTransfer;
 use self::view_change::Voter;
 use self::view_reason::ViewReason;
 use crate::config::ProtocolConfig;
-use crate::message::ViewChangeReason;
-use crate::message::{
-    CLIENT, Fence, Lane, Message, Payload, Prepare, Rejection, RejectionReason, Role, Standing,
-};
+use crate::message::{CLIENT, Fence, Lane, Message, Payload, Prepare, Rejection, RejectionReason};
+use crate::message::{Role, Standing, Submission, ViewChangeReason};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::restart_record::RestartRecord;
 use crate::state_machine::RequestValidator;
@@ -185,6 +192,8 @@ pub struct Replica {
     known_commit: OpNumber,
     acknowledgements: Acknowledgements,
     bodies: Bodies,
+    entry_point: EntryPoint,
+    recommendation: Recommendation,
     log: Log,
     clock: Clock,
     log_time: LogTime,
@@ -214,6 +223,8 @@ pub struct Replica {
     determinism: Determinism,
     /// In machine time.
     next_tick_at: Instant,
+    /// In machine time.
+    next_batch_at: Option<Instant>,
     heartbeats: HeartbeatSchedule,
     is_heartbeat_due: bool,
     has_new_events: bool,
@@ -244,6 +255,8 @@ impl Replica {
             known_commit: stored.commit,
             acknowledgements: Acknowledgements::default(),
             bodies: Bodies::default(),
+            entry_point: EntryPoint::new(boot_id),
+            recommendation: Recommendation::default(),
             log: Log::new(stored, epoch, &config),
             clock: Clock::new(now, Duration::from_millis(config.heartbeat_interval_ms)),
             log_time: LogTime::default(),
@@ -270,6 +283,7 @@ impl Replica {
             history: HistoryUpkeep::default(),
             determinism,
             next_tick_at: now.monotonic,
+            next_batch_at: None,
             heartbeats: HeartbeatSchedule::default(),
             is_heartbeat_due: false,
             has_new_events: true,
@@ -292,6 +306,7 @@ impl Replica {
     pub fn handle_time(&mut self, now: Now) {
         let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
+        self.has_new_events |= self.next_batch_at.take_if(|time| *time <= machine_time).is_some();
         if machine_time >= self.next_tick_at {
             // Every timer expires at a tick, so without jitter all of them would keep their phase
             // against a periodic loss.
@@ -310,7 +325,8 @@ impl Replica {
 
     /// Returns the monotonic time at which [`Replica::handle_time`] is due.
     pub fn get_next_deadline(&self) -> Instant {
-        self.clock.convert_to_reading(self.next_tick_at)
+        let time = self.next_batch_at.map_or(self.next_tick_at, |it| it.min(self.next_tick_at));
+        self.clock.convert_to_reading(time)
     }
 
     /// Handles a message that arrived from an authenticated replica.
@@ -385,7 +401,12 @@ impl Replica {
                 self.handle_confirm_view_ok(sender, confirmation)
             }
             Payload::RequestReadIndex(request) => self.handle_request_read_index(sender, request),
-            Payload::Relay(relay, body) => self.handle_relay(sender, relay, &body),
+            Payload::Commit(commit) => self.learn_commit(commit.op),
+            Payload::Submissions(_, body) => self.handle_bundle(sender, &body),
+            Payload::ForwardingFence(fence) => self.queue_fence(sender, fence.token),
+            answer @ (Payload::FenceCommitted(_)
+            | Payload::ForwardedRejection(_)
+            | Payload::ForwardedRegistration(_)) => self.handle_primary_answer(answer),
             Payload::ReadIndex(index) => self.handle_read_index(index),
             _ => {}
         }
@@ -398,14 +419,16 @@ impl Replica {
             self.send_membership_notice(client.connection);
         }
         match message.payload {
-            Payload::Register(_) | Payload::Request(..) | Payload::CloseSession(_) => {
-                if message.receiver == self.id {
-                    self.handle_submission(client, message.payload)
-                } else {
-                    self.relay_to_primary(client, &message)
-                }
+            Payload::Register(register) => {
+                self.handle_submission(client, Submission::Register(register))
             }
-            Payload::AwaitReply(awaited) => self.handle_await_reply(client, awaited),
+            Payload::Request(request, body) => {
+                self.handle_submission(client, Submission::Request(request, body))
+            }
+            Payload::CloseSession(close) => {
+                self.handle_submission(client, Submission::Close(close))
+            }
+            Payload::Probe(probe) => self.send_view_notice(client.connection, probe.sent_at),
             Payload::OperatorRequest(query, command) => {
                 self.handle_operator_request(client, query, &command)
             }
@@ -421,10 +444,10 @@ impl Replica {
         }
     }
 
-    /// Tells a new client connection the membership, and which replica is the primary.
+    /// Tells a new client connection the membership, the primary and the entry points.
     pub fn handle_client_connected(&mut self, connection: ConnectionId) {
         self.send_membership_notice(connection);
-        self.send_view_notice(connection);
+        self.send_view_notice(connection, Instant(0));
     }
 
     /// Records that every write up to `id` is synced.
@@ -487,6 +510,7 @@ impl Replica {
             self.advance_reconfiguration();
             self.advance_continuation();
             self.advance_flow_control();
+            self.advance_entry_point();
             self.advance_admission();
             self.advance_reads();
             self.advance_local_reads();
@@ -498,6 +522,7 @@ impl Replica {
             self.advance_range_server();
             self.advance_scrubber();
             self.advance_health();
+            self.advance_recommendation();
             self.advance_heartbeat();
             self.update_restart_record();
         }
@@ -579,7 +604,8 @@ impl Replica {
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, payload: Payload) {
-        self.route_to_client(connection, self.create_message(CLIENT, payload));
+        let message = self.create_message(CLIENT, payload);
+        self.actions.push_back(Action::SendToClient(connection, message));
     }
 
     fn send_rejection(

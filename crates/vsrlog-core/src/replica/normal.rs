@@ -3,20 +3,14 @@
 //! The primary sends new entries to the backups while it writes them, once, and keeps no state for
 //! retransmission: a backup that finds a gap fetches it (see `repair` and `flow_control`). Backups
 //! acknowledge cumulatively what they have synced.
-//!
-//! After a large request, and under a light load, acknowledgements also go to the backups in other
-//! zones than the primary's, and each applies the commit rule by itself.
-//! A backup in the client's zone then answers a round trip earlier than the
-//! primary could.
 
 use super::admission::Admission;
 use super::flow_control::FlowControl;
 use super::target::{TargetLog, find_authentic_prefix};
-use super::{Phase, Replica, ResendTimer};
+use super::{Phase, Replica};
 use crate::entry::EntryRange;
 use crate::history::ViewHistory;
-use crate::message::{Payload, Prepare, PrepareOk, Standing, StartView};
-use crate::quorum::MAX_REPLICA_COUNT;
+use crate::message::{Prepare, Standing, StartView};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 #[derive(Clone, Debug)]
@@ -33,19 +27,6 @@ pub(super) struct Backup {
     pub(super) target: TargetLog,
     /// When the primary last showed that it leads this view.
     pub(super) primary_heard_at: Instant,
-}
-
-/// The acknowledgements of the current view.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Acknowledgements {
-    ops: [OpNumber; MAX_REPLICA_COUNT],
-    resend_timer: ResendTimer,
-}
-
-impl Acknowledgements {
-    pub(super) fn get_op(&self, replica: ReplicaId) -> OpNumber {
-        self.ops[replica.to_index()]
-    }
 }
 
 impl Phase {
@@ -69,9 +50,11 @@ impl Replica {
         }
     }
 
-    /// Sends the primary's new `entries` to the backups.
-    pub(super) fn send_prepare(&mut self, entries: &EntryRange) {
-        let prepare = Prepare { commit: self.log.get_commit(), transfer_id: 0 };
+    /// Sends the primary's new `entries`, for which the clients of `entry_points` wait, to the backups.
+    pub(super) fn send_prepare(&mut self, entries: &EntryRange, entry_points: ReplicaSet) {
+        let entry_points = self.record_commit_waiters(entries, entry_points);
+        let prepare = Prepare { entry_points, ..Prepare::new(self.log.get_commit(), 0) };
+        self.record_sync_waiters(entries, entry_points);
         self.stream_entries(prepare, entries);
         self.record_entries_sent(entries);
     }
@@ -88,6 +71,7 @@ impl Replica {
             self.repair.received_range_count += 1;
         } else if view == self.view {
             self.record_stream_arrival(sender, entries.get_last_op());
+            self.record_sync_waiters(entries, prepare.entry_points);
         }
         if self.log.find_missing_after(OpNumber(0)).is_some()
             && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)
@@ -177,29 +161,6 @@ impl Replica {
             self.learn_commit(replicated_op);
         }
         self.log.advance_commit(self.known_commit.min(self.get_matched_op()));
-    }
-
-    fn send_acknowledgement(&mut self) {
-        let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
-        let previous_op = self.acknowledgements.ops[self.id.to_index()];
-        self.handle_prepare_ok(self.id, op);
-        let is_for_all = self.log.get_load().is_light(self.config.light_load_ops_per_s)
-            || (self.log.find_large_request_after(previous_op))
-                .is_some_and(|entry| entry.get_header().op <= op);
-        // Heartbeats repeat the acknowledgement, but they are not relayed.
-        let needs_resend = op > self.known_commit
-            && !self.peers.get_linked().contains(primary)
-            && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
-        if op > previous_op || needs_resend {
-            // A backup beside the primary could answer no earlier than the primary does.
-            let (linked, membership) = (self.peers.get_linked(), &self.membership);
-            let is_remote = |it| membership.find_zone(it) != membership.find_zone(primary);
-            let receivers: ReplicaSet = (self.iter_other_replicas())
-                .filter(|&it| it == primary || is_for_all && linked.contains(it) && is_remote(it))
-                .collect();
-            for replica in receivers.iter() {
-                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op }));
-            }
-        }
+        self.send_commit();
     }
 }

@@ -95,7 +95,7 @@ impl Replica {
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
             let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
-            let prepare = Prepare { commit: self.log.get_commit(), transfer_id: transfer.id };
+            let prepare = Prepare::new(self.log.get_commit(), transfer.id);
             let payload = Payload::Prepare(prepare, entries);
             transfer.next_op = last_op + 1;
             transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_lane());

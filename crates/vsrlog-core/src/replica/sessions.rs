@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::entry::{Body, EntryContent, EntryKind};
 use crate::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
-use crate::types::{ClientAddress, ConnectionId, Instant, OpNumber, RequestNumber, SessionId};
+use crate::types::{ClientIdentity, Instant, OpNumber, RequestNumber, SessionId};
 
 /// The number of scans for idle sessions per session timeout.
 const EXPIRY_SCAN_COUNT: u32 = 8;
@@ -23,8 +23,8 @@ const MAX_TICK_COUNT: u32 = 64;
 pub(super) struct Session {
     registration: Registration,
     pub(super) last_request: RequestNumber,
-    /// `None` until its client is heard in this view.
-    pub(super) connection: Option<ConnectionId>,
+    /// Whether its client was heard in this view.
+    is_attached: bool,
     active_at: Instant,
     /// The idle time that earlier views had recorded at `active_at`.
     inherited_idle_time: Duration,
@@ -33,7 +33,12 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn record_activity(&mut self, now: Instant) {
+    pub(super) fn attach_client(&mut self, now: Instant) {
+        self.is_attached = true;
+        self.record_activity(now);
+    }
+
+    fn record_activity(&mut self, now: Instant) {
         (self.active_at, self.inherited_idle_time) = (now, Duration::ZERO);
     }
 
@@ -79,7 +84,7 @@ impl Sessions {
         let session = Session {
             registration,
             last_request,
-            connection: None,
+            is_attached: false,
             active_at: now,
             inherited_idle_time: self.timeout * idle_units / UNITS_PER_TIMEOUT,
             last_op: OpNumber(0),
@@ -134,9 +139,9 @@ impl Sessions {
     pub(super) fn find_owned(
         &mut self,
         id: SessionId,
-        client: ClientAddress,
+        identity: ClientIdentity,
     ) -> Option<&mut Session> {
-        self.by_id.get_mut(&id).filter(|session| session.registration.owner == client.identity)
+        self.by_id.get_mut(&id).filter(|session| session.registration.owner == identity)
     }
 }
 
@@ -170,7 +175,7 @@ impl Replica {
         {
             return None;
         }
-        sessions.are_all_attached = sessions.by_id.values().all(|it| it.connection.is_some());
+        sessions.are_all_attached = sessions.by_id.values().all(|it| it.is_attached);
         (!sessions.are_all_attached).then_some(now - created_at)
     }
 }

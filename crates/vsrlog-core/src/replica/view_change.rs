@@ -6,19 +6,19 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
+use super::acknowledgements::Acknowledgements;
 use super::action::{TraceEvent, stop_inconsistent};
 use super::candidate::Candidate;
-use super::normal::{Acknowledgements, Backup};
+use super::normal::Backup;
 use super::recovery::RecoveryProgress;
 use super::target::TargetLog;
 use super::{Phase, Replica, ResendTimer};
 use crate::entry::EntryRange;
 use crate::history::ViewHistory;
 use crate::message::{
-    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewChangeReason, ViewNotice,
-    VoteConfirmation,
+    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewChangeReason, VoteConfirmation,
 };
-use crate::types::{BootId, ConnectionId, OpNumber, ReplicaId, View};
+use crate::types::{BootId, OpNumber, ReplicaId, View};
 
 #[derive(Clone, Debug)]
 pub(super) struct Voter {
@@ -174,15 +174,6 @@ impl Replica {
     pub(super) fn send_start_view(&mut self, replica: ReplicaId) {
         if let Some((start, history)) = self.find_view_start() {
             self.send_to_replica(replica, Payload::StartView(Box::new(*start), history.clone()));
-        }
-    }
-
-    pub(super) fn send_view_notice(&mut self, connection: ConnectionId) {
-        if self.find_view_start().is_some() {
-            self.send_to_client(
-                connection,
-                Payload::ViewNotice(ViewNotice { primary: self.get_primary() }),
-            );
         }
     }
 }

@@ -26,7 +26,7 @@ pub(crate) struct QueueSizes {
     /// The previews since the last `Apply` or `Restore`.
     preview_count: usize,
     query_bytes: usize,
-    session_command_count: usize,
+    lookup_count: usize,
 }
 
 impl QueueSizes {
@@ -82,19 +82,9 @@ impl QueueSizes {
                 let limit = config.max_queue_bytes + HEADER_SIZE + max_body_bytes;
                 check_bound("the query queue", self.query_bytes, limit);
             }
-            Action::Execute(
-                ExecutorCommand::RouteReplies { .. }
-                | ExecutorCommand::RouteEarlyReplies { .. }
-                | ExecutorCommand::RepeatReply { .. }
-                | ExecutorCommand::AwaitReply { .. },
-            ) => {
-                // One submission yields at most one of each.
-                self.session_command_count += 1;
-                check_bound(
-                    "the session command queue",
-                    self.session_command_count,
-                    config.max_pipeline_ops + 1,
-                );
+            Action::Execute(ExecutorCommand::RepeatReplies(retries)) => {
+                self.lookup_count += retries.len();
+                check_bound("the queue of retries", self.lookup_count, config.max_pipeline_ops);
             }
             _ => {}
         }
@@ -117,12 +107,7 @@ impl QueueSizes {
             }
             ExecutorCommand::Restore(_) => drop(self.superseded_apply_bytes.pop_front()),
             ExecutorCommand::Read { query, .. } => self.query_bytes -= HEADER_SIZE + query.len(),
-            ExecutorCommand::RouteReplies { .. }
-            | ExecutorCommand::RouteEarlyReplies { .. }
-            | ExecutorCommand::RepeatReply { .. }
-            | ExecutorCommand::AwaitReply { .. } => {
-                self.session_command_count -= 1;
-            }
+            ExecutorCommand::RepeatReplies(retries) => self.lookup_count -= retries.len(),
             _ => {}
         }
     }

@@ -63,6 +63,12 @@ impl Cluster {
         let previous_op = self.get_checkpoint_op();
         while self.get_checkpoint_op() == previous_op {
             self.commit_request(client);
+            // A `Checkpoint` entry directly follows the request that makes it due.
+            self.wait_until(|cluster| {
+                cluster
+                    .find_primary()
+                    .is_none_or(|it| cluster.get_status(it).head.op <= cluster.get_commit())
+            });
         }
         let op = self.get_checkpoint_op();
         self.wait_until(|cluster| {

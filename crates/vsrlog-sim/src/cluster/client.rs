@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vsrlog_core::client::{
-    self, CallError, Client, ClientAction, Execution, RandomSource, ReadTarget, Reply,
+    self, CallError, Client, ClientAction, Execution, RandomSource, ReadTarget, Reply, Topology,
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
 use vsrlog_core::operator::{OperatorCommand, encode_command};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{
-    ClientAddress, ClientIdentity, ConnectionId, Instant, OpNumber, ReplicaId,
+    ClientAddress, ClientIdentity, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId,
+    ReplicaSet,
 };
 
 use super::host::Input;
@@ -48,8 +49,24 @@ pub struct Answer {
     pub state: State,
 }
 
+/// Which replica is nearest to a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ClientLocation {
+    /// Whichever is the primary, so that a script need not follow its requests through another replica.
+    /// Such a client is connected to every replica.
+    #[default]
+    AtPrimary,
+    /// This one.
+    At(ReplicaId),
+    /// The one that the client's measurements show.
+    Measured,
+}
+
 pub(super) struct ClientHost {
     client: Client,
+    location: ClientLocation,
+    /// The replicas to which it has or makes connections.
+    dialed: ReplicaSet,
     /// The client whose certificate this one has, if it is a clone.
     original: Option<ClientId>,
     pending_calls: BTreeMap<client::CallId, CallId>,
@@ -59,11 +76,16 @@ pub(super) struct ClientHost {
 }
 
 impl Cluster {
-    /// Starts a client and connects it to every running replica.
+    /// Starts a client at the primary, and connects it to every running replica.
     pub fn add_client(&mut self) -> ClientId {
+        self.add_client_at(ClientLocation::AtPrimary)
+    }
+
+    /// Starts a client at `location`, and makes the connections that it requires.
+    pub fn add_client_at(&mut self, location: ClientLocation) -> ClientId {
         let id = ClientId(self.clients.len());
         assert!(id.0 < MAX_CLIENT_COUNT, "a cluster has at most {MAX_CLIENT_COUNT} clients");
-        let host = self.create_client_host();
+        let host = self.create_client_host(location);
         self.clients.push(host);
         self.connect_to_all_replicas(id);
         id
@@ -72,7 +94,7 @@ impl Cluster {
     /// Crashes `client` and starts a new one with the same identity. Pending calls never complete.
     pub fn restart_client(&mut self, client: ClientId) {
         self.trace(Node::from(client), format_args!("restarts"));
-        self.clients[client.0] = self.create_client_host();
+        self.clients[client.0] = self.create_client_host(self.clients[client.0].location);
         self.history.record_client_restart(client);
         self.connect_to_all_replicas(client);
     }
@@ -84,7 +106,8 @@ impl Cluster {
         let source = &self.clients[original.0];
         assert!(source.client.get_next_deadline().is_none(), "{original:?} is not idle");
         let (copy, original) = (source.client.clone(), source.original.or(Some(original)));
-        self.clients[client.0] = ClientHost { client: copy, original, ..self.create_client_host() };
+        let host = self.create_client_host(self.clients[client.0].location);
+        self.clients[client.0] = ClientHost { client: copy, original, ..host };
         self.history.record_client_restart(client);
         self.connect_to_all_replicas(client);
     }
@@ -204,14 +227,18 @@ impl Cluster {
         }
     }
 
-    fn create_client_host(&mut self) -> ClientHost {
+    fn create_client_host(&mut self, location: ClientLocation) -> ClientHost {
         let config = self.options.client.clone();
         ClientHost {
             client: Client::new(
+                self.now,
                 self.get_membership().clone(),
                 config,
                 RandomSource::from_seed(self.rng.u128(..)),
+                Topology::default(),
             ),
+            location,
+            dialed: self.iter_replicas().collect(),
             original: None,
             pending_calls: BTreeMap::new(),
             connections: [None; MAX_REPLICA_COUNT],
@@ -219,7 +246,44 @@ impl Cluster {
         }
     }
 
+    /// Moves the clients that are at the primary to `primary`, which has started a view.
+    pub(super) fn move_clients_to_primary(&mut self, primary: ReplicaId) {
+        for client in self.iter_clients() {
+            if self.clients[client.0].location == ClientLocation::AtPrimary {
+                self.drive_client(client, |it, now| it.set_nearest_replica(now, Some(primary)));
+            }
+        }
+    }
+
+    /// Makes and closes the connections of a client that is not at the primary.
+    fn update_connections(&mut self, client: ClientId) {
+        let all_replicas = self.iter_replicas().collect();
+        let host = &mut self.clients[client.0];
+        let required = host.client.find_required_replicas();
+        // An operator's commands bypass the client, which does not know that they need connections.
+        let is_operator = get_identity(client).get_role() == ClientRole::Operator;
+        let required =
+            required.filter(|_| host.location != ClientLocation::AtPrimary && !is_operator);
+        let required = required.unwrap_or(all_replicas);
+        let previous = std::mem::replace(&mut host.dialed, required);
+        for replica in ReplicaSet(previous.0 ^ required.0).iter() {
+            if required.contains(replica) {
+                self.reset_connection(client, replica);
+            } else {
+                let host = &mut self.clients[client.0];
+                host.connections[replica.to_index()] = None;
+                host.client.handle_released(self.now, replica);
+            }
+        }
+    }
+
     fn connect_to_all_replicas(&mut self, client: ClientId) {
+        let nearest = match self.clients[client.0].location {
+            ClientLocation::AtPrimary => self.find_primary(),
+            ClientLocation::At(replica) => Some(replica),
+            ClientLocation::Measured => None,
+        };
+        self.drive_client(client, |client, now| client.set_nearest_replica(now, nearest));
         for replica in self.iter_replicas() {
             self.connect_client(client, replica);
             self.report_disconnection(client, replica);
@@ -250,7 +314,10 @@ impl Cluster {
     }
 
     pub(super) fn connect_client(&mut self, client: ClientId, replica: ReplicaId) {
-        if !self.is_running(replica) || self.find_client_address(client, replica).is_some() {
+        if !self.is_running(replica)
+            || !self.clients[client.0].dialed.contains(replica)
+            || self.find_client_address(client, replica).is_some()
+        {
             return;
         }
         self.connection_count += 1;
@@ -261,7 +328,9 @@ impl Cluster {
     }
 
     pub(super) fn report_disconnection(&mut self, client: ClientId, replica: ReplicaId) {
-        if self.find_client_address(client, replica).is_none() {
+        if self.clients[client.0].dialed.contains(replica)
+            && self.find_client_address(client, replica).is_none()
+        {
             self.drive_client(client, |client, now| client.handle_disconnected(now, replica));
         }
     }
@@ -297,6 +366,7 @@ impl Cluster {
     /// Passes one event to a client and performs its actions.
     fn drive_client(&mut self, client: ClientId, handle_event: impl FnOnce(&mut Client, Instant)) {
         handle_event(&mut self.clients[client.0].client, self.now);
+        self.update_connections(client);
         while let Some(action) = self.clients[client.0].client.poll_action() {
             match action {
                 ClientAction::Send(replica, message) => {

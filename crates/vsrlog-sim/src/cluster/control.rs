@@ -194,7 +194,6 @@ impl Cluster {
         let store = self.protocol.checkpoints.observe_store(Arc::clone(&tiers.store) as _);
         let executor = Executor::new(
             id,
-            &config,
             HashChain::new(
                 Rc::clone(&host.deviation),
                 self.options.application.as_ref(),

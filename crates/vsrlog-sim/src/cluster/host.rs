@@ -474,6 +474,9 @@ impl Cluster {
                 self.trace(Node::from(replica), format_args!("reaches {event:?}"));
                 self.coverage.record_event(event);
                 self.milestones.push((replica, Milestone::Traced(event)));
+                if event == vsrlog_core::TraceEvent::StartedView {
+                    self.move_clients_to_primary(replica);
+                }
             }
         }
     }
@@ -584,6 +587,11 @@ impl Cluster {
     fn run_executor(&mut self, replica: ReplicaId) {
         let process =
             self.hosts[replica.to_index()].process.as_mut().expect("the replica is running");
+        // It only prepares the `Apply` behind it, and takes no time of its own.
+        let is_routing = |it: &mut ExecutorCommand| matches!(it, ExecutorCommand::RouteReplies(_));
+        if let Some(command) = process.commands.pop_front_if(is_routing) {
+            process.executor.handle_command(command, &mut |output| panic!("unexpected {output:?}"));
+        }
         let command = process.commands.pop_front().expect("each task has a command");
         self.protocol.record_execution(replica, &command);
         process.has_restored |= matches!(command, ExecutorCommand::Restore(_));

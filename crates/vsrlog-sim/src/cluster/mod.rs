@@ -37,7 +37,7 @@ use vsrlog_core::types::{Epoch, Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use self::client::ClientHost;
-pub use self::client::{Answer, CallOptions};
+pub use self::client::{Answer, CallOptions, ClientLocation};
 pub use self::control::{BootFailure, Stage};
 pub(crate) use self::host::Milestone;
 use self::host::{Host, Task};

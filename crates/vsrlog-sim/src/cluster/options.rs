@@ -53,8 +53,7 @@ impl Default for ClusterOptions {
             seed: 1,
             zones: vec![0, 0, 1, 1, 2, 2],
             spare_zones: Vec::new(),
-            // A script that withholds a reply or an acknowledgement expects one copy of it.
-            protocol: ProtocolConfig { light_load_ops_per_s: 0, ..ProtocolConfig::default() },
+            protocol: ProtocolConfig::default(),
             storage: StorageOptions { segment_size: 256 << 10, ..StorageOptions::default() },
             client: ClientConfig::default(),
             network: NetworkOptions::default(),

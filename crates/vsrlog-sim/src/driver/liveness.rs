@@ -43,7 +43,7 @@ pub(super) struct StaleExpectation;
 impl Driver {
     pub(super) fn check_liveness(&mut self) {
         self.stop_faults();
-        let client = self.cluster.add_client();
+        let client = self.add_client();
         if self.rng.bool() {
             let group = self.heal_quorum();
             // No commit may depend on the archive.

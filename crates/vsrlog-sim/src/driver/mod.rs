@@ -162,7 +162,7 @@ impl Driver {
 
     fn run_faults(&mut self) {
         for _ in 0..self.parameters.workload.client_count {
-            self.cluster.add_client();
+            self.add_client();
         }
         self.skew_wall_clocks();
         if self.parameters.faults.contains(&Fault::Replay) {

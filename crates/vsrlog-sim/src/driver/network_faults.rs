@@ -20,7 +20,7 @@ fn get_command_class(payload: &Payload) -> u32 {
     match payload {
         Payload::Heartbeat(_) => 0,
         Payload::Prepare(..) | Payload::PrepareHeader(..) => 1,
-        Payload::PrepareOk(_) => 2,
+        Payload::PrepareOk(_) | Payload::Commit(_) => 2,
         Payload::DoViewChange(..) => 3,
         Payload::ConfirmVote(_) => 4,
         Payload::ConfirmVoteOk(_) => 5,

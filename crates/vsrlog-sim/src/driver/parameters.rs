@@ -265,7 +265,7 @@ fn draw_protocol_config(rng: &mut Rng) -> ProtocolConfig {
         clock_jump_grace_ms: timeout_ms * rng.draw_element(&[5, 20, 1_000_000, 1_000_000]),
         rollback_tolerance: rng.draw_element(&[0, 1, 1, 1, 1, 1, 1, 2]),
         max_request_bytes: rng.draw_scaled(64, 10_000) as usize,
-        light_load_ops_per_s: rng.draw_element(&[0, 50, 2_000]),
+        batching_ops_per_s: rng.draw_element(&[0, 50, 25_000]),
         large_request_bytes: draw_limit(rng, 1, 1 << 10),
         max_sessions: draw_limit(rng, 2, 16),
         max_requests_in_flight: rng.draw_scaled(1, 64) as u16,

@@ -8,7 +8,7 @@ use vsrlog_core::client::ReadTarget;
 use vsrlog_core::types::ReplicaId;
 
 use super::Driver;
-use crate::cluster::CallOptions;
+use crate::cluster::{CallOptions, ClientLocation};
 use crate::network::ClientId;
 use crate::random::RngExt;
 use crate::state_machine::MIN_PAYLOAD_SIZE;
@@ -45,6 +45,14 @@ impl Workload {
 }
 
 impl Driver {
+    pub(super) fn add_client(&mut self) -> ClientId {
+        let at_replica = ClientLocation::At(self.draw_replica());
+        let locations =
+            [ClientLocation::AtPrimary, ClientLocation::Measured, at_replica, at_replica];
+        let location = self.rng.draw_element(&locations);
+        self.cluster.add_client_at(location)
+    }
+
     pub(super) fn draw_client(&mut self) -> ClientId {
         ClientId(self.rng.usize(..self.parameters.workload.client_count))
     }
@@ -59,7 +67,7 @@ impl Driver {
             if !self.rng.draw_chance(workload.read_probability) {
                 self.cluster.submit_request_with(client, options);
             } else if self.rng.draw_chance(0.3) {
-                self.cluster.start_read_with(client, ReadTarget::Primary, options);
+                self.cluster.start_read_with(client, ReadTarget::Any, options);
             } else {
                 let replica = ReplicaId(self.rng.u8(..self.get_replica_count() as u8));
                 self.cluster.start_read_with(client, ReadTarget::Replica(replica), options);
@@ -110,10 +118,6 @@ impl Driver {
             reply_size: draw_size(),
             ..Default::default()
         };
-        // A backup answers a request only if its reply is much smaller.
-        if self.rng.draw_chance(0.3) {
-            options.reply_size = MIN_PAYLOAD_SIZE;
-        }
         if self.rng.draw_chance(workload.short_timeout_probability) {
             options.timeout = self.draw_timeouts(0.01, 8.0);
         }

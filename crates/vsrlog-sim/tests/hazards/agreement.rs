@@ -3,7 +3,7 @@
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
+use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
 
 use crate::script::*;
 
@@ -483,15 +483,14 @@ fn a15_read_at_a_new_primary_sees_the_last_reply_of_the_old_one() {
 /// Backups count the acknowledgements of a large request and reply to it themselves.
 #[test]
 fn a15_read_at_the_primary_sees_the_reply_of_a_backup() {
-    let (mut cluster, client) = start_cluster();
+    let (mut cluster, _) = start_cluster();
+    let client = cluster.add_client_at(ClientLocation::At(C));
+    cluster.commit_request(client);
     let acknowledgements = cluster
         .drop_packets(match_packets!(Payload::PrepareOk(_) | Payload::Heartbeat(_), |p| p
             .destination
             == A));
-    let request_size = cluster.get_options().protocol.large_request_bytes;
-    let call =
-        cluster.submit_request_with(client, CallOptions { request_size, ..Default::default() });
-    let answer = cluster.wait_for_answer(call);
+    let answer = cluster.commit_request(client);
     let confirmations = cluster.copy_packets(match_packets!(Payload::ConfirmViewOk(_)));
 
     let read = cluster.start_read(client, A);

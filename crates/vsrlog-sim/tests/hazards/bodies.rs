@@ -4,7 +4,7 @@ use vsrlog_core::TraceEvent;
 use vsrlog_core::entry::{Body, EntryKind};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, CallId, CallOptions, ClientId, Cluster, LinkState, Packet, RuleId};
+use vsrlog_sim::{A, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, Packet, RuleId};
 
 use crate::script::{ALL, Script, is_sent_to, match_packets, start_cluster};
 
@@ -19,9 +19,8 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        let (mut cluster, client) = start_cluster();
-        cluster.set_link(client, A, LinkState::Cut);
-        cluster.set_link(A, client, LinkState::Cut);
+        let (mut cluster, _) = start_cluster();
+        let client = cluster.add_client_at(ClientLocation::At(C));
         cluster.commit_requests(client, 2);
         let forwarded = cluster.copy_packets(match_packets!(Payload::ForwardedRequest(..)));
         let mut fixture = Self { cluster, client, entry_point: A, others: Vec::new() };

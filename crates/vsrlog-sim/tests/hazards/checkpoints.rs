@@ -111,7 +111,7 @@ fn c01_primary_restored_from_a_checkpoint_repeats_a_lost_reply() {
             cluster.isolate_replicas(&[C]);
         }
         let lost = cluster.drop_packets(match_packets!(Payload::Reply(..), |p| {
-            p.destination == client && p.message.view == View(1)
+            p.destination == client && p.source != C
         }));
         let call = cluster.submit_request(client);
         let original = cluster.wait_for_packet(lost).message.payload;

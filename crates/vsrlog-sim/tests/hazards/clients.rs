@@ -5,12 +5,13 @@ use std::time::Duration;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{
-    AwaitReply, CloseSession, Payload, RejectionReason, Request, Role, ViewNotice,
+    CloseSession, EntryPoints, Payload, RejectionReason, Request, Role, ViewNotice,
 };
-use vsrlog_core::types::{RequestNumber, SessionId, View};
+use vsrlog_core::types::{Instant, ReplicaSet, RequestNumber, SessionId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_sim::{
-    A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F, LinkState, MIN_PAYLOAD_SIZE, Node,
+    A, B, C, CallOptions, ClientLocation, Cluster, ClusterOptions, D, E, F, LinkState,
+    MIN_PAYLOAD_SIZE, Node,
 };
 
 use crate::script::*;
@@ -155,9 +156,11 @@ fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
     assert_eq!(cluster.commit_request(client).state.version, 2);
 
     // A replica announces only views that have started. The client does not depend on that.
-    packet.message.payload = Payload::ViewNotice(ViewNotice { primary: C });
+    let entry_points = EntryPoints { replicas: ReplicaSet::from_iter([C]), version: 1 };
+    let notice = ViewNotice { echo: Instant(0), entry_points, primary: C, reserved: [0; 7] };
+    packet.message.payload = Payload::ViewNotice(notice);
     cluster.inject_packets([packet]);
-    cluster.wait_until(|cluster| cluster.get_client(client).get_primary() == C);
+    cluster.wait_until(|cluster| cluster.get_client(client).get_entry_point() == C);
 
     assert_eq!(cluster.commit_request(client).state.version, 3);
     assert_eq!(cluster.get_role(A), (Role::Primary, View(1)));
@@ -240,14 +243,14 @@ fn client_without_a_link_to_the_primary_is_served_through_a_backup() {
         let to_state = |is_up| if is_up { LinkState::Up } else { LinkState::Cut };
         cluster.set_link(client, A, to_state(can_send));
         cluster.set_link(A, client, to_state(can_receive));
-        let relayed = cluster.copy_packets(match_packets!(Payload::Relay(..), |p| p.source != A));
+        let forwarded = cluster.copy_packets(match_packets!(Payload::Submissions(..)));
         cluster.commit_request(client);
 
         let max_latency = run_load(&mut cluster, client, Duration::from_millis(100));
         assert!(max_latency <= 2 * compute_latency_bound(&cluster), "{max_latency:?}");
 
-        let relay = cluster.get_matched_packets(relayed).last().unwrap().message.sender;
-        cluster.crash_replica(relay);
+        let entry_point = cluster.get_matched_packets(forwarded).last().unwrap().message.sender;
+        cluster.crash_replica(entry_point);
         let answer = cluster.commit_request(client);
         assert_eq!(
             cluster.count_committed_entries(EntryKind::Request) as u64,
@@ -258,9 +261,9 @@ fn client_without_a_link_to_the_primary_is_served_through_a_backup() {
         cluster.heal_links();
         cluster.reset_connection(client, A);
         cluster.run_for_timeouts(1);
-        let relayed_count = cluster.count_event(TraceEvent::RelayedClientMessage);
+        let forwarded_count = cluster.get_matched_packets(forwarded).len();
         cluster.commit_requests(client, 10);
-        assert_eq!(cluster.count_event(TraceEvent::RelayedClientMessage), relayed_count);
+        assert_eq!(cluster.get_matched_packets(forwarded).len(), forwarded_count);
     }
 }
 
@@ -274,13 +277,19 @@ fn client_cannot_use_the_session_of_another_identity() {
     let forged = cluster.copy_packets(move |packet| packet.source == owner);
     cluster.commit_request(owner);
     cluster.remove_rule(forged);
-    let create_request =
-        |number| Request { session, number: RequestNumber(number), acknowledged: RequestNumber(0) };
+    cluster.wait_for_convergence();
+    let create_request = |number| Request {
+        session,
+        number: RequestNumber(number),
+        acknowledged: RequestNumber(0),
+        retry_count: 0,
+    };
 
     // An executed request would reveal its reply, and the next one would execute.
     let calls = [2, 3].map(|number| cluster.inject_request(other, A, create_request(number), 64));
     cluster.inject_client_message(other, A, Payload::CloseSession(CloseSession { session }));
-    cluster.inject_client_message(other, B, Payload::AwaitReply(AwaitReply { session }));
+    cluster.inject_request(other, B, Request { retry_count: 1, ..create_request(2) }, 64);
+    cluster.inject_request(other, B, create_request(3), 64);
     let mut through_backup = cluster.get_matched_packets(forged)[0].clone();
     (through_backup.source, through_backup.destination) = (other.into(), B.into());
     cluster.inject_packets([through_backup]);
@@ -297,14 +306,15 @@ fn client_cannot_use_the_session_of_another_identity() {
             ref payload => panic!("the other client received {payload:?}"),
         }
     });
-    assert!(answers.eq([A, A, B].map(|id| (Node::from(id), RejectionReason::SessionExpired))));
+    assert!(answers.eq([A, A, B, B].map(|id| (Node::from(id), RejectionReason::SessionExpired))));
 }
 
 #[test]
 fn clients_do_not_stampede_during_an_outage_or_after_it() {
     let (mut cluster, _) = start_cluster();
-    let clients = [(); 8].map(|()| cluster.add_client());
+    let clients = [(); 8].map(|()| cluster.add_client_at(ClientLocation::At(A)));
     clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    cluster.run_for_timeouts(1);
     cluster.partition_replicas(&[]);
     let options = CallOptions { request_size: 2_000, ..Default::default() };
     let calls: Vec<_> =
@@ -312,7 +322,7 @@ fn clients_do_not_stampede_during_an_outage_or_after_it() {
     cluster.run_for(Duration::from_millis(10));
 
     let retries = cluster.copy_packets(match_packets!(Payload::Request(..)));
-    let probes = cluster.copy_packets(match_packets!(Payload::Register(_), |p| p.destination == A));
+    let probes = cluster.copy_packets(match_packets!(Payload::Probe(_), |p| p.destination == A));
     cluster.run_for(Duration::from_secs(10));
     [retries, probes].into_iter().for_each(|rule| cluster.remove_rule(rule));
     let resent = cluster.copy_packets(match_packets!(Payload::Request(..)));

@@ -189,6 +189,10 @@ fn run_with_periodic_loss(
         assert!(cluster.get_time() < deadline, "no progress with period {period:?}\n{cluster}");
         let rule = cluster.drop_packets(predicate);
         cluster.run_for(period * 3 / 4);
+        // The first period lasts until the exchange has begun.
+        if lost_count == 0 {
+            cluster.wait_until(|it| !it.get_matched_packets(rule).is_empty() || condition(it));
+        }
         cluster.remove_rule(rule);
         lost_count += cluster.get_matched_packets(rule).len();
         cluster.run_until(period / 4, &condition);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use vsrlog_core::ProtocolConfig;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{Payload, Rejection, RejectionReason};
-use vsrlog_core::{ProtocolConfig, TraceEvent};
-use vsrlog_sim::{A, CallOptions, ClientId, Cluster, ClusterOptions, LinkState, MIN_PAYLOAD_SIZE};
+use vsrlog_sim::{A, C, ClientId, ClientLocation, Cluster, ClusterOptions};
 
 use crate::script::*;
 
@@ -36,37 +36,33 @@ fn restart_primary(cluster: &mut Cluster) {
 
 #[test]
 fn clone_does_not_get_the_repeated_reply_of_the_original() {
-    for is_relayed in [false, true] {
+    for location in [ClientLocation::AtPrimary, ClientLocation::At(C)] {
         let (mut cluster, original) = start_cluster();
-        let clone = add_clone(&mut cluster, original);
-        if is_relayed {
-            cluster.set_link(clone, A, LinkState::Cut);
-        }
+        let clone = cluster.add_client_at(location);
+        cluster.clone_client(original, clone);
         cluster.commit_request(original);
 
         let call = cluster.submit_request(clone);
 
         assert_eq!(cluster.wait_for_result(call), Err(NOT_EXECUTED));
-        assert_eq!(cluster.count_event(TraceEvent::RelayedClientMessage) > 0, is_relayed);
+        let is_at_primary = cluster.get_client(clone).get_entry_point() == A;
+        assert_eq!(is_at_primary, location == ClientLocation::AtPrimary);
         assert_eq!(cluster.commit_request(clone).state.version, 3);
     }
 }
 
 #[test]
 fn clone_does_not_get_the_first_reply_of_the_original() {
-    for is_from_primary in [true, false] {
-        // A backup answers a large request.
-        let protocol = ProtocolConfig { large_request_bytes: 1, ..Default::default() };
-        let options = CallOptions { request_size: 16 * MIN_PAYLOAD_SIZE, ..Default::default() };
-        let (mut cluster, original) = start_with_protocol(protocol);
-        let clone = add_clone(&mut cluster, original);
-        let replies = cluster.drop_packets(match_packets!(Payload::Reply(..), |p| {
-            (p.source == A) != is_from_primary || p.destination == original
-        }));
-        // The clone's request takes over the routes of the session before the original's commits.
+    for location in [ClientLocation::AtPrimary, ClientLocation::At(C)] {
+        let (mut cluster, original) = start_cluster();
+        let clone = cluster.add_client_at(location);
+        cluster.clone_client(original, clone);
+        let replies =
+            cluster.drop_packets(match_packets!(Payload::Reply(..), |p| p.destination == original));
+        // The clone's request is pending at its entry point before the original's commits.
         let entries = cluster.drop_entries_to(&ALL);
         let [original_call, call] = [original, clone].map(|client| {
-            let call = cluster.submit_request_with(client, options);
+            let call = cluster.submit_request(client);
             cluster.run_for(Duration::from_millis(10));
             call
         });

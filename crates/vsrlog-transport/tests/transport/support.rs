@@ -254,13 +254,14 @@ pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
     let (epoch, view, timestamp) = Default::default();
     let content = EntryContent::new(EntryKind::Request, create_body(number, size));
     let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
-    let prepare = Prepare { commit: OpNumber(1), transfer_id: (lane == Lane::Bulk).into() };
+    let prepare = Prepare::new(OpNumber(1), (lane == Lane::Bulk).into());
     create_message(number, Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()))
 }
 
 pub(crate) fn create_request(number: u32, size: usize) -> Message {
     let (session, acknowledged) = Default::default();
-    let request = Request { session, number: RequestNumber(number.into()), acknowledged };
+    let request =
+        Request { session, number: RequestNumber(number.into()), acknowledged, retry_count: 0 };
     create_message(number, Payload::Request(request, create_body(number, size)))
 }
 
@@ -271,12 +272,6 @@ pub(crate) fn create_answer(number: u32, size: usize) -> Message {
 
 pub(crate) fn create_reply(number: u32, size: usize) -> Message {
     let (session, op) = Default::default();
-    let reply = Reply {
-        session,
-        number: RequestNumber(number.into()),
-        op,
-        min_awaited_bytes: 0,
-        request_checksum: 0,
-    };
+    let reply = Reply { session, number: RequestNumber(number.into()), op, request_checksum: 0 };
     create_message(number, Payload::Reply(reply, create_body(number, size)))
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use vsrlog_core::client::{ClientConfig, Execution};
+use vsrlog_core::client::{ClientConfig, Execution, Topology};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::ClientIdentity;
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
@@ -12,6 +12,7 @@ use super::driver::Driver;
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
+use crate::clock::Clock;
 use crate::config::Config;
 use crate::peer_addresses::PeerAddresses;
 
@@ -40,8 +41,8 @@ impl Default for ClientOptions {
     }
 }
 
-/// Creates clients of one cluster. They have separate sessions and connections but share sockets,
-/// so a process can have thousands. Use a connector and its clones within one tokio runtime.
+/// Creates clients of one cluster. They have separate sessions and connections but share sockets and
+/// what they measure of the replicas, so a process can have thousands. Use a connector and its clones within one tokio runtime.
 #[derive(Clone)]
 pub struct Connector {
     pub(super) options: ClientOptions,
@@ -49,6 +50,8 @@ pub struct Connector {
     pub(super) peers: PeerAddresses,
     pub(super) transport_config: ClientTransportConfig,
     pub(super) socket_pool: ClientSocketPool,
+    pub(super) topology: Topology,
+    pub(super) clock: Clock,
     pub(super) process: OwnerProcess,
     max_request_bytes: usize,
     /// The thread of the clients that are connected outside a tokio runtime.
@@ -73,6 +76,8 @@ impl Connector {
             transport_config,
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,
+            topology: Topology::default(),
+            clock: Clock::new(),
             own_runtime: Arc::default(),
             process: OwnerProcess::default(),
             options,

@@ -5,6 +5,7 @@
 //! between a caller and the connection, and the order of calls is the order of locking.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use vsrlog_core::client::{
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId, StateMachineName};
+use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::process::OwnerProcess;
@@ -55,6 +56,8 @@ pub(super) enum CallKind {
 
 #[derive(Clone)]
 enum Link {
+    /// It is not dialed, or its first dial has not ended.
+    Untried,
     Down,
     Up,
     Incompatible(ConnectionError),
@@ -68,6 +71,9 @@ struct State {
     /// By replica id.
     links: Vec<Link>,
     peers: PeerAddresses,
+    /// The replicas that the transport dials, and what the core required when they were chosen.
+    dialed: ReplicaSet,
+    required: Option<Option<ReplicaSet>>,
     /// Known from the first connection on.
     state_machine: Option<StateMachineName>,
     /// The names that earlier calls require. Those that turn out wrong stay until the call has its error.
@@ -103,22 +109,23 @@ impl Driver {
         runtime: ClientRuntime,
     ) -> Result<Arc<Self>, ClientError> {
         let Connector { options, membership, peers, transport_config, socket_pool, .. } = connector;
-        let clock = Clock::new();
-        let mut core = CoreClient::new(
+        let clock = connector.clock;
+        let core = CoreClient::new(
+            clock.read_monotonic(),
             membership.clone(),
             options.limits.clone(),
             RandomSource::new(draw_unique_number),
+            connector.topology.clone(),
         );
-        for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
-            core.handle_disconnected(clock.read_monotonic(), replica);
-        }
         let driver = Arc::new(Self {
             state: Mutex::new(State {
                 core,
                 transport: None,
                 result_senders: BTreeMap::new(),
-                links: vec![Link::Down; MAX_REPLICA_COUNT],
+                links: vec![Link::Untried; MAX_REPLICA_COUNT],
                 peers: peers.clone(),
+                dialed: ReplicaSet::default(),
+                required: None,
                 state_machine: None,
                 required_names: BTreeMap::new(),
                 has_reply: false,
@@ -142,9 +149,9 @@ impl Driver {
         let _guard = runtime.handle.enter();
         let sink_driver = Arc::clone(&driver);
         let sink = move |event| sink_driver.handle_event(event);
-        let transport = ClientTransport::connect(socket_pool, transport_config.clone(), sink)
+        let transport = ClientTransport::open(socket_pool, transport_config.clone(), sink)
             .map_err(|error| ClientError::Transport(Arc::new(error)))?;
-        driver.lock_state().transport = Some(transport);
+        driver.update_state(|state, _| state.transport = Some(transport));
         tokio::spawn(TimerTask(Arc::clone(&driver)).run_until_closed());
         Ok(driver)
     }
@@ -225,10 +232,16 @@ impl Driver {
         self.lock_state().core.get_primary()
     }
 
-    /// Returns each member, and whether it is connected.
+    pub(super) fn get_entry_point(&self) -> ReplicaId {
+        self.lock_state().core.get_entry_point()
+    }
+
+    /// Returns each member, and whether it is connected or has not been tried.
     pub(super) fn list_links(&self) -> Vec<(ReplicaId, bool)> {
         let state = self.lock_state();
-        state.core.get_membership().iter_replicas().map(|id| (id, state.is_connected(id))).collect()
+        let is_reachable =
+            |id: ReplicaId| matches!(state.links[id.to_index()], Link::Up | Link::Untried);
+        state.core.get_membership().iter_replicas().map(|id| (id, is_reachable(id))).collect()
     }
 
     /// Replaces a timeout or a cancellation by its cause, if that is known.
@@ -295,9 +308,8 @@ impl Driver {
         }
         self.update_state(|state, now| {
             if !std::mem::replace(&mut state.is_closed, true) {
-                let is_primary_up =
-                    matches!(state.links[state.core.get_primary().to_index()], Link::Up);
-                state.is_close_pending = is_primary_up && state.core.get_session().is_some();
+                state.is_close_pending = state.is_connected(state.core.get_entry_point())
+                    && state.core.get_session().is_some();
                 state.core.close(now);
             }
         });
@@ -317,7 +329,9 @@ impl Driver {
     /// Runs `update` under the mutex, and performs the actions that it causes.
     fn update_state<T>(&self, update: impl FnOnce(&mut State, Instant) -> T) -> T {
         let mut state = self.lock_state();
-        let output = update(&mut state, self.clock.read_monotonic());
+        let now = self.clock.read_monotonic();
+        let output = update(&mut state, now);
+        state.update_connections(now);
         let mut completions = Vec::new();
         while let Some(action) = state.core.poll_action() {
             match action {
@@ -354,7 +368,12 @@ impl Driver {
             }
             ClientEvent::Disconnected(replica, _) => (replica, Link::Down),
         };
-        self.update_state(|state, now| state.set_network_link(now, replica, link));
+        self.update_state(|state, now| {
+            // The transport may report on a link before it sees the command that removes it.
+            if state.dialed.contains(replica) {
+                state.set_network_link(now, replica, link);
+            }
+        });
         self.timer_signal.notify_one();
         self.link_signal.notify_waiters();
     }
@@ -391,6 +410,7 @@ impl Driver {
         self.update_state(|state, now| {
             state.local = Some((link, state.links[replica.to_index()].clone()));
             state.set_link(now, replica, Link::Up);
+            state.core.set_nearest_replica(now, Some(replica));
         });
         self.runtime.handle.spawn(async move {
             let mut messages = Vec::new();
@@ -404,6 +424,7 @@ impl Driver {
                 let (_, hidden_link) =
                     state.local.take().expect("only this task detaches the link");
                 state.set_link(now, replica, hidden_link);
+                state.core.set_nearest_replica(now, None);
             });
         });
     }
@@ -422,24 +443,50 @@ impl State {
         matches!(self.links[replica.to_index()], Link::Up)
     }
 
-    /// Makes the transport follow the membership. Returns whether a lookup may yet change an address.
+    /// Makes the addresses follow the membership. Returns whether a lookup may yet change one.
     fn update_peers(&mut self, now: Instant) -> bool {
-        let Some(transport) = &self.transport else { return false };
         let membership = self.core.get_membership();
-        let is_connected = |replica: ReplicaId| matches!(self.links[replica.to_index()], Link::Up);
-        let mut removed = Vec::new();
-        for (replica, address) in self.peers.update_peers(membership, self.has_reply, is_connected)
-        {
-            // An address that cannot be dialed leaves the replica disconnected.
-            if address
-                .is_none_or(|address| transport.set_replica_address(replica, address).is_err())
-            {
-                transport.remove_replica(replica);
-                removed.push(replica);
+        let is_settled = |replica: ReplicaId| {
+            !self.dialed.contains(replica) || matches!(self.links[replica.to_index()], Link::Up)
+        };
+        for (replica, address) in self.peers.update_peers(membership, self.has_reply, is_settled) {
+            self.required = None;
+            if self.dialed.contains(replica) {
+                self.dial_replica(now, replica, address);
             }
         }
-        removed.into_iter().for_each(|replica| self.set_network_link(now, replica, Link::Down));
-        self.iter_peers().any(|id| self.peers.has_host_name(id) && !self.is_connected(id))
+        let mut unconnected = self.dialed.iter().filter(|&id| !self.is_connected(id));
+        unconnected.any(|id| self.peers.has_host_name(id))
+    }
+
+    /// Dials the replicas that the core requires, and closes the connections to the others.
+    fn update_connections(&mut self, now: Instant) {
+        while self.transport.is_some()
+            && let required = self.core.find_required_replicas()
+            && self.required.replace(required) != Some(required)
+        {
+            let addresses: BTreeMap<_, _> = self.peers.iter_addresses().collect();
+            let replicas = required.unwrap_or_else(|| addresses.keys().copied().collect());
+            let previous = std::mem::replace(&mut self.dialed, replicas);
+            for replica in ReplicaSet(previous.0 ^ replicas.0).iter() {
+                if replicas.contains(replica) {
+                    self.dial_replica(now, replica, addresses.get(&replica).copied().flatten());
+                } else if let Some(transport) = &self.transport {
+                    transport.remove_replica(replica);
+                    self.set_network_link(now, replica, Link::Untried);
+                }
+            }
+        }
+    }
+
+    /// An address that cannot be dialed leaves the replica disconnected.
+    fn dial_replica(&mut self, now: Instant, replica: ReplicaId, address: Option<SocketAddr>) {
+        if let Some(transport) = &self.transport
+            && address.is_none_or(|it| transport.set_replica_address(replica, it).is_err())
+        {
+            transport.remove_replica(replica);
+            self.set_network_link(now, replica, Link::Down);
+        }
     }
 
     fn find_name_conflict(&self, expected: StateMachineName) -> Option<ClientError> {
@@ -479,11 +526,12 @@ impl State {
 
     /// `Link::Up` stands for a new connection.
     fn set_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
-        match (std::mem::replace(&mut self.links[replica.to_index()], link.clone()), link) {
-            (_, Link::Up) => self.core.handle_connected(now, replica),
-            (Link::Up, _) => self.core.handle_disconnected(now, replica),
-            _ => {}
+        match link {
+            Link::Up => self.core.handle_connected(now, replica),
+            Link::Untried => self.core.handle_released(now, replica),
+            Link::Down | Link::Incompatible(_) => self.core.handle_disconnected(now, replica),
         }
+        self.links[replica.to_index()] = link;
     }
 
     fn send_message(&self, replica: ReplicaId, message: Message) {
@@ -499,7 +547,7 @@ impl State {
         if self.is_close_pending {
             let (epoch, view) = Default::default();
             let (receiver, payload) =
-                (self.core.get_primary(), Payload::RequestStatus(CLOSE_QUERY));
+                (self.core.get_entry_point(), Payload::RequestStatus(CLOSE_QUERY));
             self.send_message(receiver, Message { epoch, view, sender: CLIENT, receiver, payload });
         }
         self.is_close_pending

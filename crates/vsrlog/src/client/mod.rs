@@ -41,7 +41,7 @@ pub use self::typed::{TypedClient, TypedReply};
 use crate::config::Config;
 use crate::replica::LocalLink;
 
-/// A session with a cluster. It finds the primary, retries and reconnects by itself.
+/// A session with a cluster. It finds a near replica, retries and reconnects by itself.
 ///
 /// Clones share the session. Calls may be made from any thread, and many may be incomplete at once.
 /// The session ends at [`Client::close`], or when the last clone and the last [`Call`] are dropped.
@@ -152,11 +152,11 @@ impl Client {
         let _ = driver.runtime.limit_time(self.timeout, wait_for_completions).await;
     }
 
-    /// Runs [`StateMachine::read`](crate::StateMachine::read) on the primary, or on another replica
-    /// if the primary does not answer. The result reflects every request that completed, in any
+    /// Runs [`StateMachine::read`](crate::StateMachine::read) on a near replica, or on another one
+    /// if that does not answer. The result reflects every request that completed, in any
     /// client, before this call.
     pub fn read(&self, query: impl Into<Bytes>) -> Call {
-        self.start_call(CallKind::Read(ReadTarget::Primary), query.into())
+        self.start_call(CallKind::Read(ReadTarget::Any), query.into())
     }
 
     /// Like [`Client::read`], with the same guarantee, but only `replica` answers.
@@ -219,7 +219,7 @@ impl Client {
         self.owner.max_request_bytes
     }
 
-    /// Fails the incomplete calls of all clones, and waits briefly until the primary has been told
+    /// Fails the incomplete calls of all clones, and waits briefly until the cluster has been told
     /// to free the session. A session that is not closed stays in the cluster until it expires.
     pub async fn close(&self) {
         self.owner.driver.close();

@@ -74,10 +74,8 @@ impl Poller {
             // Its first attempt fails.
             return poller;
         }
-        // Spreads the pollers of all clients over the replicas.
-        let links = poller.client.owner.driver.list_links();
-        poller.replica = links[rand::random_range(0..links.len())].0;
-        poller.select_next_replica();
+        // It is near, connected, and differs among clients.
+        poller.replica = poller.client.owner.driver.get_entry_point();
         poller.leave_primary();
         let local_replica = poller.client.owner.driver.find_local_replica();
         poller.replica = pinned_replica.or(local_replica).unwrap_or(poller.replica);
@@ -204,11 +202,11 @@ impl Poller {
         self.suspicions.retain(|(_, time)| time.elapsed() < SUSPICION_DURATION);
         let links = self.client.owner.driver.list_links();
         let (trimmed_replicas, _) = self.trimmed.unwrap_or_default();
-        let best = links.into_iter().min_by_key(|&(replica, is_connected)| {
+        let best = links.into_iter().min_by_key(|&(replica, is_reachable)| {
             let is_suspected = self.suspicions.iter().any(|&(other, _)| other == replica);
             (
                 trimmed_replicas.contains(replica),
-                !is_connected,
+                !is_reachable,
                 is_suspected,
                 replica <= self.replica,
             )

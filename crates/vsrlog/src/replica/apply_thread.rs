@@ -12,7 +12,7 @@ use vsrlog_core::state_machine::{
     ApplyContext, Prepared, ReadJob, RequestValidator, StateMachine, describe_panic,
 };
 use vsrlog_core::types::OpNumber;
-use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, ProtocolConfig};
+use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
@@ -135,7 +135,6 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
 
 pub(super) fn run_executor(
     context: &Arc<StoreContext>,
-    config: &ProtocolConfig,
     state_machine: impl StateMachine,
     commands: &Receiver<ExecutorCommand>,
     checkpointer: &Sender<CheckpointerCommand>,
@@ -146,8 +145,7 @@ pub(super) fn run_executor(
     let tracker = CallTracker::default();
     let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
     let store = ManagedStore::new(context);
-    let mut executor =
-        Executor::new(lifecycle.replica, config, state_machine, Arc::new(store.clone()));
+    let mut executor = Executor::new(lifecycle.replica, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
     let fatal_error = Cell::new(None);
     let mut emit = |output| match output {

@@ -340,7 +340,6 @@ impl Replica {
         workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
             apply_thread::run_executor(
                 &store_context,
-                &protocol_config,
                 state_machine,
                 &execution_receiver,
                 &checkpointer_commands,

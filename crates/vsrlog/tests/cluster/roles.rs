@@ -10,7 +10,7 @@ use vsrlog::{
 };
 use vsrlog_core::message::{Payload, Register};
 
-use crate::relay::RelayedClient;
+use crate::entry_points::PinnedClient;
 
 /// Returns a copy of `config` whose clients present a new certificate of `identity`.
 fn issue_config(config: &Config, identity: &Identity) -> Config {
@@ -79,9 +79,9 @@ impl TypedStateMachine for CallerEcho {
 }
 
 #[tokio::test]
-async fn identity_and_role_hold_directly_and_through_a_relay() {
+async fn identity_and_role_hold_directly_and_through_another_entry_point() {
     let mut cluster = TestCluster::start(1, || CallerEcho).unwrap();
-    let relay = cluster.add_standby(0).await.unwrap();
+    let standby = cluster.add_standby(0).await.unwrap();
     let request = encode_input(&()).unwrap();
     for (identity, role) in [
         (Identity::Client("billing".into()), ClientRole::Client),
@@ -89,9 +89,9 @@ async fn identity_and_role_hold_directly_and_through_a_relay() {
     ] {
         let config = issue_config(cluster.get_config(), &identity);
         let direct = Client::connect(&config).await.unwrap().submit(request.clone()).await.unwrap();
-        let relayed =
-            RelayedClient::connect(&config, relay).submit_request(1, request.clone()).await;
-        for reply in [&direct.body, relayed.get_bytes()] {
+        let forwarded =
+            PinnedClient::connect(&config, standby).submit_request(1, request.clone()).await;
+        for reply in [&direct.body, forwarded.get_bytes()] {
             let caller: ClientIdentity = decode_output(reply).unwrap();
             assert_eq!((caller, caller.get_role()), (identity.to_client_identity(), role));
         }
@@ -100,7 +100,7 @@ async fn identity_and_role_hold_directly_and_through_a_relay() {
     let config = issue_config(cluster.get_config(), &Identity::Reader("billing".into()));
     let register =
         Payload::Register(Register { nonce: 1.into(), previous_session: Default::default() });
-    let mut reader = RelayedClient::connect(&config, relay);
+    let mut reader = PinnedClient::connect(&config, standby);
     let reason = reader.send_payload(register, |answer, _| match answer {
         Payload::Rejection(rejection) => Some(rejection.reason),
         Payload::Registered(_) => panic!("a reader got a session"),

@@ -176,7 +176,7 @@ impl Node {
 
         let membership = &self.options.membership;
         let log = EntryRange::new(self.entries.clone()).expect("a log is a hash chain");
-        let payload = Payload::Prepare(Prepare { commit: OpNumber(0), transfer_id: 0 }, log);
+        let payload = Payload::Prepare(Prepare::new(OpNumber(0), 0), log);
         output.messages.extend(membership.iter_replicas().map(|receiver| {
             create_message(membership, receiver, self.stored.head.view, payload.clone())
         }));

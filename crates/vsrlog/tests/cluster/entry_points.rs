@@ -50,19 +50,19 @@ impl<const VERSION: u32> TypedStateMachine for BlockingSum<VERSION> {
     fn answer_query(&self, (): ()) {}
 }
 
-/// Is connected only to `relay`, and addresses its messages to the primary.
-pub(crate) struct RelayedClient {
-    relay: ReplicaId,
+/// Is connected only to `entry_point`, whatever the cluster recommends.
+pub(crate) struct PinnedClient {
+    entry_point: ReplicaId,
     transport: ClientTransport,
     payloads: mpsc::UnboundedReceiver<Payload>,
 }
 
-impl RelayedClient {
-    pub(crate) fn connect(config: &Config, relay: ReplicaId) -> Self {
+impl PinnedClient {
+    pub(crate) fn connect(config: &Config, entry_point: ReplicaId) -> Self {
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key);
         let addresses: Vec<Option<std::net::SocketAddr>> = (config.iter_replicas())
-            .map(|(id, replica)| (id == relay).then(|| replica.address.parse().unwrap()))
+            .map(|(id, replica)| (id == entry_point).then(|| replica.address.parse().unwrap()))
             .collect();
         let config = ClientTransportConfig::new(config.cluster_id, addresses, credentials.unwrap());
         let (sender, payloads) = mpsc::unbounded_channel();
@@ -72,7 +72,7 @@ impl RelayedClient {
             }
         };
         let transport = ClientTransport::connect(&ClientSocketPool::new(1), config, sink).unwrap();
-        Self { relay, transport, payloads }
+        Self { entry_point, transport, payloads }
     }
 
     /// Resends `payload` until `select` returns a value for an answer.
@@ -82,10 +82,10 @@ impl RelayedClient {
         select: fn(Payload, &Payload) -> Option<T>,
     ) -> T {
         let (epoch, view) = Default::default();
-        let message = Message { epoch, view, sender: CLIENT, receiver: PRIMARY, payload };
+        let message = Message { epoch, view, sender: CLIENT, receiver: self.entry_point, payload };
         let exchange = async {
             loop {
-                self.transport.send_to_replica(self.relay, message.clone());
+                self.transport.send_to_replica(self.entry_point, message.clone());
                 let retry_interval = Duration::from_millis(50);
                 while let Ok(Some(answer)) = timeout(retry_interval, self.payloads.recv()).await {
                     if let Some(value) = select(answer, &message.payload) {
@@ -94,7 +94,7 @@ impl RelayedClient {
                 }
             }
         };
-        timeout(TEST_TIMEOUT, exchange).await.expect("the primary answers through the relay")
+        timeout(TEST_TIMEOUT, exchange).await.expect("the entry point answers")
     }
 
     /// Submits `request` in a new session with `nonce`, and returns the body of the reply.
@@ -110,8 +110,10 @@ impl RelayedClient {
             _ => None,
         });
         let (session, number, acknowledged) = (session.await, RequestNumber(1), RequestNumber(0));
-        let request =
-            Payload::Request(Request { session, number, acknowledged }, Body::new(request));
+        let request = Payload::Request(
+            Request { session, number, acknowledged, retry_count: 0 },
+            Body::new(request),
+        );
         let body = self.send_payload(request, |answer, sent| match (answer, sent) {
             (Payload::Reply(reply, body), Payload::Request(sent, _)) => {
                 (reply.session == sent.session).then_some(body)
@@ -123,7 +125,7 @@ impl RelayedClient {
 }
 
 #[tokio::test]
-async fn lagging_replica_relays_requests_unchanged() {
+async fn lagging_entry_point_forwards_requests_unchanged() {
     let mut cluster = TestCluster::create(1, || BlockingSum::<2>).unwrap();
     cluster.start_stopped_replicas_with(|_| BlockingSum::<1>).unwrap();
     let client = cluster.connect_client().await.unwrap();
@@ -136,15 +138,27 @@ async fn lagging_replica_relays_requests_unchanged() {
     // The standby is blocked in `old_op`, which precedes the activation.
     let guard = APPLY_LOCK.lock().await;
     let standby = cluster.add_standby(0).await.unwrap();
-    let mut relayed_client = RelayedClient::connect(cluster.get_config(), standby);
-    let reply = relayed_client.submit_request(1, encode_input(&NewerRequest::Clear).unwrap()).await;
-    assert_eq!(decode_output::<(u64, u64)>(reply.get_bytes()).unwrap(), (0, 0));
-    let reply = relayed_client.submit_request(2, vec![0xff; 3]).await;
+    let get_applied_op = |replica| cluster.get_replica(replica).get_status().applied_op;
+    let last_op = client.submit(encode_input(&NewerRequest::Add(1)).unwrap()).await.unwrap().op;
+    let submit_request = async |nonce, request| {
+        PinnedClient::connect(cluster.get_config(), standby).submit_request(nonce, request).await
+    };
+    let unblock_standby = async {
+        // Two registrations and two requests.
+        let is_applied = || get_applied_op(PRIMARY) >= last_op + 4;
+        wait_until("the primary has applied the requests", is_applied).await;
+        assert!(get_applied_op(standby) < old_op);
+        drop(guard);
+    };
+    let (valid_reply, reply, ()) = tokio::join!(
+        submit_request(1, encode_input(&NewerRequest::Clear).unwrap()),
+        submit_request(2, vec![0xff; 3]),
+        unblock_standby
+    );
+    assert_eq!(decode_output::<(u64, u64)>(valid_reply.get_bytes()).unwrap(), (0, 0));
     let error = decode_output::<(u64, u64)>(reply.get_bytes()).unwrap_err();
     assert_eq!(error.execution, Execution::NotExecuted, "{error}");
-    assert!(cluster.get_replica(standby).get_status().applied_op < old_op);
 
     // Undecodable bytes in the log would stop the standby before this read.
-    drop(guard);
     client.read_from(standby, "").await.unwrap();
 }

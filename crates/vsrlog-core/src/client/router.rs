@@ -1,0 +1,387 @@
+//! Which replica is the client's entry point, and which connections it keeps.
+//!
+//! The *plan* names a preferred replica, which is the nearest recommended one, and a spare in another zone.
+//! The entry point is the best replica that is connected. So a client leaves a failed one at once, for its
+//! spare, and makes new connections only at its next *review*. Reviews come at random times, which spreads the
+//! handshakes of many clients.
+//!
+//! The replicas report most failures (see `replica::recommendation`). What only this client sees, such as a
+//! broken link, is found by probes after a retry timeout. A client then leaves only for a replica that has
+//! answered such a probe, so it stays where it is during an outage. A wrong choice costs only time.
+
+use std::time::Duration;
+
+use super::topology::{SURVEY_DURATION, Topology};
+use crate::message::{Message, Payload, ViewNotice};
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::types::{Instant, ReplicaId, ReplicaSet, View};
+
+/// The longest time between two reviews of a client that makes calls.
+const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// The consecutive probes of each replica in a survey.
+const SURVEY_PROBE_COUNT: u8 = 8;
+/// A suspected replica is probed again after this long.
+const SUSPICION_DURATION: Duration = Duration::from_secs(10);
+/// An entry point that answers probes, but no request, is left after this many retry timeouts.
+const MAX_TIMEOUT_COUNT: u32 = 8;
+/// The connection for a query stays for this long.
+const QUERY_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub(super) struct Router {
+    membership: Membership,
+    topology: Topology,
+    /// Spreads the clients over replicas that are equally near.
+    client_index: usize,
+    rng: fastrand::Rng,
+    /// The replica that the host knows to be nearest.
+    nearest: Option<ReplicaId>,
+    connected: ReplicaSet,
+    /// Whether a connection or a dial has failed since the last one succeeded.
+    has_failure: bool,
+    entry_point: ReplicaId,
+    preferred: ReplicaId,
+    spare: Option<ReplicaId>,
+    review_at: Instant,
+    /// The end of the client's survey, and the answers that it awaits of each replica.
+    survey: Option<(Instant, [u8; MAX_REPLICA_COUNT])>,
+    /// The replicas that are due to be sent a probe.
+    unprobed: ReplicaSet,
+    /// The time of the last retry timeout, and the replicas that have since shown a link to a primary.
+    responsive: (Instant, ReplicaSet),
+    suspected: ReplicaSet,
+    suspected_until: Instant,
+    /// The targets of queries, since the start of the current period and in the one before.
+    query_targets: (Instant, [ReplicaSet; 2]),
+    /// The highest view that is known to have started, and its primary.
+    primary: (View, ReplicaId),
+    /// The highest view in which a registration or a request was answered.
+    highest_replying_view: View,
+}
+
+impl Router {
+    pub(super) fn new(membership: Membership, topology: Topology, mut rng: fastrand::Rng) -> Self {
+        let primary = membership.get_primary(View(1));
+        Self {
+            client_index: topology.allocate_client_index(rng.u16(..).into()),
+            membership,
+            topology,
+            rng,
+            nearest: None,
+            connected: ReplicaSet::default(),
+            has_failure: false,
+            entry_point: primary,
+            preferred: primary,
+            spare: None,
+            review_at: Instant(0),
+            survey: None,
+            unprobed: ReplicaSet::default(),
+            responsive: Default::default(),
+            suspected: ReplicaSet::default(),
+            suspected_until: Instant(0),
+            query_targets: Default::default(),
+            primary: (View(0), primary),
+            highest_replying_view: View(0),
+        }
+    }
+
+    pub(super) fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Adopts `membership` unless a later one is known. The first one replaces the configured one.
+    pub(super) fn learn_membership(&mut self, membership: Membership) {
+        if membership.get_epoch() >= self.membership.get_epoch() && membership != self.membership {
+            self.membership = membership;
+            self.update_plan();
+            self.select_entry_point(false);
+        }
+    }
+
+    pub(super) fn get_view(&self) -> View {
+        self.primary.0
+    }
+
+    pub(super) fn get_primary(&self) -> ReplicaId {
+        self.primary.1
+    }
+
+    pub(super) fn get_entry_point(&self) -> ReplicaId {
+        self.entry_point
+    }
+
+    pub(super) fn is_connected(&self, replica: ReplicaId) -> bool {
+        self.connected.contains(replica) && self.membership.contains(replica)
+    }
+
+    /// Returns whether the entry point has shown a link to a primary since the last retry timeout.
+    pub(super) fn is_entry_point_responsive(&self) -> bool {
+        self.responsive.1.contains(self.entry_point)
+    }
+
+    /// A primary of such a view has been deposed, and may not even know the client's session.
+    pub(super) fn is_stale(&self, view: View) -> bool {
+        view < self.highest_replying_view
+    }
+
+    /// Returns the replicas to keep connected, or `None` for all that have an address.
+    pub(super) fn find_required_replicas(&self) -> Option<ReplicaSet> {
+        let is_searching = self.has_failure && !self.is_connected(self.entry_point);
+        let [targets, previous_targets] = self.query_targets.1;
+        let planned = [self.entry_point, self.preferred].into_iter().chain(self.spare);
+        (self.survey.is_none() && !is_searching)
+            .then(|| ReplicaSet(planned.collect::<ReplicaSet>().0 | targets.0 | previous_targets.0))
+    }
+
+    pub(super) fn take_unprobed(&mut self) -> ReplicaSet {
+        std::mem::take(&mut self.unprobed)
+    }
+
+    pub(super) fn record_query_target(&mut self, replica: ReplicaId) {
+        self.query_targets.1[0].insert(replica);
+    }
+
+    pub(super) fn set_nearest_replica(&mut self, replica: Option<ReplicaId>) {
+        self.nearest = replica;
+        self.update_plan();
+        self.select_entry_point(true);
+    }
+
+    /// Handles a new call, or a timer. A client that `is_idle` can move without resending anything.
+    pub(super) fn handle_activity(&mut self, now: Instant, is_idle: bool) {
+        let is_review_due = now >= self.review_at;
+        if is_review_due {
+            self.review_at = now + MAX_REVIEW_INTERVAL.mul_f64(self.rng.f64());
+            self.review_connections(now);
+        }
+        let can_return = self.entry_point != self.preferred && self.is_connected(self.preferred);
+        if is_review_due || is_idle && can_return {
+            self.select_entry_point(true);
+        }
+    }
+
+    fn review_connections(&mut self, now: Instant) {
+        self.survey.take_if(|(ends_at, _)| now >= *ends_at);
+        self.begin_survey(now, false);
+        if now >= self.suspected_until {
+            self.unprobed.0 |= self.suspected.0;
+        }
+        if now - self.query_targets.0 >= QUERY_CONNECTION_TIMEOUT {
+            self.query_targets = (now, [ReplicaSet::default(), self.query_targets.1[0]]);
+        }
+        self.update_plan();
+    }
+
+    pub(super) fn begin_survey(&mut self, now: Instant, is_urgent: bool) {
+        if self.topology.try_begin_survey(now, is_urgent) {
+            let probe_count = if is_urgent { 0 } else { SURVEY_PROBE_COUNT };
+            self.survey = Some((now + SURVEY_DURATION, [probe_count; MAX_REPLICA_COUNT]));
+            self.unprobed = self.connected;
+            if is_urgent {
+                self.primary.0 = self.highest_replying_view;
+            }
+        }
+    }
+
+    pub(super) fn handle_connection(&mut self, replica: ReplicaId, is_connected: bool) {
+        self.connected.remove(replica);
+        self.has_failure = !is_connected;
+        if is_connected {
+            self.connected.insert(replica);
+            self.suspected.remove(replica);
+            if self.survey.is_some() {
+                self.unprobed.insert(replica);
+            }
+        }
+        self.select_entry_point(false);
+    }
+
+    /// Records the end of a connection that was not required.
+    pub(super) fn handle_released(&mut self, replica: ReplicaId) {
+        self.connected.remove(replica);
+    }
+
+    /// Handles the `timeout_count`th consecutive retry timeout. The last one has sent probes.
+    pub(super) fn handle_timeout(&mut self, now: Instant, timeout_count: u32, is_rejected: bool) {
+        let (_, mut responsive) =
+            std::mem::replace(&mut self.responsive, (now, Default::default()));
+        let is_responsive = responsive.contains(self.entry_point);
+        responsive.remove(self.entry_point);
+        let is_stuck = timeout_count.is_multiple_of(MAX_TIMEOUT_COUNT) && !is_rejected;
+        if timeout_count > 1 && (is_stuck || !is_responsive) {
+            if responsive.count_replicas() > 0 {
+                self.suspected = ReplicaSet(self.connected.0 & !responsive.0);
+                self.suspected_until = now + SUSPICION_DURATION;
+            } else {
+                self.begin_survey(now, true);
+            }
+        }
+        self.unprobed = self.connected;
+        self.select_entry_point(false);
+    }
+
+    pub(super) fn observe_message(&mut self, now: Instant, message: &Message) {
+        match &message.payload {
+            Payload::ViewNotice(notice) if self.membership.contains(message.sender) => {
+                self.handle_notice(now, message.sender, message.view, notice)
+            }
+            Payload::Registered(_) | Payload::Reply(..) => {
+                self.highest_replying_view = self.highest_replying_view.max(message.view);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_notice(&mut self, now: Instant, sender: ReplicaId, view: View, notice: &ViewNotice) {
+        if view > self.primary.0 && self.membership.contains(notice.primary) {
+            self.primary = (view, notice.primary);
+        }
+        if notice.entry_points.replicas.count_replicas() > 0 {
+            self.topology.record_entry_points(view, notice.entry_points);
+            if notice.echo >= self.responsive.0 {
+                self.responsive.1.insert(sender);
+            }
+            if notice.echo >= self.suspected_until {
+                self.suspected.remove(sender);
+            }
+        }
+        if let Some((ends_at, probe_counts)) = &mut self.survey
+            && notice.echo != Instant(0)
+            && notice.echo <= now
+            && notice.echo + SURVEY_DURATION >= *ends_at
+            && let probe_count @ 1.. = &mut probe_counts[sender.to_index()]
+        {
+            *probe_count -= 1;
+            self.topology.record_round_trip(sender, now - notice.echo);
+            match *probe_count {
+                0 => self.update_plan(),
+                _ => self.unprobed.insert(sender),
+            }
+        }
+        self.select_entry_point(false);
+    }
+
+    fn update_plan(&mut self) {
+        let entry_points = self.topology.get_entry_points(&self.membership);
+        self.preferred = self.choose_replica(entry_points, 1).expect("a cluster has a member");
+        let zone = self.membership.find_zone(self.preferred);
+        let others = entry_points.iter().filter(|&it| it != self.preferred);
+        let remote = others.clone().filter(|&it| self.membership.find_zone(it) != zone).collect();
+        // The clients of one replica have different spares.
+        let stride = entry_points.count_replicas() - ReplicaSet::count_replicas(remote);
+        self.spare = (self.choose_replica(remote, stride))
+            .or_else(|| self.choose_replica(others.collect(), stride));
+    }
+
+    /// Returns one of the nearest `candidates`, the same for `stride` consecutive clients. A client whose
+    /// first choice among all members is a candidate keeps it, whichever other replica fails.
+    fn choose_replica(&self, candidates: ReplicaSet, stride: usize) -> Option<ReplicaId> {
+        let pick = |replicas: ReplicaSet, index: usize| {
+            replicas.iter().nth(index.checked_rem(replicas.count_replicas())?)
+        };
+        let index = self.client_index / stride;
+        let members = self.membership.iter_replicas().collect();
+        let nearest_members = self.topology.filter_nearest(&self.membership, members);
+        let first_choices = self.nearest.into_iter().chain(pick(nearest_members, index));
+        let nearest_candidates = self.topology.filter_nearest(&self.membership, candidates);
+        let other_index = match nearest_members.0 & candidates.0 {
+            0 => index,
+            _ => index / nearest_members.count_replicas(),
+        };
+        first_choices
+            .chain(pick(nearest_candidates, other_index))
+            .find(|&it| candidates.contains(it))
+    }
+
+    /// Leaves an entry point that is worse than another connected replica. If `may_return`, it also leaves
+    /// one that is as good as the preferred replica.
+    fn select_entry_point(&mut self, may_return: bool) {
+        let entry_points = self.topology.get_entry_points(&self.membership);
+        let rate = |router: &Self, replica| {
+            let is_suspected = router.suspected.contains(replica);
+            (!router.is_connected(replica), is_suspected, !entry_points.contains(replica))
+        };
+        // Without a usable connection, no review is waited for.
+        if !self.connected.iter().any(|it| rate(self, it) == Default::default()) {
+            self.update_plan();
+        }
+        let order = [self.entry_point, self.preferred];
+        let order = if may_return { [order[1], order[0]] } else { order };
+        let candidates = order.into_iter().chain(self.spare).chain(self.connected.iter());
+        self.entry_point =
+            candidates.min_by_key(|&it| rate(self, it)).expect("there are candidates");
+        if !self.is_connected(self.entry_point) {
+            self.entry_point = self.preferred;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{CLIENT, EntryPoints};
+    use crate::types::Epoch;
+
+    /// The round trips from zone 1.
+    const ROUND_TRIPS_US: [u64; 6] = [2_000, 2_100, 150, 100, 2_050, 2_000];
+
+    fn deliver_notice(router: &mut Router, now: Instant, sender: ReplicaId, notice: ViewNotice) {
+        let (epoch, view, payload) = (Epoch(0), View(1), Payload::ViewNotice(notice));
+        router.observe_message(now, &Message { epoch, view, sender, receiver: CLIENT, payload });
+    }
+
+    fn create_notice(echo: Instant, mask: u32, version: u32) -> ViewNotice {
+        let entry_points = EntryPoints { replicas: ReplicaSet(mask), version };
+        ViewNotice { echo, entry_points, primary: ReplicaId(0), reserved: [0; 7] }
+    }
+
+    /// Makes the connections that `router` requires, answers its probes, and returns the number of handshakes.
+    fn settle_connections(router: &mut Router, now: Instant) -> usize {
+        router.handle_activity(now, true);
+        let required = router.find_required_replicas().unwrap_or(ReplicaSet(0b11_1111));
+        let dialed = ReplicaSet(required.0 & !router.connected.0);
+        router.connected.0 &= required.0;
+        dialed.iter().for_each(|replica| router.handle_connection(replica, true));
+        while let unprobed @ ReplicaSet(1..) = router.take_unprobed() {
+            for replica in unprobed.iter() {
+                let arrival = now + Duration::from_micros(ROUND_TRIPS_US[replica.to_index()]);
+                deliver_notice(router, arrival, replica, create_notice(now, 0b11_1111, 1));
+            }
+        }
+        router.handle_activity(now, true);
+        dialed.count_replicas()
+    }
+
+    fn count_clients(routers: &[Router]) -> [usize; 6] {
+        std::array::from_fn(|id| {
+            routers.iter().filter(|it| it.entry_point.to_index() == id).count()
+        })
+    }
+
+    #[test]
+    fn clients_of_one_topology_measure_once_and_spread_over_the_nearest_zone() {
+        let membership = Membership::new(Epoch(0), vec![0, 0, 1, 1, 2, 2]).unwrap();
+        let (topology, now) = (Topology::default(), Instant(1));
+        let create_router = |seed| {
+            Router::new(membership.clone(), topology.clone(), fastrand::Rng::with_seed(seed))
+        };
+        let mut routers: Vec<Router> = (0..80).map(create_router).collect();
+
+        let handshake_count: usize = routers.iter_mut().map(|it| settle_connections(it, now)).sum();
+
+        assert_eq!(handshake_count, 6 + 79 * 2);
+        assert_eq!(count_clients(&routers), [0, 0, 40, 40, 0, 0]);
+
+        // The clients of replica 2 move to their spares at once, and later to its neighbor.
+        for router in &mut routers {
+            let spare = router.spare.unwrap();
+            deliver_notice(router, now, spare, create_notice(Instant(0), 0b11_1011, 2));
+        }
+        let counts = count_clients(&routers[1..]);
+        assert!([0, 1, 4, 5].iter().all(|&id| (9..=10).contains(&counts[id])), "{counts:?}");
+        for router in &mut routers {
+            settle_connections(router, now + MAX_REVIEW_INTERVAL);
+        }
+        assert_eq!(count_clients(&routers), [0, 0, 0, 80, 0, 0]);
+    }
+}

@@ -1,0 +1,107 @@
+//! What the clients of one location share: how far each replica is, and which ones the primary recommends.
+//!
+//! One client at a time *surveys* the cluster: it connects to every replica and measures the round trips. So
+//! ten thousand clients of one process make two handshakes each instead of six.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use crate::message::EntryPoints;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::types::{Instant, ReplicaId, ReplicaSet, View};
+
+/// The time for which a survey keeps its connections. It spans two retry timeouts of the longest default.
+pub(super) const SURVEY_DURATION: Duration = Duration::from_secs(3);
+/// The time between regular surveys doubles up to this.
+const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+/// Round trips that differ by less than this, or than an eighth, count as equal.
+const MIN_DISTANCE_MARGIN: Duration = Duration::from_micros(400);
+
+/// What clients on one machine know of the replicas. Clones share it, and their users must share a clock.
+#[derive(Clone, Debug, Default)]
+pub struct Topology(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// The lowest round trip to each replica, in the last survey and in the one before.
+    round_trips: [[Option<Duration>; 2]; MAX_REPLICA_COUNT],
+    view: View,
+    entry_points: EntryPoints,
+    surveyed_at: Option<Instant>,
+    survey_interval: Duration,
+    next_client_index: Option<usize>,
+}
+
+impl Topology {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns consecutive numbers from `first_index` of the first call on.
+    pub(super) fn allocate_client_index(&self, first_index: usize) -> usize {
+        let mut state = self.lock_state();
+        let index = state.next_client_index.unwrap_or(first_index);
+        state.next_client_index = Some(index + 1);
+        index
+    }
+
+    /// Returns whether the caller is to begin a survey. One that `is_urgent` looks for a usable
+    /// replica, measures nothing, and waits only for the last one to end.
+    pub(super) fn try_begin_survey(&self, now: Instant, is_urgent: bool) -> bool {
+        let state = &mut *self.lock_state();
+        let interval = if is_urgent { SURVEY_DURATION } else { state.survey_interval };
+        if state.surveyed_at.is_some_and(|time| now - time < interval) {
+            return false;
+        }
+        state.surveyed_at = Some(now);
+        if is_urgent {
+            // The set may be of a view that no reachable replica has.
+            (state.view, state.entry_points.version) = Default::default();
+        } else {
+            state.survey_interval = (interval * 2).clamp(SURVEY_DURATION * 2, MAX_SURVEY_INTERVAL);
+            for [last, previous] in &mut state.round_trips {
+                *previous = last.take().or(*previous);
+            }
+        }
+        true
+    }
+
+    pub(super) fn record_round_trip(&self, replica: ReplicaId, sample: Duration) {
+        let last = &mut self.lock_state().round_trips[replica.to_index()][0];
+        *last = Some(last.map_or(sample, |it| it.min(sample)));
+    }
+
+    pub(super) fn record_entry_points(&self, view: View, entry_points: EntryPoints) {
+        let mut state = self.lock_state();
+        if (view, entry_points.version) > (state.view, state.entry_points.version) {
+            (state.view, state.entry_points) = (view, entry_points);
+        }
+    }
+
+    /// Returns the recommended members, or all of them if none is.
+    pub(super) fn get_entry_points(&self, membership: &Membership) -> ReplicaSet {
+        let replicas = self.lock_state().entry_points.replicas;
+        let members: ReplicaSet = membership.iter_replicas().collect();
+        if replicas.0 & members.0 == 0 { members } else { ReplicaSet(replicas.0 & members.0) }
+    }
+
+    /// Returns those of `candidates` whose zones are nearest. Queues only lengthen a sample, so the lowest
+    /// one of a zone stands for all of its replicas.
+    pub(super) fn filter_nearest(
+        &self,
+        membership: &Membership,
+        candidates: ReplicaSet,
+    ) -> ReplicaSet {
+        let round_trips = self.lock_state().round_trips;
+        let compute_distance = |replica| {
+            let is_in_zone =
+                |&it: &ReplicaId| membership.find_zone(it) == membership.find_zone(replica);
+            let samples =
+                membership.iter_replicas().filter(is_in_zone).map(|it| round_trips[it.to_index()]);
+            samples.flatten().flatten().min().unwrap_or(Duration::MAX)
+        };
+        let min_distance = candidates.iter().map(compute_distance).min().unwrap_or_default();
+        let max_distance = min_distance.saturating_add(MIN_DISTANCE_MARGIN.max(min_distance / 8));
+        candidates.iter().filter(|&it| compute_distance(it) <= max_distance).collect()
+    }
+}

@@ -1,0 +1,49 @@
+//! Delays small requests under a high load, so that one message carries many.
+//!
+//! Each `Prepare` wakes threads on every replica and causes a dozen acknowledgements, whatever its size.
+//! Below `batching_ops_per_s` nothing is delayed, and a large request never is.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::clock::Clock;
+use crate::config::ProtocolConfig;
+use crate::message::Submission;
+use crate::types::Instant;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct BatchTimer {
+    /// In machine time.
+    due_at: Instant,
+}
+
+impl BatchTimer {
+    /// Returns the timer of a batch that follows the current one after `interval`.
+    pub(super) fn start(clock: &Clock, interval: Duration) -> Self {
+        Self { due_at: clock.get_machine_time().monotonic + interval }
+    }
+
+    /// Makes the batch due if `submission` is large.
+    pub(super) fn record_item(&mut self, submission: &Submission, config: &ProtocolConfig) {
+        if matches!(submission, Submission::Request(_, body)
+            if body.get_bytes().len() >= config.large_request_bytes)
+        {
+            *self = Self::default();
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn is_batching(&self) -> bool {
+        !self.log.get_load().is_light(self.config.batching_ops_per_s)
+    }
+
+    /// Returns whether the batch of `timer` is due. Otherwise a step runs when it is.
+    pub(super) fn poll_batch_due(&mut self, timer: BatchTimer) -> bool {
+        let is_due = self.clock.get_machine_time().monotonic >= timer.due_at || !self.is_batching();
+        if !is_due {
+            self.next_batch_at = self.next_batch_at.into_iter().chain([timer.due_at]).min();
+        }
+        is_due
+    }
+}
