@@ -40,3 +40,29 @@ replica in run 6. The builds had no link-time optimization. Runs 1 and 4 had 8 c
 others, each replica had 4 cores and 16 GiB, and the load had 8 cores. A power loss killed the processes and discarded
 the unsynced writes in the page cache. It kept writes made with direct I/O, and tore no block, so these runs do not
 test the flush of a drive's cache.
+
+## Link caps, MTU changes, late ids, wrong clocks and full disks
+
+A run that passed deleted its logs, so the longest gap above was never explained. Now each gap over 1 s keeps an excerpt. It is cut by
+the sampled sizes of the logs, because a replica with a wrong clock writes wrong timestamps.
+
+| Fault | Options | Choice |
+|---|---|---|
+| Full disk | A `Disk` that returns errors; all data in memory for the whole run; moving a directory to a small tmpfs for the fault | The move. The first tests no real `ENOSPC`, and the second no real disk. It costs two restarts. |
+| Clock | Any offsets; one wrong clock, or small offsets on all | The second. With four voters, two wrong clocks are no minority, and a restart of all replicas rightly adopts what a majority shows. |
+
+Eleven local runs of 50 to 80 s passed, in the dev profile, at 40,000 or 80,000 transfers/s, on a machine with a load average of 20 to 135. Nine had no gap
+above 657 ms. The two runs of seed 2 had three each, all within one cap of 40 Mbit/s on what each replica sends, which lasted for 9 s.
+
+| Gap (ms) | What happened in it |
+|---|---|
+| 1,195 | A new primary served after 0.2 s, and then committed nothing for 1.0 s. |
+| 2,029 | The primary was killed. Its successor took 0.7 s for its first op and 1.0 s for the next ones, with 20% packet loss at the end. |
+| 1,108 | The primary was stopped to damage its disk, 0.5 s into a batch. The last 0.4 s follow a kill of all replicas. |
+| 1,036 | A new primary's first batch had reached no quorum after 0.4 s, when a partition replaced that primary. |
+| 1,082 | A failover took 0.45 s, and the new primary's first batch 0.6 s. |
+| 1,442 | The first batch of a new primary shared its link with three backups that were catching up. The last 0.4 s follow a kill of all replicas. |
+
+The first three were recorded without the heads of the logs, so their cause is inferred from the others. A new primary sends the clients' backlog in batches of 512 KiB, and
+five copies share its link, so no backup holds the first batch for half a second. Batches that start small and follow the drain rate should remove that; it was not tried.
+A replica that has died counts toward the quorum until its status query times out, which lengthens a gap by up to 0.5 s.
