@@ -49,6 +49,9 @@ replica from its own. It now locks only files that look obsolete.
 | `zone_after_zone` | 134 ms | 200 ms |
 | `zone_then_primary`, shortened to 70 s | 89 ms | 200 ms |
 
+With 40 million accounts and 21 to 32 of the 32 cores busy, `restart_during_zone_loss` had 3,839 ms. `zone_after_zone` had 369 ms in one run, which
+misses its limit, and 75 ms in the next. I did not find the cause of the miss. All of these runs had their data in memory, so syncs were free.
+
 ## What remains
 
 - A peer that has rebooted since the replica last ran is no witness. Passing tokens on during recovery would change that.
