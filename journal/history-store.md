@@ -60,9 +60,30 @@ Removing a member is the same loss by other means, so the primary refuses it unt
 version looked only at members that lack no segment, so one damaged segment let the last holder of all the others be removed. Such a member
 is now compared by its complete prefix. Requiring complete voters instead would refuse every removal for ever once a segment is lost everywhere.
 
-A replaced replica never gets a segment that is lost everywhere, so its report stays below it, and enough replacements do block later
-transfers. With the simulator expecting progress despite any lost released segment, 1 of 2,000 seeds failed, in this way. It remains a documented limit:
-a transfer cannot tell a lost segment from one whose holder is down.
+### Lost segments
+
+A replaced replica never got a segment that was lost everywhere, so its report stayed below it, and enough replacements blocked all transfers.
+
+| Option | Result |
+|---|---|
+| Omit what no linked peer supplies | A rolling replacement during short partitions erases the last holders one by one. |
+| Omit what every member refuses | With one member down, the fourth replacement waits. |
+| **The same, or what R voters that count as holders refuse** | Chosen. The replica then counts as a holder with damage, like the originals. |
+
+A peer used to refuse a piece with one bad block, so replacing every disk turned 4 KiB of loss into 256 KiB. A first test also hit a segment
+that held the table of other segments, which no replacement could then name. That table is now stored twice.
+
+### Numbers are not identities
+
+A transfer exempted the numbers of the replica's previous checkpoint, and counted peers by numbers. No wrong byte could be served, since each
+block's checksum is salted by its segment's id. But two scripts with a diverged replica left segments with too few copies. Reports now carry a hash. A peer that is ahead of the
+pinned checkpoint cannot be checked, so the transfer remembers its last report that could.
+
+### Keeping up with the load
+
+One worker uploaded and verified at about 48 MB/s, and the local history peaked at 0.30 of the total on a budget of 0.23. The core has no threads, so three more lanes
+work ahead of it. Sharing uploads among replicas was not needed: a checkpoint's 173 MiB then reached a directory within about a second. The peak was still one
+checkpoint above the budget, because eviction filled the budget with old segments. It now leaves room for two.
 
 ## Eviction
 

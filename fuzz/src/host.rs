@@ -113,6 +113,7 @@ impl Host {
             address: None,
             state_machine_version: INITIAL_VERSION,
             request_validator: None,
+            frees_space: |_| true,
             config,
             boot_id: BootId(now.monotonic.0 + 1),
             trust_disk: false,

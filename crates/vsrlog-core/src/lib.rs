@@ -36,7 +36,7 @@ pub mod workload;
 pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, FatalError,
     MAX_PREPARED_COUNT, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress,
     ViewChangeReport, WaitReason,
 };

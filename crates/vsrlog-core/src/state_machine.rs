@@ -169,6 +169,19 @@ pub trait StateMachine {
         None
     }
 
+    /// Returns whether `request` can free disk space, such as a deletion of history. While disks are full,
+    /// the primary admits only such requests, and only from an operator.
+    ///
+    /// They spend the disks' reserve, so a state machine whose operators also add data should return false for
+    /// that. The function runs in the protocol step, and gets whatever a client sent.
+    fn frees_space(request: &[u8]) -> bool
+    where
+        Self: Sized,
+    {
+        let _ = request;
+        true
+    }
+
     /// Reports that the last captured snapshot is written: from now on, the checkpoint that the
     /// prefetch methods receive contains it, so its data may be dropped from memory.
     ///

@@ -56,6 +56,45 @@ impl StoredState {
     }
 }
 
+/// How full a disk is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskState {
+    /// It has room for more requests.
+    Available,
+    /// It has only its reserve, which holds some more entries and their checkpoint.
+    Full,
+    /// The reserve may not suffice for the checkpoint of more entries.
+    Exhausted,
+}
+
+/// The argument of [`Replica::handle_log_space`](crate::Replica).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogSpace {
+    /// Whether the log has reached its configured size.
+    pub is_log_full: bool,
+    /// How full the disk is.
+    pub disk: DiskState,
+    /// The size of the entries between two checkpoints that the disk has room for; at least 1.
+    pub max_checkpoint_interval_bytes: u64,
+}
+
+impl Default for LogSpace {
+    fn default() -> Self {
+        Self {
+            is_log_full: false,
+            disk: DiskState::Available,
+            max_checkpoint_interval_bytes: u64::MAX,
+        }
+    }
+}
+
+impl LogSpace {
+    /// Returns whether neither the log nor the disk is full.
+    pub fn has_space(&self) -> bool {
+        !self.is_log_full && self.disk == DiskState::Available
+    }
+}
+
 /// A change to the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOperation {

@@ -107,6 +107,7 @@ fn create_samples() -> Vec<Message> {
         configured_rollback_tolerance: 1,
         reserved: [0; 5],
         history: Default::default(),
+        max_checkpoint_interval_bytes: 1 << 20,
         lacks_history: true,
     };
     let vote = DoViewChange {

@@ -13,7 +13,7 @@ use fastrand::Rng;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
-use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator};
+use vsrlog_storage::{BLOCK_SIZE, Block, Disk, DiskSpace, EntryLocation, LogIterator};
 use vsrlog_storage::{
     CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, ReplicaIdentity, Storage, StorageOptions,
 };
@@ -339,6 +339,10 @@ impl Disk for SimulatedDisk {
 
     fn delete_file(&self, name: &str) -> io::Result<()> {
         self.count_failure(self.memory.delete_file(name))
+    }
+
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        self.memory.measure_space()
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

@@ -17,6 +17,8 @@ pub struct HistoryOptions {
     pub resident_count: u64,
     /// After every so many requests, the older half of all records so far is deleted.
     pub deletion_period: u64,
+    /// The number of the oldest records that a request has deleted. It starts at zero.
+    pub deleted_count: u64,
     /// Whether the cluster has an archive.
     pub has_archive: bool,
 }
@@ -25,7 +27,13 @@ impl Default for HistoryOptions {
     fn default() -> Self {
         let limits =
             HistoryLimits { segment_bytes: 16 << 10, node_item_count: 4, root_item_count: 4 };
-        Self { limits, resident_count: 8, deletion_period: u64::MAX, has_archive: false }
+        Self {
+            limits,
+            resident_count: 8,
+            deletion_period: u64::MAX,
+            deleted_count: 0,
+            has_archive: false,
+        }
     }
 }
 
@@ -47,7 +55,7 @@ fn create_record(version: u64) -> Vec<u8> {
 impl HistoryOptions {
     /// Returns the first record that is not deleted once there are `record_count`.
     fn get_first_kept(&self, record_count: u64) -> u64 {
-        (record_count - record_count % self.deletion_period) / 2
+        ((record_count - record_count % self.deletion_period) / 2).max(self.deleted_count)
     }
 
     fn get_first_resident(&self, record_count: u64) -> u64 {

@@ -16,6 +16,7 @@ use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
+use crate::cluster::CallOptions;
 use crate::records::HistoryOptions;
 
 const CELL_COUNT: u64 = 12;
@@ -85,6 +86,9 @@ pub(crate) struct HashChain {
     /// The versions of the current checkpoint and of the last capture.
     stored_count: u64,
     captured_count: u64,
+    /// The records that requests have deleted in the current checkpoint, and in the last capture.
+    stored_deleted_count: u64,
+    captured_deleted_count: u64,
     /// What the jobs of reads could not read.
     lacked_pieces: Arc<Mutex<Vec<ChunkId>>>,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
@@ -149,6 +153,10 @@ impl StateMachine for HashChain {
         "hash-chain"
     }
 
+    fn frees_space(request: &[u8]) -> bool {
+        request.len() >= MIN_PAYLOAD_SIZE && get_word(request, 2) == 1
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         assert!(context.version <= self.supported_version, "a binary applies a later version");
         let salt = self.state.digest
@@ -157,6 +165,9 @@ impl StateMachine for HashChain {
             ^ context.timestamp.0;
         let salt = salt.wrapping_add(self.prefetched_cell.take().unwrap_or(0));
         let digest = get_word(&Checksum::compute_salted(salt, request).0, 0);
+        if let Some(history) = self.history.as_mut().filter(|_| Self::frees_space(request)) {
+            history.deleted_count = self.state.version;
+        }
         self.state = State { version: self.state.version + 1, digest };
         // Values repeat, so that keys share chunks and freed chunks are written again.
         let value = (digest >> 32) % 32;
@@ -183,6 +194,8 @@ impl StateMachine for HashChain {
         self.captured_changes = std::mem::take(&mut self.changes);
         let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
         let (error, history) = (self.error, self.history);
+        let deleted_count = history.map_or(0, |it| it.deleted_count);
+        self.captured_deleted_count = deleted_count;
         let versions = std::mem::replace(&mut self.captured_count, version)..version;
         let deviation = self.find_deviation(Nondeterminism::Snapshots).unwrap_or(error);
         let (guest_number, mut write_guest) =
@@ -209,14 +222,16 @@ impl StateMachine for HashChain {
                 let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
                 writer.write_chunk(DEVIATION_KEY, &bytes)?;
             }
-            writer.write_value(&[version, digest, error])
+            writer.write_value(&[version, digest, error, deleted_count])
         })
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         // A failed restore may leave any state behind, so this one leaves a wrong one.
         (self.state, self.changes, self.captured_changes) = Default::default();
-        let [version, digest, error] = checkpoint.read_value()?;
+        let [version, digest, error, deleted_count] = checkpoint.read_value()?;
+        self.history = self.history.map(|it| HistoryOptions { deleted_count, ..it });
+        (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);
         (self.state, self.error) = (State { version, digest }, error);
         (self.stored_count, self.captured_count) = (version, version);
         if let Some(guest) = &mut self.guest {
@@ -252,6 +267,7 @@ impl StateMachine for HashChain {
     fn finish_checkpoint(&mut self) {
         self.captured_changes.clear();
         self.stored_count = self.captured_count;
+        self.stored_deleted_count = self.captured_deleted_count;
         self.guest.iter_mut().for_each(|guest| guest.finish_checkpoint());
     }
 
@@ -288,8 +304,9 @@ impl StateMachine for HashChain {
         }
         self.prefetch_query(query, checkpoint)?;
         let answer = self.read(query);
-        let (options, history, stored_count) =
-            (self.history, checkpoint.get_history(), self.stored_count);
+        let deleted_count = self.stored_deleted_count;
+        let options = self.history.map(|it| HistoryOptions { deleted_count, ..it });
+        let (history, stored_count) = (checkpoint.get_history(), self.stored_count);
         let version = (self.state.digest ^ get_word(query, 0)) % (stored_count + 1);
         let lacked_pieces = Arc::clone(&self.lacked_pieces);
         // The answer does not wait for the record, because the archive may be down.
@@ -310,9 +327,10 @@ fn encode_cell(value: u64) -> Vec<u8> {
     value.to_le_bytes().repeat(if value >= 30 { 1100 } else { value as usize })
 }
 
-/// Encodes a request or query of `request_size` bytes whose reply has `reply_size` bytes.
-pub(crate) fn encode_call(call: CallId, request_size: usize, reply_size: usize) -> Bytes {
-    encode_words([call.0 as u64, reply_size as u64, 0], request_size).into()
+/// Encodes a request or query.
+pub(crate) fn encode_call(call: CallId, options: CallOptions) -> Bytes {
+    let words = [call.0 as u64, options.reply_size as u64, options.deletes_history.into()];
+    encode_words(words, options.request_size).into()
 }
 
 /// Returns the call that `reply` answers and the state that it reports.

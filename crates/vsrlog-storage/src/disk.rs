@@ -36,6 +36,15 @@ impl Block {
     }
 }
 
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// All of its space.
+    pub total_bytes: u64,
+    /// The space that an unprivileged process can still allocate.
+    pub available_bytes: u64,
+}
+
 /// A directory of files. Calls block, and may come from several threads at once.
 ///
 /// A name may contain `/`. [`Disk::list_files`] need not return such a file.
@@ -78,7 +87,7 @@ pub trait Disk: Send + Sync {
     /// loss before [`Disk::sync_directory`], it has either name.
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
 
-    /// Durably deletes the file `name`, which contains `/`.
+    /// Durably deletes the file `name`.
     fn delete_file(&self, name: &str) -> io::Result<()>;
 
     /// Makes the readable content of the file `name` durable, whichever process wrote it.
@@ -86,6 +95,11 @@ pub trait Disk: Send + Sync {
 
     /// Makes the names of all files durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// Returns the size of the file system, by default an unlimited one. The log is sized from it.
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        Ok(DiskSpace { total_bytes: u64::MAX, available_bytes: u64::MAX })
+    }
 
     /// Fails if something else has deleted or replaced a file that has been used, so that a restart
     /// would not find it. A running replica calls this periodically.
@@ -112,6 +126,16 @@ pub(crate) fn create_file(
 ) -> Result<(), StorageError> {
     disk.allocate_file(name, block_count).map_err(StorageError::from_io("allocate", name))?;
     sync_directory(disk)
+}
+
+/// Durably deletes the file `name`, if it exists.
+pub(crate) fn delete_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    ignore_missing_file(disk.delete_file(name))
+}
+
+pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// Returns the number of blocks in the file `name`; zero if it is missing.

@@ -79,11 +79,13 @@ impl StorageError {
 
     /// Returns a function that attaches `operation` and the file `name` to an I/O error.
     pub(crate) fn from_io(operation: &'static str, name: &str) -> impl FnOnce(io::Error) -> Self {
-        move |cause| match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                Self::NoSpace { operation, name: name.to_owned(), cause }
-            }
-            _ => Self::Io { operation, name: name.to_owned(), cause },
+        move |cause| match is_disk_full(&cause) {
+            true => Self::NoSpace { operation, name: name.to_owned(), cause },
+            false => Self::Io { operation, name: name.to_owned(), cause },
         }
     }
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
-use crate::disk::{BLOCK_SIZE, Block, Disk};
+use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 use crate::error::StorageError;
 use crate::file_identity::FileIdentity;
 
@@ -270,9 +270,28 @@ impl Disk for FileDisk {
     }
 
     fn delete_file(&self, name: &str) -> io::Result<()> {
-        assert!(is_nested(name), "the file {name} may be open, so it cannot be deleted");
-        rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?;
-        iter_parents(name).next_back().map_or(Ok(()), |parent| self.sync_subdirectory(parent))
+        // Freeing the blocks can be slow. While this descriptor is open, it does not happen under a lock.
+        let descriptor = self.open_file(name, OFlags::empty())?;
+        {
+            let mut known_files = self.lock_known_files();
+            rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?;
+            known_files.remove(name);
+        }
+        let mut files = self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
+        files.retain(|(open_name, _)| open_name != name);
+        drop((files, descriptor));
+        self.sync_subdirectory(iter_parents(name).next_back().unwrap_or("."))
+    }
+
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        let status = rustix::fs::fstatvfs(&self.directory)?;
+        // A file system without a limit, such as a tmpfs with `size=0`, reports no blocks.
+        let to_bytes =
+            |count| if status.f_blocks == 0 { u64::MAX } else { count * status.f_frsize };
+        Ok(DiskSpace {
+            total_bytes: to_bytes(status.f_blocks),
+            available_bytes: to_bytes(status.f_bavail),
+        })
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

@@ -3,7 +3,6 @@
 //! Nothing ever lists these directories, so opening a replica does not depend on their size.
 
 use std::cell::Cell;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +11,8 @@ use vsrlog_core::history_store::{HOLDINGS_FILE_NUMBER, SegmentFiles};
 use zerocopy::IntoBytes;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk};
-use crate::disk::{count_blocks, create_file, read_surviving_blocks, reserve_blocks};
+use crate::disk::{count_blocks, create_file, delete_if_present, ignore_missing_file};
+use crate::disk::{read_surviving_blocks, reserve_blocks};
 use crate::error::StorageError;
 
 /// The largest read or write. A sync of the log waits for the whole of one that the device has begun.
@@ -32,23 +32,33 @@ pub fn format_history_file_name(number: u64) -> String {
 }
 
 /// The [`SegmentFiles`] of a data directory.
-pub(crate) struct HistoryFiles(pub(crate) Arc<dyn Disk>);
+pub(crate) struct HistoryFiles {
+    pub(crate) disk: Arc<dyn Disk>,
+    /// The same disk without access to the reserve.
+    pub(crate) plain_disk: Arc<dyn Disk>,
+}
 
 impl SegmentFiles for HistoryFiles {
-    fn allocate_segment(&self, number: u64, size: u64) -> Result<(), CheckpointError> {
+    fn allocate_segment(
+        &self,
+        number: u64,
+        size: u64,
+        may_use_reserve: bool,
+    ) -> Result<(), CheckpointError> {
         let name = format_history_file_name(number);
-        create_file(&*self.0, &name, size.div_ceil(BLOCK_SIZE as u64))?;
-        Ok(self.0.sync_file(&name).map_err(StorageError::from_io("sync", &name))?)
+        let disk = if may_use_reserve { &self.disk } else { &self.plain_disk };
+        create_file(&**disk, &name, size.div_ceil(BLOCK_SIZE as u64))?;
+        Ok(self.disk.sync_file(&name).map_err(StorageError::from_io("sync", &name))?)
     }
 
     fn read_blocks(&self, number: u64, blocks: Range<usize>) -> Result<Vec<u8>, CheckpointError> {
         let name = format_history_file_name(number);
         let (mut buffer, mut bytes) =
             (BUFFER.take(), Vec::with_capacity(blocks.len() * BLOCK_SIZE));
-        let end = blocks.end.min(count_blocks(&*self.0, &name)? as usize);
+        let end = blocks.end.min(count_blocks(&*self.disk, &name)? as usize);
         for start in (blocks.start..end).step_by(MAX_IO_BLOCK_COUNT) {
             let part = reserve_blocks(&mut buffer, MAX_IO_BLOCK_COUNT.min(end - start));
-            read_surviving_blocks(&*self.0, &name, start as u64, part)?;
+            read_surviving_blocks(&*self.disk, &name, start as u64, part)?;
             bytes.extend_from_slice(part.as_bytes());
         }
         BUFFER.set(buffer);
@@ -63,29 +73,24 @@ impl SegmentFiles for HistoryFiles {
         bytes: &[u8],
     ) -> Result<(), CheckpointError> {
         let (name, block_count) = (format_history_file_name(number), bytes.len() / BLOCK_SIZE);
-        if (count_blocks(&*self.0, &name)? as usize) < first_block + block_count {
+        if (count_blocks(&*self.disk, &name)? as usize) < first_block + block_count {
             return Ok(());
         }
         let mut buffer = BUFFER.take();
         let blocks = reserve_blocks(&mut buffer, block_count);
         blocks.as_mut_bytes().copy_from_slice(bytes);
-        let result = self.0.write_blocks(&name, first_block as u64, blocks);
+        let result = self.disk.write_blocks(&name, first_block as u64, blocks);
         BUFFER.set(buffer);
         Ok(ignore_missing_file(result).map_err(StorageError::from_io("write", &name))?)
     }
 
     fn get_size(&self, number: u64) -> Result<u64, CheckpointError> {
-        Ok(count_blocks(&*self.0, &format_history_file_name(number))? * BLOCK_SIZE as u64)
+        Ok(count_blocks(&*self.disk, &format_history_file_name(number))? * BLOCK_SIZE as u64)
     }
 
     fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
         let name = format_history_file_name(number);
-        let result = ignore_missing_file(self.0.delete_file(&name));
+        let result = delete_if_present(&*self.disk, &name);
         Ok(result.map_err(StorageError::from_io("delete", &name))?)
     }
-}
-
-fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
-    result
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

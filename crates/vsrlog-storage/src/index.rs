@@ -12,6 +12,7 @@ use vsrlog_core::types::{OpNumber, View};
 use crate::disk::BLOCK_SIZE;
 use crate::retention::FinishedSegment;
 use crate::segment::Position;
+use crate::space::LogTail;
 
 /// Bounds the bytes that are read and verified in vain to reach one entry.
 const MAX_EXTENT_SIZE: usize = 64 << 10;
@@ -160,6 +161,14 @@ impl LogIndex {
         let trimmed_block_count = if has_trimmed_blocks { start.block } else { 0 };
         let to_size = |block_count: u32| u64::from(block_count) * BLOCK_SIZE as u64;
         (self.finished_size + to_size(end.block)).saturating_sub(to_size(trimmed_block_count))
+    }
+
+    /// Returns the size of the entries after `op`.
+    pub(crate) fn measure_tail(&self, op: OpNumber) -> LogTail {
+        let start = self.extents.partition_point(|extent| extent.get_last_op() <= op);
+        let sizes = self.extents[start..].iter().map(|extent| u64::from(extent.size));
+        let stored_bytes = sizes.clone().map(|it| it.next_multiple_of(BLOCK_SIZE as u64)).sum();
+        LogTail { entry_bytes: sizes.sum(), stored_bytes }
     }
 
     /// Records that no more records are added to `segment`, which has `block_count` blocks.

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use fastrand::Rng;
 
-use crate::disk::{BLOCK_SIZE, Block, Disk};
+use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 
 /// The unit that a power loss cannot tear, in bytes.
 pub const SECTOR_SIZE: usize = 512;
@@ -435,6 +435,13 @@ impl Disk for MemoryDisk {
             }
             Ok(())
         })
+    }
+
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        let state = self.lock_state();
+        let total_bytes = state.capacity_bytes;
+        let available_bytes = total_bytes.saturating_sub(state.count_used_bytes());
+        Ok(DiskSpace { total_bytes, available_bytes })
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

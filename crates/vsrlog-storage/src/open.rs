@@ -21,6 +21,7 @@ use crate::recovery::recover_log;
 use crate::rescan::{BootLog, Rescan};
 use crate::scrubber::Scrubber;
 use crate::segment::{Position, parse_segment_name, write_zeros};
+use crate::space::SpaceBudget;
 use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
 use crate::writer::LogWriter;
 
@@ -67,7 +68,7 @@ pub struct Storage {
     pub writer: LogWriter,
     /// Performs read commands.
     pub reader: LogReader,
-    /// Prepares segments before the writer needs them.
+    /// Prepares segments before the writer needs them, and keeps the reserve.
     pub preparer: SegmentPreparer,
     /// Finds latent damage.
     pub scrubber: Scrubber,
@@ -89,6 +90,8 @@ impl Storage {
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
         options.validate()?;
+        let space = Arc::new(SpaceBudget::open(Arc::clone(&disk), options)?);
+        let (plain_disk, disk): (_, Arc<dyn Disk>) = (disk, space.reserve.clone());
         let file_names = list_storage_files(&*disk)?;
         for name in &file_names {
             disk.sync_file(name).map_err(StorageError::from_io("sync", name))?;
@@ -154,11 +157,11 @@ impl Storage {
             write_zeros(&*disk, segment, block..block + 1)?;
         }
 
-        let chunks = Arc::new(DiskChunkStore::open(Arc::clone(&disk), options)?);
-        let pool = Arc::new(SegmentPool::new(Arc::clone(&disk), options, segment));
+        let chunks = Arc::new(DiskChunkStore::open(&space, options)?);
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
+        let pool = Arc::new(SegmentPool::open(&space, options, segments.clone(), segment)?);
         pool.release_segments(segments.filter(|other| !(first_segment..=segment).contains(other)));
-        let segments = Arc::new(HistoryFiles(Arc::clone(&disk)));
+        let segments = Arc::new(HistoryFiles { disk: Arc::clone(&disk), plain_disk });
         let boot_log = Arc::new(BootLog::new(salt, superblock.anchor.clone(), stored_anchor));
         let reader = LogReader::new(disk, log.index).with_boot_log(Arc::clone(&boot_log));
         let rescan = Rescan::new(boot_log, log.unreadable_blocks);
@@ -171,6 +174,8 @@ impl Storage {
             superblock,
             superblock_files,
         );
+        space.measure_space()?;
+        space.check_reserve();
         let preparer = SegmentPreparer::new(pool);
         Ok(Self { stored_state, membership, writer, reader, preparer, scrubber, chunks, segments })
     }

@@ -39,12 +39,11 @@ impl ReplicaIdentity {
 /// Settings that may differ from one boot to the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageOptions {
-    /// The size of new segments in bytes: a multiple of 4 KiB, at most 1 GiB. A segment is enlarged
-    /// for an entry that would not fit otherwise. The space for chunks grows in steps of the same
+    /// The size of new segments in bytes: a multiple of 4 KiB, at most 1 GiB. It is reduced when space
+    /// is short, and enlarged for an entry that would not fit otherwise. The space for chunks grows in steps of the same
     /// size. Default: 64 MiB.
     pub segment_size: u64,
-    /// The number of segments to prepare in advance; at least 1. They are also the space that is
-    /// left for writes when the disk fills. Default: 2.
+    /// The number of segments to prepare in advance; at least 1. Default: 2.
     pub spare_segment_count: usize,
     /// The size of the WAL in bytes at which [`LogWriter::has_space`](crate::LogWriter::has_space)
     /// becomes false. Writes still succeed beyond it. Default: 64 GiB.
@@ -52,6 +51,9 @@ pub struct StorageOptions {
     /// The size of the WAL in bytes that is kept before the checkpoint's op, so that a lagging peer
     /// needs no state transfer. Less is kept when space is short. Default: 512 MiB.
     pub log_retention: u64,
+    /// The space in bytes that is reserved beyond the needs of the next checkpoint, so that an operator can free
+    /// a full disk. A small disk gets less, and zero keeps no reserve at all. Default: 64 MiB.
+    pub reserve_margin: u64,
     /// The number of views in the stored history beyond which committed ones are dropped.
     /// Default: 128.
     pub max_history_run_count: usize,
@@ -77,6 +79,7 @@ impl Default for StorageOptions {
             spare_segment_count: 2,
             max_log_size: 64 << 30,
             log_retention: 512 << 20,
+            reserve_margin: 64 << 20,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,
             state_machine: None,

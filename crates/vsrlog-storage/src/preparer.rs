@@ -5,16 +5,22 @@
 //! it is renamed, which invalidates its records because each header names its segment. Only when
 //! there is none is a new one allocated and zero-filled. Only latency depends on doing this ahead of
 //! the writer, which takes the next segment in whatever state it is.
+//!
+//! When [space](crate::space) is short, trimmed segments are deleted instead of being kept for recycling.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::disk::{BLOCK_SIZE, Disk, count_blocks, create_file, sync_directory};
+use vsrlog_core::DiskStatus;
+use vsrlog_core::storage::DiskState;
+
+use crate::disk::{BLOCK_SIZE, Disk, count_blocks, create_file, delete_if_present, sync_directory};
 use crate::error::StorageError;
 use crate::options::StorageOptions;
 use crate::segment::{ZERO_WRITE_BLOCK_COUNT, format_segment_name, write_zeros};
+use crate::space::SpaceBudget;
 
 const POISON_MESSAGE: &str = "a thread panicked while it prepared a segment";
 
@@ -28,40 +34,56 @@ struct Spares {
 
 pub(crate) struct SegmentPool {
     disk: Arc<dyn Disk>,
-    segment_block_count: u32,
+    pub(crate) space: Arc<SpaceBudget>,
     spare_count: usize,
     /// Locked during each preparing write, so that none can reach a segment that is in use.
     spares: Mutex<Spares>,
     /// Files that are neither in the log nor spares. Never locked during I/O.
     unused_segments: Mutex<BTreeSet<u32>>,
-    is_disk_full: AtomicBool,
+    /// Whether the last attempt to add a spare found the disk full, and no segment has been released since.
+    lacks_spare: AtomicBool,
 }
 
 impl SegmentPool {
-    pub(crate) fn new(disk: Arc<dyn Disk>, options: &StorageOptions, current_segment: u32) -> Self {
+    /// `segments` are all files of the log.
+    pub(crate) fn open(
+        space: &Arc<SpaceBudget>,
+        options: &StorageOptions,
+        segments: impl Iterator<Item = u32>,
+        current_segment: u32,
+    ) -> Result<Self, StorageError> {
         let spares =
             Spares { next_segment: current_segment + 1, unwritten_blocks: VecDeque::new() };
-        Self {
-            disk,
-            segment_block_count: (options.segment_size / BLOCK_SIZE as u64) as u32,
+        let pool = Self {
+            disk: space.reserve.clone(),
+            space: Arc::clone(space),
             spare_count: options.spare_segment_count,
             spares: Mutex::new(spares),
             unused_segments: Mutex::default(),
-            is_disk_full: AtomicBool::new(false),
+            lacks_spare: AtomicBool::new(false),
+        };
+        for segment in segments {
+            pool.record_resize(0, count_blocks(&*pool.disk, &format_segment_name(segment))?);
         }
+        Ok(pool)
     }
 
-    /// Returns whether the last attempt to prepare a spare found the disk full, and no segment has
-    /// been released since.
-    pub(crate) fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Ordering::Relaxed)
+    pub(crate) fn get_disk_state(&self) -> DiskState {
+        self.space.get_disk_state(self.lacks_spare.load(Ordering::Relaxed))
+    }
+
+    fn record_resize(&self, old_block_count: u64, new_block_count: u64) {
+        let [old_size, new_size] =
+            [old_block_count, new_block_count].map(|it| it * BLOCK_SIZE as u64);
+        let resize = |size: u64| Some((size + new_size).saturating_sub(old_size));
+        let _ = self.space.log_file_size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize);
     }
 
     /// Makes `segments` available for recycling. No superblock on disk may need them.
     pub(crate) fn release_segments(&self, segments: impl IntoIterator<Item = u32>) {
         for segment in segments {
             self.lock_unused_segments().insert(segment);
-            self.is_disk_full.store(false, Ordering::Relaxed);
+            self.lacks_spare.store(false, Ordering::Relaxed);
         }
     }
 
@@ -70,12 +92,14 @@ impl SegmentPool {
     pub(crate) fn take_segment(&self, min_block_count: u32) -> Result<(u32, u32), StorageError> {
         let mut spares = self.lock_spares();
         if spares.unwritten_blocks.is_empty() {
-            self.add_spare(&mut spares)?;
+            self.add_spare(&mut spares, true)?;
         }
         let (segment, mut block_count) = (spares.next_segment, spares.unwritten_blocks[0].end);
         if block_count < min_block_count {
-            block_count = self.segment_block_count.max(min_block_count);
-            create_file(&*self.disk, &format_segment_name(segment), block_count.into())?;
+            let new_block_count = self.space.get_segment_block_count().max(min_block_count);
+            create_file(&*self.disk, &format_segment_name(segment), new_block_count.into())?;
+            self.record_resize(block_count.into(), new_block_count.into());
+            block_count = new_block_count;
         }
         spares.unwritten_blocks.pop_front();
         spares.next_segment += 1;
@@ -90,18 +114,46 @@ impl SegmentPool {
         self.unused_segments.lock().expect(POISON_MESSAGE)
     }
 
-    fn add_spare(&self, spares: &mut Spares) -> Result<(), StorageError> {
+    /// Only a spare that the writer `is_waiting` for may take from the reserve.
+    fn add_spare(&self, spares: &mut Spares, is_waiting: bool) -> Result<(), StorageError> {
         let segment = spares.next_segment + spares.unwritten_blocks.len() as u32;
         let unwritten_blocks = match self.recycle_segment(segment)? {
             Some(block_count) => block_count..block_count,
-            None => {
-                let name = format_segment_name(segment);
-                create_file(&*self.disk, &name, self.segment_block_count.into())?;
-                0..self.segment_block_count
-            }
+            None => 0..self.create_segment(segment, is_waiting)?,
         };
         spares.unwritten_blocks.push_back(unwritten_blocks);
         Ok(())
+    }
+
+    /// Returns the number of blocks of the new file.
+    fn create_segment(&self, segment: u32, may_use_reserve: bool) -> Result<u32, StorageError> {
+        let (name, block_count) =
+            (format_segment_name(segment), self.space.get_segment_block_count());
+        if !may_use_reserve {
+            self.space.require_available(&name, block_count.into())?;
+        }
+        let disk = if may_use_reserve { &self.disk } else { self.space.get_plain_disk() };
+        let result = create_file(&**disk, &name, block_count.into());
+        if result.as_ref().is_err_and(StorageError::is_retryable) {
+            // A failed allocation may keep a part of the space.
+            delete_if_present(&*self.disk, &name)
+                .map_err(StorageError::from_io("delete", &name))?;
+        }
+        result?;
+        self.record_resize(0, block_count.into());
+        Ok(block_count)
+    }
+
+    /// Deletes one file that is neither in the log nor a spare, and returns whether there was one.
+    fn delete_unused_segment(&self) -> Result<bool, StorageError> {
+        let _spares = self.lock_spares();
+        let Some(segment) = self.lock_unused_segments().last().copied() else { return Ok(false) };
+        let name = format_segment_name(segment);
+        let block_count = count_blocks(&*self.disk, &name)?;
+        delete_if_present(&*self.disk, &name).map_err(StorageError::from_io("delete", &name))?;
+        self.lock_unused_segments().remove(&segment);
+        self.record_resize(block_count, 0);
+        Ok(true)
     }
 
     /// Turns an unused file, if there is one, into `segment`, and returns its number of blocks. May
@@ -132,16 +184,61 @@ impl SegmentPool {
         }
     }
 
-    fn prepare_spare(&self) -> Result<Option<usize>, StorageError> {
+    /// Adds a spare if there are fewer than `count` and the disk has room. Returns whether it did.
+    fn try_add_spare(&self, count: usize) -> Result<bool, StorageError> {
         let spares = &mut *self.lock_spares();
-        if spares.unwritten_blocks.len() < self.spare_count {
-            self.add_spare(spares)?;
-            return Ok(Some(BLOCK_SIZE));
+        if spares.unwritten_blocks.len() >= count {
+            return Ok(false);
         }
+        match self.add_spare(spares, false) {
+            Err(error) if error.is_retryable() => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Performs the most urgent change of the files, and returns whether there was one.
+    fn rebalance_files(&self) -> Result<bool, StorageError> {
+        let space = &self.space;
+        if self.try_add_spare(1)? {
+            return Ok(true);
+        }
+        match space.grow_reserve() {
+            Err(error) if error.is_retryable() => {
+                let has_deleted = self.delete_unused_segment()?;
+                if !has_deleted {
+                    space.record_short_reserve();
+                }
+                return Ok(has_deleted);
+            }
+            Ok(false) => {}
+            result => return result,
+        }
+        let lacks_spare = self.lock_spares().unwritten_blocks.len() < self.spare_count;
+        if lacks_spare && self.try_add_spare(self.spare_count)? {
+            return Ok(true);
+        }
+        let has_freed = (lacks_spare || space.is_tight())
+            && (self.delete_unused_segment()?
+                || space.reserve.release_surplus(space.get_required_reserve_size())?);
+        self.lacks_spare.store(lacks_spare && !has_freed, Ordering::Relaxed);
+        Ok(has_freed)
+    }
+
+    /// Does the preparer's work on the reserve if that is late, so that no load hides a full disk.
+    pub(crate) fn catch_up_reserve(&self) -> Result<(), StorageError> {
+        while self.space.is_reserve_behind() {
+            self.space.measure_space()?;
+            self.rebalance_files()?;
+        }
+        Ok(())
+    }
+
+    fn fill_spare(&self) -> Result<Option<usize>, StorageError> {
+        let spares = &mut *self.lock_spares();
         for (segment, blocks) in (spares.next_segment..).zip(&mut spares.unwritten_blocks) {
             if blocks.start < blocks.end {
                 let end = blocks.end.min(blocks.start + ZERO_WRITE_BLOCK_COUNT);
-                write_zeros(&*self.disk, segment, blocks.start..end)?;
+                write_zeros(&**self.space.get_plain_disk(), segment, blocks.start..end)?;
                 let block_count = end - std::mem::replace(&mut blocks.start, end);
                 return Ok(Some(block_count as usize * BLOCK_SIZE));
             }
@@ -150,7 +247,8 @@ impl SegmentPool {
     }
 }
 
-/// Recycles, or allocates and zero-fills, spare segments, in steps that the caller paces.
+/// Recycles, or allocates and zero-fills, spare segments, and keeps the reserve, in steps that the
+/// caller paces.
 pub struct SegmentPreparer {
     pool: Arc<SegmentPool>,
 }
@@ -160,15 +258,26 @@ impl SegmentPreparer {
         Self { pool }
     }
 
-    /// Adds one spare or writes 256 KiB of zeros, and returns about how many bytes it wrote, or
+    /// Adds or deletes one file or writes 256 KiB of zeros, and returns about how many bytes it wrote, or
     /// `None` if it did neither.
     ///
-    /// A full disk is not an error here; it makes [`LogWriter::has_space`](crate::LogWriter::has_space)
-    /// false until a later step succeeds or the log is trimmed.
+    /// A full disk is not an error here; [`LogWriter::get_space`](crate::LogWriter::get_space) reports it
+    /// until later steps find room.
     pub fn run_step(&mut self) -> Result<Option<usize>, StorageError> {
-        let result = self.pool.prepare_spare();
-        let is_disk_full = result.as_ref().is_err_and(StorageError::is_retryable);
-        self.pool.is_disk_full.store(is_disk_full, Ordering::Relaxed);
-        if is_disk_full { Ok(None) } else { result }
+        self.pool.space.measure_space()?;
+        let result = match self.pool.rebalance_files() {
+            Ok(false) => self.pool.fill_spare(),
+            result => result.map(|_| Some(BLOCK_SIZE)),
+        };
+        if result.as_ref().is_err_and(StorageError::is_retryable) {
+            self.pool.lacks_spare.store(true, Ordering::Relaxed);
+            return Ok(None);
+        }
+        result
+    }
+
+    /// Returns the use of the disk as of the last step, without a forecast.
+    pub fn get_disk_status(&self) -> DiskStatus {
+        self.pool.space.get_status()
     }
 }

@@ -8,10 +8,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_core::storage::{DiskState, LogSpace, WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use zerocopy::FromZeros;
 
@@ -23,6 +24,7 @@ use crate::reader::LogReader;
 use crate::record::{RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, count_record_blocks};
 use crate::scrubber::RewriteRequests;
 use crate::segment::{Position, format_segment_name};
+use crate::space::LogTail;
 use crate::superblock::{Anchor, Superblock, SuperblockFiles};
 
 /// The most bytes of entries in one record, unless a single entry is larger. It bounds the buffer,
@@ -35,7 +37,7 @@ pub struct LogWriter {
     pool: Arc<SegmentPool>,
     rewrite_requests: RewriteRequests,
     max_log_size: u64,
-    log_retention: u64,
+    tail: LogTail,
     max_history_run_count: usize,
     superblock: Superblock,
     superblock_files: SuperblockFiles,
@@ -62,13 +64,13 @@ impl LogWriter {
         superblock: Superblock,
         superblock_files: SuperblockFiles,
     ) -> Self {
-        Self {
+        let mut writer = Self {
             reader,
             pool,
             rewrite_requests,
             max_log_size: options.max_log_size,
             max_history_run_count: options.max_history_run_count,
-            log_retention: options.log_retention,
+            tail: LogTail::default(),
             saved_trimmed_op: superblock.anchor.start.trimmed_op,
             saved_position: superblock.anchor.position,
             superblock,
@@ -79,7 +81,9 @@ impl LogWriter {
             is_disk_full: false,
             has_failed: false,
             buffer: Vec::new(),
-        }
+        };
+        writer.measure_tail();
+        writer
     }
 
     /// Performs one group commit from the front of `queue`, removes what it synced, and returns the
@@ -99,6 +103,7 @@ impl LogWriter {
         self.run_guarded(|writer| {
             writer.trim_log()?;
             writer.perform_rewrites()?;
+            writer.pool.catch_up_reserve()?;
             let completed_id = writer.write_group(queue)?;
             // Trimming at once keeps `has_space` true. If it cannot, the next call repeats it.
             match writer.trim_log() {
@@ -138,10 +143,30 @@ impl LogWriter {
         }
     }
 
-    /// Returns false if the WAL has reached `max_log_size` or the disk is full. The replica should
-    /// then admit no requests, and leave the remaining space to entries that end a view change.
+    /// Returns whether the WAL has reached `max_log_size` or the disk is full, and how often the disk needs a
+    /// checkpoint. Writes still succeed for a while in either case.
+    pub fn get_space(&self) -> LogSpace {
+        LogSpace {
+            is_log_full: self.get_log_size() >= self.max_log_size,
+            disk: if self.is_disk_full { DiskState::Exhausted } else { self.pool.get_disk_state() },
+            max_checkpoint_interval_bytes: self.pool.space.get_max_checkpoint_interval(self.tail),
+        }
+    }
+
+    /// Returns false if the WAL has reached `max_log_size` or the disk is full.
     pub fn has_space(&self) -> bool {
-        !self.is_disk_full && !self.pool.is_disk_full() && self.get_log_size() < self.max_log_size
+        self.get_space().has_space()
+    }
+
+    fn measure_tail(&mut self) {
+        let tail =
+            self.reader.index.lock_shared().measure_tail(self.superblock.anchor.start.base.op);
+        self.set_tail(tail);
+    }
+
+    fn set_tail(&mut self, tail: LogTail) {
+        self.tail = tail;
+        self.pool.space.tail_size.store(tail.entry_bytes, Ordering::Relaxed);
     }
 
     /// Returns the op after which the log starts. Any call that writes may advance it.
@@ -202,10 +227,12 @@ impl LogWriter {
             }
             WriteOperation::SaveCheckpoint(checkpoint) => {
                 self.record_checkpoint(checkpoint)?;
+                self.measure_tail();
                 return self.complete_superblock_command(queue);
             }
             WriteOperation::ResetLog(checkpoint) => {
                 self.record_reset(checkpoint)?;
+                self.measure_tail();
                 return self.complete_superblock_command(queue);
             }
             WriteOperation::Append { entries, .. } => self.write_appends(entries, queue)?,
@@ -262,7 +289,7 @@ impl LogWriter {
 
     /// Trims the log in memory, without retention if space is short. Returns whether it did.
     fn record_trim(&mut self) -> bool {
-        let retention = if self.has_space() { self.log_retention } else { 0 };
+        let retention = if self.has_space() { self.pool.space.get_log_retention() } else { 0 };
         let (start, index) = (&mut self.superblock.anchor.start, &self.reader.index);
         let is_trimmed = start.trim_log(index.lock_shared().get_finished_segments(), retention);
         if is_trimmed {
@@ -464,6 +491,12 @@ impl LogWriter {
         (anchor.position, anchor.head, anchor.commit) = (header.get_end(), head, commit);
         self.reader.index.lock_exclusive().insert_extents(&extents, head.op);
         self.is_sealed = entries.is_empty();
+        let entry_bytes: u64 = extents.iter().map(|extent| u64::from(extent.size)).sum();
+        self.set_tail(LogTail {
+            entry_bytes: self.tail.entry_bytes + entry_bytes,
+            stored_bytes: self.tail.stored_bytes
+                + u64::from(header.count_blocks()) * BLOCK_SIZE as u64,
+        });
         Ok(())
     }
 }

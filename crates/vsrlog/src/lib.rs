@@ -56,8 +56,8 @@ pub use vsrlog_core::types::{
     StateMachineName, Timestamp, View,
 };
 pub use vsrlog_core::{
-    CertificateExpiry, ClockStatus, ClockWarning, Divergence, FatalError, ProtocolConfig,
-    ReplicaStatus, TransferProgress, WaitReason,
+    CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, FatalError,
+    ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
 };
 pub use vsrlog_transport::{
     CertificateError, CongestionControl, ConnectionError, TransportError, TransportStatistics,

@@ -42,6 +42,7 @@ use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
 use crate::table::IdHasher;
+use crate::wire::history::HistoryWrite;
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
@@ -225,6 +226,13 @@ impl StateMachine for Ledger {
 
     fn check_data(&mut self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
         name::check_data(data)
+    }
+
+    fn frees_space(request: &[u8]) -> bool {
+        matches!(
+            Write::decode_supported(request, true),
+            Ok(Write::History(HistoryWrite::Delete(_)))
+        )
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {

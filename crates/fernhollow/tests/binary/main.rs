@@ -7,11 +7,14 @@ mod bench;
 mod clock_fixture;
 mod clocks;
 mod commands;
+#[path = "../../../vsrlog-cli/tests/binary/disk_fixture.rs"]
+mod disk_fixture;
 mod disk_format;
 mod errors;
 mod failover;
 #[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
 mod fixture;
+mod full_disk;
 mod history;
 mod ledger_fixture;
 mod positions;

@@ -41,6 +41,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     registry.register("replica", "The replica's id, zone and vsrlog version", Info::new(labels));
     let transfer_bytes = status.transfer.map_or(0, |transfer| transfer.remaining_bytes);
     let history = status.history.clone().unwrap_or_default();
+    let disk = status.disk.unwrap_or_default();
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("primary", "Whether it is the primary", (status.role == Role::Primary).into()),
@@ -59,6 +60,11 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
         ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
         ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
+        ("disk_bytes", "The size of the file system of its data directory", disk.total_bytes),
+        ("disk_available_bytes", "The free space of that file system", disk.available_bytes),
+        ("disk_log_bytes", "The size of the files of its write-ahead log", disk.log_bytes),
+        ("disk_reserve_bytes", "The space that it has allocated for a way out of a full disk", disk.reserve_bytes),
+        ("disk_remaining_bytes", "What can be added to the disk before it refuses requests", disk.remaining_bytes),
         ("history_bytes", "The size of the history", history.total_bytes),
         ("history_local_bytes", "The part of the history that is on its disk", history.local_bytes),
         ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
@@ -72,6 +78,10 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value.cast_signed()));
     }
+    let (name, help) =
+        ("disk_time_until_full_seconds", "When its disk is full at the current rate");
+    let time_s = disk.time_until_full_s.map_or(f64::INFINITY, |time_s| time_s as f64);
+    registry.register(name, help, ConstGauge::new(time_s));
     #[rustfmt::skip]
     let offsets_ms = [
         ("clock_offset_seconds", "How far its wall clock is ahead of the cluster's time", status.clock.offset_ms),

@@ -1,5 +1,6 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
+mod disk;
 mod history;
 mod log_time;
 mod redundancy;

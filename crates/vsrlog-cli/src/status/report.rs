@@ -9,9 +9,9 @@ use vsrlog::{
     TransferProgress, WaitReason,
 };
 
-use super::history;
 use super::log_time::find_log_time_error;
 use super::redundancy::count_stoppable_voters;
+use super::{disk, history};
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
 const NO_ANSWER: &str = "no answer";
@@ -141,6 +141,7 @@ impl ClusterStatus {
         }
         let histories: Vec<_> = self.iter_statuses().flat_map(|it| &it.history).collect();
         notes += &history::format_summary(&histories, self.replicas.len());
+        notes += &disk::format_summary(self.iter_statuses());
         if self.is_serving {
             notes += &match self.stoppable_voter_count {
                 0 => "no further voter can be stopped safely\n".to_owned(),
@@ -171,6 +172,7 @@ impl ClusterStatus {
             }
             notes.extend(list_storage_notes(status));
             notes.extend(status.history.iter().flat_map(history::list_notes));
+            notes.extend(status.disk.and_then(disk::find_warning));
             notes.extend(status.clock.find_warning().map(|warning| format!("warning: {warning}")));
             if let Some(expiry) = status.certificate
                 && SystemTime::now() >= expiry.warning_time
@@ -250,7 +252,10 @@ fn explain_statuses(statuses: &[&ReplicaStatus], replica_count: usize) -> (bool,
     }
     // The reasons that an operator can act on come first.
     let rank_reason = |reason: &WaitReason| match reason {
-        WaitReason::LogSpace | WaitReason::DamagedEntry { .. } | WaitReason::DiskStalled => 0,
+        WaitReason::LogSpace
+        | WaitReason::DiskFull
+        | WaitReason::DamagedEntry { .. }
+        | WaitReason::DiskStalled => 0,
         WaitReason::VotesAfterRestart { .. } => 1,
         WaitReason::Votes { .. } | WaitReason::ReplicationQuorum { .. } => 2,
         WaitReason::PrimaryNotServing { .. } | WaitReason::Behind { .. } => 4,

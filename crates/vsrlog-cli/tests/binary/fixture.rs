@@ -139,11 +139,16 @@ impl TestCluster {
 
     /// Starts every replica and waits until all are ready.
     pub(crate) fn start_replicas(&self) -> ReplicaProcesses {
-        let build = |replica| self.build_command(&format!("start --replica {replica}"));
-        let commands = self.config.iter_replica_ids().map(build).collect();
-        let processes = ReplicaProcesses::start_all(commands, self.get_directory()).unwrap();
+        let processes = self.launch_replicas();
         self.wait_until_ready(&processes, self.config.replicas.len());
         processes
+    }
+
+    /// Starts every replica, and does not wait for it.
+    pub(crate) fn launch_replicas(&self) -> ReplicaProcesses {
+        let build = |replica| self.build_command(&format!("start --replica {replica}"));
+        let commands = self.config.iter_replica_ids().map(build).collect();
+        ReplicaProcesses::start_all(commands, self.get_directory()).unwrap()
     }
 
     /// Waits until the cluster serves with `ready_count` verified replicas, and returns its primary.

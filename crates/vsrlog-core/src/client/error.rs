@@ -134,6 +134,9 @@ fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
         Some(RejectionReason::TooManySessions) => " (the session table is full)",
         Some(RejectionReason::Overloaded) => " (the cluster is overloaded)",
         Some(RejectionReason::LogFull) => " (the primary's log is full)",
+        Some(RejectionReason::DiskFull) => {
+            " (the cluster's disks are full: an operator must delete history or add space)"
+        }
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
         Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",
         _ => "",

@@ -299,7 +299,10 @@ impl RequestPipeline {
             (RejectionReason::LimitExceeded, Some(_)) => {
                 self.end_session(context, CallError::LimitsChanged);
             }
-            (RejectionReason::Overloaded | RejectionReason::LogFull, Some(index)) => {
+            (
+                RejectionReason::Overloaded | RejectionReason::LogFull | RejectionReason::DiskFull,
+                Some(index),
+            ) => {
                 self.rewind_to(index);
                 self.window.reduce_to(context.now, self.in_flight_bytes);
                 self.start_backoff(context, reason);

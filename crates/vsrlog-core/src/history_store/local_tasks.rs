@@ -66,17 +66,30 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
+    /// A full replica may be unable to reach the checkpoint that frees its disk. So it also deletes those of its
+    /// released segments that a quorum has deleted.
     fn apply_deletion(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let deleted_stamp = step.command.root.deleted_stamp;
-        if self.store.lock_state().holdings.deleted_stamp != deleted_stamp {
-            let start = step.history.find_position(deleted_stamp, 0)?;
-            let state = &mut *self.store.lock_state();
-            (state.holdings.start, state.holdings.deleted_stamp) = (start, deleted_stamp);
-            state.remove_local_before(start);
-            state.damaged_in_archive.retain(|&number| number >= start.number);
-            if start.number > 0 {
-                state.holdings.lost.remove(0..start.number);
-            }
+        let (root, deleted_end) = (&step.command.root, step.command.deleted_end);
+        let (mut start, deleted_stamp) = {
+            let holdings = &self.store.lock_state().holdings;
+            (holdings.start, holdings.deleted_stamp)
+        };
+        if deleted_stamp != root.deleted_stamp {
+            start = step.history.find_position(root.deleted_stamp, start.offset)?;
+        } else if step.command.is_disk_full && deleted_end > start.number {
+            let resident_start = step.history.find_position(root.released_stamp, start.offset)?;
+            let first_kept = step.history.find_segment(deleted_end)?;
+            start =
+                first_kept.map_or(resident_start, |entry| entry.range.start.min(resident_start));
+        } else {
+            return Ok(StepOutcome::Idle);
+        }
+        let state = &mut *self.store.lock_state();
+        (state.holdings.start, state.holdings.deleted_stamp) = (start, root.deleted_stamp);
+        state.remove_local_before(start);
+        state.damaged_in_archive.retain(|&number| number >= start.number);
+        if start.number > 0 {
+            state.holdings.lost.remove(0..start.number);
         }
         Ok(StepOutcome::Idle)
     }

@@ -23,8 +23,14 @@ const MAX_WRITTEN_COUNT: usize = 1024;
 
 /// Numbered files of blocks on the local disk, one per segment. Calls block, and come from several threads.
 pub trait SegmentFiles: Send + Sync {
-    /// Creates or extends file `number`, and makes its name, its size and its content durable.
-    fn allocate_segment(&self, number: u64, size: u64) -> Result<(), CheckpointError>;
+    /// Creates or extends file `number`, and makes its name, its size and its content durable. Only a
+    /// checkpoint `may_use_reserve`; a copy from peers can wait for space.
+    fn allocate_segment(
+        &self,
+        number: u64,
+        size: u64,
+        may_use_reserve: bool,
+    ) -> Result<(), CheckpointError>;
 
     /// Reads `blocks` of file `number`. Missing and unreadable blocks have arbitrary content.
     fn read_blocks(&self, number: u64, blocks: Range<usize>) -> Result<Vec<u8>, CheckpointError>;
@@ -179,7 +185,7 @@ impl TieredStore {
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         let object = id.encode_object(content);
-        self.allocate_segment(id)?;
+        self.allocate_segment(id, true)?;
         for part in Piece::cover_segment(id).iter_parts() {
             pace(part.get_size());
             self.files.write_blocks(
@@ -206,19 +212,23 @@ impl TieredStore {
         pace: PaceFn<'_>,
     ) -> Result<Vec<ChunkId>, CheckpointError> {
         let is_new = self.files.get_size(id.number)? == 0;
-        self.allocate_segment(id)?;
+        self.allocate_segment(id, false)?;
         match is_new {
             true => Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect()),
             false => self.list_missing_pieces(id, pace),
         }
     }
 
-    fn allocate_segment(&self, id: SegmentId) -> Result<(), CheckpointError> {
+    fn allocate_segment(
+        &self,
+        id: SegmentId,
+        may_use_reserve: bool,
+    ) -> Result<(), CheckpointError> {
         {
             let holdings = &mut self.lock_state().holdings;
             holdings.unlinked_end = holdings.unlinked_end.min(id.number);
         }
-        self.files.allocate_segment(id.number, id.get_object_size())
+        self.files.allocate_segment(id.number, id.get_object_size(), may_use_reserve)
     }
 
     /// Reads the file of segment `id`, and returns the pieces that it lacks.
@@ -361,7 +371,7 @@ impl TieredStore {
             let (index, block) = holdings.encode(saved.0 + 1);
             let size = 2 * BLOCK_SIZE as u64;
             if self.files.get_size(HOLDINGS_FILE_NUMBER)? < size {
-                self.files.allocate_segment(HOLDINGS_FILE_NUMBER, size)?;
+                self.files.allocate_segment(HOLDINGS_FILE_NUMBER, size, true)?;
             }
             self.files.write_blocks(HOLDINGS_FILE_NUMBER, index, &block)?;
             *saved = (saved.0 + 1, holdings);

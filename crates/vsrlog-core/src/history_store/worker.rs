@@ -116,6 +116,7 @@ pub struct HistoryCommand {
     pub(crate) archive_hint: HistorySummary,
     /// A replication quorum has deleted the segments below this number.
     pub(crate) deleted_end: u64,
+    pub(crate) is_disk_full: bool,
     pub(crate) may_scrub: bool,
     /// Whether no peer has supplied the pieces that the previous step lacked.
     pub(crate) has_fetch_failed: bool,

@@ -196,6 +196,8 @@ pub enum RejectionReason {
     DataDamaged = 11,
     /// [`Register`] or [`Request`]: it did not reach the log. Resend it, and the requests after it.
     Lost = 12,
+    /// [`Register`] or [`Request`]: the disk of the primary or of too many voters is full. Retry after a delay.
+    DiskFull = 13,
 }
 
 define_wire_struct! {

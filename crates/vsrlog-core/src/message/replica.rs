@@ -196,6 +196,9 @@ define_wire_struct! {
         pinned_manifest: ChunkId,
         /// Which segments of the history the sender holds.
         history: HistorySummary,
+        /// The size of the entries between two checkpoints that the sender's disk has room for, or zero if it
+        /// is full.
+        max_checkpoint_interval_bytes: u64,
         /// The sender's latest mark, and its latest periodic one.
         reply_marks: [ReplyMark; 2],
         /// The sender's state counts as independent only for ops after this one. Up to it, all members

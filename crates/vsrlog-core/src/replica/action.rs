@@ -201,6 +201,8 @@ define_trace_events! {
     RejectedOverload,
     /// A request was refused because the log was full.
     RejectedLogFull,
+    /// The primary admitted an operator's submission although disks are full.
+    AdmittedOnFullDisk,
     /// A `Checkpoint` entry was appended although the previous checkpoint was not finished.
     ReachedCheckpointOverrun,
     /// An idle session was expired.

@@ -13,6 +13,7 @@
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::VecDeque;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -33,7 +34,9 @@ use crate::message::{
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::session::{Registration, SessionSummary};
 use crate::state_machine::validate_request;
-use crate::types::{ClientIdentity, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View};
+use crate::types::{
+    ClientIdentity, ClientRole, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View,
+};
 
 /// The shortest time between two admissions under a high load.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
@@ -271,7 +274,7 @@ impl Replica {
             && answers.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
             && batch.bytes < self.get_send_room_bytes()
-            && checkpoint_schedule.can_admit(self.get_now(), &self.config)
+            && self.can_admit_entry(checkpoint_schedule)
         {
             let op = batch.head.op + 1;
             let mut waiter = None;
@@ -399,7 +402,7 @@ impl Replica {
         let id = existing_id.unwrap_or(SessionId(op.0));
         let mut ended_id = SessionId(0);
         if existing_id.is_none() {
-            self.require_space()?;
+            self.require_space(identity.get_role() == ClientRole::Operator)?;
             if sessions.find_owned(register.previous_session, identity).is_some() {
                 ended_id = register.previous_session;
                 sessions.remove_session(ended_id, op);
@@ -452,7 +455,12 @@ impl Replica {
         {
             return Err(RejectionReason::LimitExceeded);
         }
-        self.require_space()?;
+        let (frees_space, request_bytes): (_, &[u8]) = (self.frees_space, body.get_bytes());
+        self.require_space(
+            self.disk_space.is_any_full()
+                && identity.get_role() == ClientRole::Operator
+                && catch_unwind(|| frees_space(request_bytes)).unwrap_or(false),
+        )?;
         (session.last_request, session.last_op) = (number, op);
         let (kind, body) = self.filter_request(body, sessions.active_version);
         Ok(Some(EntryContent {
@@ -474,11 +482,14 @@ impl Replica {
         }
     }
 
-    fn require_space(&mut self) -> Result<(), RejectionReason> {
-        if self.has_space {
+    /// A submission that `frees_space` may spend the reserve of full disks.
+    fn require_space(&mut self, frees_space: bool) -> Result<(), RejectionReason> {
+        let Some(reason) = self.find_space_refusal() else { return Ok(()) };
+        if frees_space && !self.disk_space.is_log_full() {
+            self.trace_event(TraceEvent::AdmittedOnFullDisk);
             return Ok(());
         }
         self.trace_event(TraceEvent::RejectedLogFull);
-        Err(RejectionReason::LogFull)
+        Err(reason)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::action::TraceEvent;
 use super::{Phase, Replica};
-use crate::config::ProtocolConfig;
+use crate::message::RejectionReason;
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::types::{Instant, OpNumber};
 
@@ -39,25 +39,36 @@ impl CheckpointSchedule {
     pub(super) fn record_checkpoint(&mut self, op: OpNumber) {
         *self = Self { last_checkpoint_op: op, ..Self::default() };
     }
-
-    /// Returns whether one more entry may be appended at `now`.
-    ///
-    /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
-    /// the rest within 15 times that.
-    pub(super) fn can_admit(&self, now: Instant, config: &ProtocolConfig) -> bool {
-        let Some(overrun_bytes) =
-            self.uncaptured_bytes.checked_sub(config.checkpoint_interval_bytes)
-        else {
-            return true;
-        };
-        let delay = self.overdue_since.map_or(Duration::ZERO, |since| now - since);
-        let share = UNDELAYED_OVERRUN_SHARE
-            + delay.div_duration_f64(delay + Duration::from_millis(config.lag_timeout_ms));
-        (overrun_bytes as f64) < share.min(1.0) * config.max_checkpoint_overrun_bytes as f64
-    }
 }
 
 impl Replica {
+    /// Returns the interval between two checkpoints, and its overrun, which shrinks with it on a small disk.
+    fn get_checkpoint_limits(&self) -> (usize, usize) {
+        let (config, interval_bytes) = (&self.config, self.get_checkpoint_interval_bytes());
+        let overrun_bytes = config.max_checkpoint_overrun_bytes;
+        let is_reduced = interval_bytes < config.checkpoint_interval_bytes;
+        (
+            interval_bytes,
+            if is_reduced { overrun_bytes.min(interval_bytes.div_ceil(2)) } else { overrun_bytes },
+        )
+    }
+
+    /// Returns whether one more entry may be appended now. A refusal for lack of space never waits.
+    ///
+    /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
+    /// the rest within 15 times that.
+    pub(super) fn can_admit_entry(&self, schedule: &CheckpointSchedule) -> bool {
+        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
+        let Some(overrun_bytes) = schedule.uncaptured_bytes.checked_sub(interval_bytes) else {
+            return true;
+        };
+        let delay = schedule.overdue_since.map_or(Duration::ZERO, |since| self.get_now() - since);
+        let share = UNDELAYED_OVERRUN_SHARE
+            + delay.div_duration_f64(delay + Duration::from_millis(self.config.lag_timeout_ms));
+        (overrun_bytes as f64) < share.min(1.0) * max_overrun_bytes as f64
+            || self.find_space_refusal() == Some(RejectionReason::DiskFull)
+    }
+
     pub(super) fn request_checkpoint(&mut self) -> OperatorResult {
         let Phase::Primary(primary) = &mut self.phase else {
             return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
@@ -66,7 +77,7 @@ impl Replica {
         Ok(OperatorReply::TakeCheckpoint)
     }
 
-    /// Returns whether the primary appends a `Checkpoint` entry now. A full log needs one early.
+    /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(super) fn poll_checkpoint_due(&mut self, schedule: &mut CheckpointSchedule) -> bool {
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
         if is_previous_captured {
@@ -74,12 +85,13 @@ impl Replica {
             schedule.uncaptured_bytes =
                 schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
         }
-        let interval_bytes = self.config.checkpoint_interval_bytes;
-        let due_bytes = if self.has_space && !schedule.is_requested { interval_bytes } else { 1 };
+        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
+        let is_urgent = schedule.is_requested || self.find_space_refusal().is_some();
+        let due_bytes = if is_urgent { 1 } else { interval_bytes };
         if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
             return true;
         }
-        if schedule.uncaptured_bytes >= interval_bytes + self.config.max_checkpoint_overrun_bytes {
+        if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes {
             self.trace_event(TraceEvent::ReachedCheckpointOverrun);
             return true;
         }
@@ -93,7 +105,7 @@ impl Replica {
     /// be if it were the primary.
     pub(super) fn is_waiting_for_checkpoint(&self) -> bool {
         self.apply_feed.is_waiting_for_checkpoint()
-            || self.apply_feed.get_bytes_since_checkpoint() >= self.config.checkpoint_interval_bytes
+            || self.apply_feed.get_bytes_since_checkpoint() >= self.get_checkpoint_interval_bytes()
                 && !self.can_capture()
     }
 }

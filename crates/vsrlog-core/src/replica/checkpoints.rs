@@ -160,9 +160,9 @@ impl Replica {
         let is_completing_view_change = self.find_view_start().is_some_and(|(start, _)| {
             (self.known_commit..start.view_start_op).contains(&self.get_matched_op())
         });
-        self.has_space
-            || is_completing_view_change
-            || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit()
+        let has_log_room = !self.disk_space.is_log_full()
+            || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit();
+        is_completing_view_change || has_log_room && self.has_disk_room()
     }
 
     pub(super) fn begin_capture(&mut self) {

@@ -203,6 +203,7 @@ impl Replica {
             archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
             deleted_end: (self.membership)
                 .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+            is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
             has_fetch_failed,
             lost_number,

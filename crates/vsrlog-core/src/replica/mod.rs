@@ -41,6 +41,7 @@ mod chunks;
 mod clock;
 mod continuation;
 mod determinism;
+mod disk_space;
 mod drain_window;
 mod election;
 mod entry_point;
@@ -86,6 +87,7 @@ pub use action::{Action, FatalError, TraceEvent};
 pub use apply::MAX_PREPARED_COUNT;
 pub use clock::Now;
 pub use determinism::Divergence;
+pub use disk_space::DiskStatus;
 pub use log_time::{ClockStatus, ClockWarning};
 pub use state_transfer::TransferProgress;
 pub use status::{CertificateExpiry, ReplicaStatus, WaitReason};
@@ -150,6 +152,8 @@ pub struct ReplicaOptions {
     pub state_machine_version: u32,
     /// The state machine's validator, which the primary calls for each request that it admits.
     pub request_validator: Option<RequestValidator>,
+    /// [`StateMachine::frees_space`](crate::state_machine::StateMachine::frees_space).
+    pub frees_space: fn(&[u8]) -> bool,
     /// Valid limits and timeouts.
     pub config: ProtocolConfig,
     /// A nonzero random number, drawn anew for this boot.
@@ -183,11 +187,13 @@ pub struct Replica {
     member_health: MemberHealth,
     config: ProtocolConfig,
     request_validator: Option<RequestValidator>,
+    frees_space: fn(&[u8]) -> bool,
     view: View,
     phase: Phase,
     standing: Standing,
     has_discarded_tail: bool,
     has_space: bool,
+    disk_space: disk_space::DiskSpace,
     /// The highest op that any replica has reported as committed. The log may not hold it yet.
     known_commit: OpNumber,
     acknowledgements: Acknowledgements,
@@ -246,12 +252,14 @@ impl Replica {
             id,
             boot_id,
             request_validator: options.request_validator,
+            frees_space: options.frees_space,
             view: stored.durable_state.view,
             // The replica may have voted in its stored view, or led it, and forgotten.
             phase: Phase::Observer,
             standing: recovery::get_boot_standing(&stored, trust_disk),
             has_discarded_tail: stored.has_discarded_tail,
             has_space: true,
+            disk_space: Default::default(),
             known_commit: stored.commit,
             acknowledgements: Acknowledgements::default(),
             bodies: Bodies::default(),
@@ -473,12 +481,6 @@ impl Replica {
         }
     }
 
-    /// Records whether the log has room for more requests. `ViewStart` entries ignore this.
-    pub fn handle_log_space(&mut self, has_space: bool) {
-        self.has_new_events = true;
-        self.has_space = has_space;
-    }
-
     /// Records that storage no longer holds the ops up to `op`. Call it after
     /// [`Replica::handle_write_completed`] for the write that allowed the trimming.
     pub fn handle_log_trimmed(&mut self, op: OpNumber) {
@@ -497,6 +499,7 @@ impl Replica {
     /// Returns the next action. Call it until it returns `None` after each batch of events.
     pub fn poll_action(&mut self) -> Option<Action> {
         if std::mem::take(&mut self.has_new_events) {
+            self.advance_disk_space();
             self.advance_epoch();
             self.advance_resumption();
             self.advance_election();

@@ -108,8 +108,7 @@ impl Replica {
     }
 
     pub(super) fn advance_log(&mut self) {
-        let max_unsynced_bytes =
-            if self.can_extend_log() { self.config.max_pipeline_bytes } else { 0 };
+        let max_unsynced_bytes = self.get_max_unsynced_bytes();
         if let Some(target) = self.phase.find_target() {
             let matched_op = target.get_matched_op();
             target.extend_log(

@@ -60,7 +60,7 @@ impl Replica {
     fn can_reconfigure(&self) -> bool {
         matches!(&self.phase, Phase::Primary(primary) if primary.admission.can_reconfigure())
             && self.standing == Standing::Verified
-            && self.has_space
+            && !self.disk_space.is_log_full()
     }
 
     pub(super) fn queue_membership(&mut self, next: Membership) {
@@ -122,8 +122,11 @@ impl Replica {
                 return Err(ChangeRefusal::NotReady { replica });
             }
         }
-        let (verified, writable) =
-            (self.select_verified(|_| true), self.select_verified(|it| !it.is_disk_slow));
+        // A full backup follows the log only while the primary refuses requests.
+        let is_refusing = self.find_space_refusal().is_some();
+        let follows_log = |it: &Heartbeat| !it.is_disk_full() || is_refusing && it.is_log_synced;
+        let verified = self.select_verified(|_| true);
+        let writable = self.select_verified(|it| !it.is_disk_slow && follows_log(it));
         let ending_quorum = if next.is_voter(self.id) {
             current.get_confirmation_quorum()
         } else {

@@ -191,6 +191,9 @@ impl Replica {
         {
             return Some(OpNumber(1));
         }
+        if let Some(op) = self.find_op_after_full_log() {
+            return Some(op);
+        }
         // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
         self.repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
     }

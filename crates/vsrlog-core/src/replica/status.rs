@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClockStatus, Divergence, Phase, Replica, TransferProgress};
+use super::{ClockStatus, DiskStatus, Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::history_store::HistoryStatus;
@@ -79,6 +79,8 @@ pub struct ReplicaStatus {
     pub view_reason: ViewChangeReason,
     /// When its certificate expires. The server sets it, because the protocol knows no certificates.
     pub certificate: Option<CertificateExpiry>,
+    /// The use of its disk. The server sets it.
+    pub disk: Option<DiskStatus>,
     /// The processor time that its process has used. The server sets it in its answer to a client.
     pub processor_time: Option<std::time::Duration>,
 }
@@ -149,8 +151,12 @@ pub enum WaitReason {
     RecoveryAnswers { answer_count: usize, required_count: usize },
     #[error("the replica is verified once it has synced the log up to op {op}")]
     CatchUp { op: OpNumber },
-    #[error("the log has reached its size limit or the disk is full")]
+    #[error("the log has reached its size limit, and waits for a checkpoint")]
     LogSpace,
+    #[error("the disk is full: delete history or free other space on it")]
+    DiskFull,
+    #[error("the disks of too many voters are full: delete history or free other space on them")]
+    QuorumDisksFull,
     #[error("the disk does not complete writes")]
     DiskStalled,
     #[error(
@@ -215,6 +221,7 @@ impl Replica {
             view_reason: self.view_reason.get_reason(),
             clock: self.get_clock_status(),
             certificate: None,
+            disk: None,
             processor_time: None,
         }
     }
@@ -225,8 +232,10 @@ impl Replica {
         if self.epochs.is_joining {
             return Some(WaitReason::Membership);
         }
-        // A full disk stalls writes too.
-        (self.has_space && self.is_disk_stalled())
+        if self.disk_space.is_full() {
+            return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));
+        }
+        self.is_disk_stalled()
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
@@ -239,7 +248,7 @@ impl Replica {
     /// its own disk, and the confirmation of an epoch only delays them.
     pub(super) fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Primary(_))
-            && self.has_space
+            && self.find_space_refusal().is_none()
             && !self.is_confirmation_overdue()
             && !self.checkpoints.is_executor_blocked()
             && self.find_quorum_wait().is_none()
@@ -259,7 +268,9 @@ impl Replica {
             return is_blocked
                 .then(|| WaitReason::PrimaryNotServing { primary: self.get_primary() });
         };
-        if let Some(replica_count) = self.find_acknowledger_shortage() {
+        if self.disk_space.is_quorum_full() {
+            Some(WaitReason::QuorumDisksFull)
+        } else if let Some(replica_count) = self.find_acknowledger_shortage() {
             let required_count = self.membership.get_replication_quorum();
             Some(WaitReason::ReplicationQuorum { replica_count, required_count })
         } else if self.are_commits_stalled() {

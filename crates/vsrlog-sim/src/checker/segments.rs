@@ -65,11 +65,13 @@ impl FileActivity {
         self.owned_numbers.contains(&number) || self.erased_numbers.contains(&number)
     }
 
-    /// Checks the deletions of `replica`, whose saved checkpoint has `list`.
+    /// Checks the deletions of `replica`, whose saved checkpoint has `list`. Another replica's may have
+    /// deleted the segments below `deleted_end`.
     pub(crate) fn check_freed_files(
         &mut self,
         replica: ReplicaId,
         list: &SegmentList,
+        deleted_end: u64,
         verified_numbers: &BTreeSet<u64>,
     ) {
         let name = Node::from(replica);
@@ -79,7 +81,7 @@ impl FileActivity {
                 "{name} frees the resident segment {number}"
             );
             assert!(
-                verified_numbers.contains(&number),
+                number < deleted_end || verified_numbers.contains(&number),
                 "{name} frees segment {number}, which it has not read from the archive"
             );
         }
@@ -101,12 +103,17 @@ impl ObservedFiles {
 }
 
 impl SegmentFiles for ObservedFiles {
-    fn allocate_segment(&self, number: u64, size: u64) -> Result<(), CheckpointError> {
+    fn allocate_segment(
+        &self,
+        number: u64,
+        size: u64,
+        may_use_reserve: bool,
+    ) -> Result<(), CheckpointError> {
         self.record_activity(number, |activity| {
             let list_blocks = || (0..size as usize / BLOCK_SIZE).collect();
             activity.unwritten_blocks.entry(number).or_insert_with(list_blocks);
         });
-        self.files.allocate_segment(number, size)?;
+        self.files.allocate_segment(number, size, may_use_reserve)?;
         self.record_activity(number, |activity| _ = activity.allocated_numbers.insert(number));
         Ok(())
     }

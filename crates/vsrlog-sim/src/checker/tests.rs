@@ -180,6 +180,7 @@ fn create_status() -> ReplicaStatus {
         address: None,
         state_machine_version: 1,
         request_validator: None,
+        frees_space: |_| true,
         config,
         boot_id: BootId(1),
         trust_disk: false,
@@ -271,8 +272,8 @@ fn create_history() -> (HistoryChecker, [CallId; 2]) {
 fn execute_calls(history: &mut HistoryChecker, calls: &[CallId]) -> Option<Reply> {
     let (mut state_machine, mut reply) = (HashChain::new(Default::default(), None, 1), None);
     for (op, &call) in (1..).map(OpNumber).zip(calls) {
-        let body =
-            state_machine.apply(&ApplyContext::new(op, Timestamp(0)), &encode_call(call, 0, 0));
+        let body = state_machine
+            .apply(&ApplyContext::new(op, Timestamp(0)), &encode_call(call, Default::default()));
         reply = Some(Reply { op, body: body.into() });
     }
     state_machine

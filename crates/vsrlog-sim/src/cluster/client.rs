@@ -31,12 +31,19 @@ pub struct CallOptions {
     pub reply_size: usize,
     /// The time after which the call fails. The default is one hour.
     pub timeout: Duration,
+    /// Whether the request deletes the records of all earlier ones from the history.
+    pub deletes_history: bool,
 }
 
 impl Default for CallOptions {
     fn default() -> Self {
         let timeout = Duration::from_secs(3600);
-        Self { request_size: MIN_PAYLOAD_SIZE, reply_size: MIN_PAYLOAD_SIZE, timeout }
+        Self {
+            request_size: MIN_PAYLOAD_SIZE,
+            reply_size: MIN_PAYLOAD_SIZE,
+            timeout,
+            deletes_history: false,
+        }
     }
 }
 
@@ -299,7 +306,7 @@ impl Cluster {
         let kind = if read_target.is_some() { CallKind::Read } else { CallKind::Request };
         let call = self.history.record_invocation(client, kind);
         self.trace(Node::from(client), format_args!("starts {call:?}: {kind:?} {options:?}"));
-        let body = Body::new(encode_call(call, options.request_size, options.reply_size));
+        let body = Body::new(encode_call(call, options));
         let (host, deadline) = (&mut self.clients[client.0], self.now + options.timeout);
         let accepted = match read_target {
             Some(target) => host.client.read(self.now, target, body, deadline),

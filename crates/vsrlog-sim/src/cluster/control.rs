@@ -208,6 +208,7 @@ impl Cluster {
             address: None,
             state_machine_version: host.binary_version,
             request_validator: None,
+            frees_space: <HashChain as vsrlog_core::state_machine::StateMachine>::frees_space,
             config,
             boot_id,
             trust_disk,

@@ -17,6 +17,7 @@ use super::{BootFailure, Cluster};
 use crate::archive::{ArchiveClient, ArchiveFaults, SimulatedArchive, list_intact_blocks};
 use crate::checker::segments::{FileActivity, ObservedFiles};
 use crate::network::Node;
+use crate::records::HistoryOptions;
 
 /// The archive, and what the checks remember about all replicas' segments.
 pub(super) struct HistoryState {
@@ -152,8 +153,9 @@ impl Cluster {
         let store = Arc::clone(&self.get_process(replica).tiers.store);
         let result = self.run_in_background(replica, |_| {
             let checkpoint = Checkpoint::open(store, root)?;
-            let ([stored_count, _, _], history): ([u64; 3], _) =
+            let ([stored_count, _, _, deleted_count], history): ([u64; 4], _) =
                 (checkpoint.read_value()?, checkpoint.get_history());
+            let options = HistoryOptions { deleted_count, ..options };
             (0..stored_count).try_for_each(|it| options.check_record(&history, stored_count, it))
         });
         if let Err(CheckpointError::Unavailable(id)) = result {
@@ -248,7 +250,13 @@ impl Cluster {
         }
         let list =
             self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
-        self.lock_file_activity(replica).check_freed_files(replica, list, &verified_numbers);
+        let deleted_end = self.history_state.deleted_end;
+        self.lock_file_activity(replica).check_freed_files(
+            replica,
+            list,
+            deleted_end,
+            &verified_numbers,
+        );
         let state = &mut self.history_state;
         state.archived_numbers.extend(verified_numbers.iter());
         state.deleted_end = state.deleted_end.max(list.deleted_end);

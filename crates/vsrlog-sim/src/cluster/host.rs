@@ -16,7 +16,9 @@ use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
 use vsrlog_core::message::{Message, Payload};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
-use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
+use vsrlog_core::storage::{
+    DurableState, LogSpace, ReadCommand, ReadOutcome, WriteCommand, WriteOperation,
+};
 use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput, Now};
 use vsrlog_core::{FatalError, Replica, ReplicaStatus, RestartRecord, TraceEvent};
@@ -46,7 +48,7 @@ pub(super) enum Input {
     Shutdown,
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
-    LogSpace(bool),
+    LogSpace(LogSpace),
     LogTrimmed(OpNumber),
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),
@@ -181,7 +183,7 @@ pub(super) struct Process {
     commands: VecDeque<ExecutorCommand>,
     /// The time of the earliest scheduled [`Task::Tick`].
     tick_time: Option<Instant>,
-    has_space: bool,
+    space: LogSpace,
     trimmed_op: OpNumber,
     has_written_recently: bool,
     pub(super) has_restored: bool,
@@ -213,7 +215,7 @@ impl Process {
             writes: VecDeque::new(),
             commands: VecDeque::new(),
             tick_time: None,
-            has_space: true,
+            space: LogSpace::default(),
             has_written_recently: false,
             has_restored: false,
             is_paused: false,
@@ -357,7 +359,7 @@ impl Cluster {
                 Input::Shutdown => replica.begin_shutdown(),
                 Input::WriteCompleted(id) => replica.handle_write_completed(id),
                 Input::ReadCompleted(id, outcome) => replica.handle_read_completed(id, outcome),
-                Input::LogSpace(has_space) => replica.handle_log_space(has_space),
+                Input::LogSpace(space) => replica.handle_log_space(space),
                 Input::Executor(event) => replica.handle_executor_event(event),
                 Input::LogTrimmed(op) => replica.handle_log_trimmed(op),
                 Input::Checkpointer(event) => replica.handle_checkpointer_event(event),
@@ -573,14 +575,14 @@ impl Cluster {
         // The replica may have stopped on the completion of a write.
         let Some(process) = &mut self.hosts[replica.to_index()].process else { return };
         let writer = &process.storage.writer;
-        let (has_space, trimmed_op) = (writer.has_space(), writer.get_trimmed_op());
-        let has_space_changed = std::mem::replace(&mut process.has_space, has_space) != has_space;
+        let (space, trimmed_op) = (writer.get_space(), writer.get_trimmed_op());
+        let has_space_changed = std::mem::replace(&mut process.space, space) != space;
         if std::mem::replace(&mut process.trimmed_op, trimmed_op) != trimmed_op {
             self.protocol.check_trimmed_op(replica, trimmed_op);
             self.push_input(replica, Input::LogTrimmed(trimmed_op));
         }
         if has_space_changed {
-            self.push_input(replica, Input::LogSpace(has_space));
+            self.push_input(replica, Input::LogSpace(space));
         }
     }
 

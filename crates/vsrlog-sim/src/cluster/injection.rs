@@ -7,7 +7,7 @@ use vsrlog_core::types::{ReplicaId, View};
 use super::Cluster;
 use crate::checker::history::CallKind;
 use crate::network::{ClientId, Packet};
-use crate::state_machine::{CallId, MIN_PAYLOAD_SIZE, encode_call};
+use crate::state_machine::{CallId, encode_call};
 
 impl Cluster {
     /// Delivers `payload` to `replica` on the connection of `client`, which does not know of it.
@@ -36,7 +36,10 @@ impl Cluster {
         size: usize,
     ) -> CallId {
         let call = self.history.record_invocation(client, CallKind::Request);
-        let body = Body::new(encode_call(call, size, MIN_PAYLOAD_SIZE));
+        let body = Body::new(encode_call(
+            call,
+            crate::CallOptions { request_size: size, ..Default::default() },
+        ));
         self.inject_client_message(client, replica, Payload::Request(request, body));
         call
     }

@@ -20,7 +20,7 @@ pub(crate) const POLL_CALL: CallId = CallId(usize::MAX);
 impl Cluster {
     /// Asks `replica` for its state at `op` or later, and for the entries from `op` on.
     pub(crate) fn start_polls(&mut self, replica: ReplicaId, op: OpNumber) {
-        let query = Body::new(encode_call(POLL_CALL, 0, 0));
+        let query = Body::new(encode_call(POLL_CALL, Default::default()));
         for payload in [
             Payload::StaleRead(StaleRead { read_id: op.0, min_op: op }, query),
             Payload::RequestEntries(RequestEntries { read_id: op.0, first_op: op }),

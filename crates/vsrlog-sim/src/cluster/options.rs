@@ -54,7 +54,11 @@ impl Default for ClusterOptions {
             zones: vec![0, 0, 1, 1, 2, 2],
             spare_zones: Vec::new(),
             protocol: ProtocolConfig::default(),
-            storage: StorageOptions { segment_size: 256 << 10, ..StorageOptions::default() },
+            storage: StorageOptions {
+                segment_size: 256 << 10,
+                reserve_margin: 256 << 10,
+                ..StorageOptions::default()
+            },
             client: ClientConfig::default(),
             network: NetworkOptions::default(),
             delays: HostDelays::default(),

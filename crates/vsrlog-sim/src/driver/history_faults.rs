@@ -29,6 +29,7 @@ pub(super) fn draw_history_options(rng: &mut Rng, options: &mut ClusterOptions) 
         },
         resident_count: rng.draw_scaled(0, 128),
         deletion_period: if rng.draw_chance(0.4) { rng.draw_scaled(4, 64) } else { u64::MAX },
+        deleted_count: 0,
         has_archive: rng.draw_chance(0.6),
     };
     let has_budget = history.has_archive && rng.draw_chance(0.85);

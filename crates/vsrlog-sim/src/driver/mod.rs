@@ -11,6 +11,7 @@ mod degradation;
 mod disk_faults;
 mod expectation;
 mod faults;
+mod full_disk;
 mod history_faults;
 mod liveness;
 mod membership_faults;
@@ -40,6 +41,8 @@ use crate::random::RngExt;
 const MAX_REACTION_COUNT: usize = 200;
 /// The last of every so many seeds is an `overload` run.
 const OVERLOAD_SEED_INTERVAL: u64 = 50;
+/// One seed in this many fills small disks.
+const FULL_DISK_SEED_INTERVAL: u64 = 100;
 
 /// What the driver prints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +114,10 @@ pub(crate) fn run_application_seed(
     let (cluster, rng) = if is_overload && application.is_none() {
         let mut rng = create_rng(seed);
         (overload::run_overload(&mut rng, verbosity), rng)
+    } else if seed % FULL_DISK_SEED_INTERVAL == FULL_DISK_SEED_INTERVAL / 4 && application.is_none()
+    {
+        let mut rng = create_rng(seed);
+        (full_disk::run_full_disks(&mut rng, verbosity), rng)
     } else {
         let mut driver = Driver::new(seed, verbosity, application);
         driver.run_faults();

@@ -203,6 +203,7 @@ pub(super) fn draw_cluster_options(rng: &mut Rng) -> ClusterOptions {
             } else {
                 1 << 30
             },
+            reserve_margin: BLOCK_SIZE as u64 * rng.draw_scaled(0, 64),
             ..StorageOptions::default()
         },
         client: ClientConfig {

@@ -12,6 +12,7 @@ mod table;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
@@ -28,6 +29,7 @@ use crate::disk::{
 };
 use crate::error::StorageError;
 use crate::options::StorageOptions;
+use crate::space::SpaceBudget;
 
 /// The file that holds the content of all chunks.
 pub const CHUNK_FILE_NAME: &str = "chunks";
@@ -85,6 +87,8 @@ struct Files {
 /// The [`ChunkStore`] of a data directory. It creates its files when the first chunk is written.
 pub struct DiskChunkStore {
     disk: Arc<dyn Disk>,
+    /// `None` if the store is only read.
+    space: Option<Arc<SpaceBudget>>,
     growth_block_count: u64,
     /// Locked while a file is extended or the index is saved, and always before `table`.
     files: Mutex<Files>,
@@ -94,11 +98,13 @@ pub struct DiskChunkStore {
 impl DiskChunkStore {
     /// Loads the index from synced files, and restores its redundancy. Reads no content.
     pub(crate) fn open(
-        disk: Arc<dyn Disk>,
+        space: &Arc<SpaceBudget>,
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
         let growth_block_count = options.segment_size / BLOCK_SIZE as u64;
-        let store = Self { growth_block_count, ..Self::open_read_only(disk)?.0 };
+        let (store, _) = Self::open_read_only(space.reserve.clone())?;
+        let store = Self { space: Some(Arc::clone(space)), growth_block_count, ..store };
+        store.record_state_size(store.lock_files().peak_used_count);
         ignore_full_disk(store.lock_files().index.save_changes(&*store.disk, &store.table))?;
         Ok(store)
     }
@@ -113,7 +119,7 @@ impl DiskChunkStore {
         let has_all_copies = index.has_all_copies();
         let peak_used_count = block_count - table.count_free_blocks();
         let files = Files { index, block_count, peak_used_count }.into();
-        Ok((Self { disk, growth_block_count: 0, files, table }, has_all_copies))
+        Ok((Self { disk, space: None, growth_block_count: 0, files, table }, has_all_copies))
     }
 
     /// Returns the blocks of [`CHUNK_FILE_NAME`] that hold chunk `id`, in order, or none if it is
@@ -155,17 +161,36 @@ impl DiskChunkStore {
                 files.index.save_changes(&*self.disk, &self.table)?;
             } else {
                 // On a nearly full disk, one chunk may fit where a whole step does not.
-                match self.extend_file(&mut files, self.growth_block_count.max(block_count)) {
-                    Err(error) if error.is_retryable() => self.extend_file(&mut files, block_count),
+                let space = self.space.as_ref().expect("the store was opened for writing");
+                let step_count = u64::from(space.get_segment_block_count()).max(block_count);
+                let result =
+                    (space.require_available(CHUNK_FILE_NAME, step_count)).and_then(|()| {
+                        self.extend_file(&**space.get_plain_disk(), &mut files, step_count)
+                    });
+                match result {
+                    Err(error) if error.is_retryable() => {
+                        self.extend_file(&*self.disk, &mut files, block_count)
+                    }
                     result => result,
                 }?;
             }
         }
     }
 
-    fn extend_file(&self, files: &mut Files, added_count: u64) -> Result<(), StorageError> {
+    fn record_state_size(&self, block_count: u64) {
+        if let Some(space) = &self.space {
+            space.state_size.store(block_count * BLOCK_SIZE as u64, Ordering::Relaxed);
+        }
+    }
+
+    fn extend_file(
+        &self,
+        disk: &dyn Disk,
+        files: &mut Files,
+        added_count: u64,
+    ) -> Result<(), StorageError> {
         let added_blocks = files.block_count..files.block_count + added_count;
-        create_file(&*self.disk, CHUNK_FILE_NAME, added_blocks.end)?;
+        create_file(disk, CHUNK_FILE_NAME, added_blocks.end)?;
         files.block_count = added_blocks.end;
         self.table.lock_exclusive().allocator.free_blocks(added_blocks);
         Ok(())
@@ -175,6 +200,7 @@ impl DiskChunkStore {
     fn discard_surplus(&self) -> Result<(), StorageError> {
         let mut files = self.lock_files();
         let used_count = files.block_count - self.table.count_free_blocks();
+        self.record_state_size(used_count);
         files.peak_used_count = files.peak_used_count.max(used_count);
         if files.peak_used_count - used_count <= DISCARD_STEP_COUNT * self.growth_block_count {
             return Ok(());

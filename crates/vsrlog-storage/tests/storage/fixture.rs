@@ -24,7 +24,12 @@ pub(crate) fn create_identity() -> ReplicaIdentity {
 }
 
 pub(crate) fn create_options() -> StorageOptions {
-    StorageOptions { segment_size: 64 << 10, salt: Some(0x5a17), ..StorageOptions::default() }
+    StorageOptions {
+        segment_size: 64 << 10,
+        salt: Some(0x5a17),
+        reserve_margin: 0,
+        ..StorageOptions::default()
+    }
 }
 
 pub(crate) fn get_head(log: &[Entry]) -> LogHead {

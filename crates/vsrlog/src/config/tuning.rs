@@ -97,6 +97,7 @@ impl StorageConfig {
             spare_segment_count: self.spare_segment_count as usize,
             max_log_size: self.max_log_size_mib << 20,
             log_retention: self.log_retention_mib << 20,
+            reserve_margin: self.segment_size_mib.clamp(8, 64) << 20,
             ..StorageOptions::default()
         }
     }

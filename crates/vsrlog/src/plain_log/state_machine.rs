@@ -163,6 +163,13 @@ impl StateMachine for PlainLog {
         }
     }
 
+    fn frees_space(request: &[u8]) -> bool {
+        matches!(
+            decode_message(request),
+            Some((Request::Trim { .. } | Request::SetRetention(_), []))
+        )
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let response = match decode_message(request) {
             Some((Request::Append, records)) => self.append_records(context, records),

@@ -17,6 +17,7 @@ mod chunks;
 mod client_output;
 mod clock_log;
 mod command_queue;
+mod disk_forecast;
 mod error;
 mod lifecycle;
 mod local_clients;
@@ -198,6 +199,7 @@ impl Replica {
             address: Some(replica_config.address.clone()),
             state_machine_version,
             request_validator: state_machine.get_request_validator(),
+            frees_space: S::frees_space,
             config: protocol_config.clone(),
             boot_id: BootId((crate::random::draw_unique_number() as u64).max(1)),
             trust_disk: options.trust_disk,

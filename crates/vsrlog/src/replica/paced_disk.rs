@@ -7,7 +7,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use vsrlog_storage::{BLOCK_SIZE, Block, Disk};
+use vsrlog_storage::{BLOCK_SIZE, Block, Disk, DiskSpace};
 
 use super::chunks::Pacer;
 use super::lifecycle::Lifecycle;
@@ -98,6 +98,10 @@ impl Disk for PacedDisk {
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.inner.sync_file(name)
+    }
+
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        self.inner.measure_space()
     }
 
     fn check_files(&self) -> io::Result<()> {

@@ -39,7 +39,7 @@ pub(super) enum Event {
     LocalClientMessage(ClientAddress, Box<Message>),
     WriteCompleted(u64),
     ReadCompleted(u64, ReadOutcome),
-    LogSpace(bool),
+    LogSpace(vsrlog_core::storage::LogSpace),
     LogTrimmed(OpNumber),
     LogDamaged(std::ops::RangeInclusive<OpNumber>),
     Executor(ExecutorEvent),
@@ -127,6 +127,7 @@ impl ProtocolHost {
     pub(super) fn get_status(&self) -> ReplicaStatus {
         let mut status = self.replica.get_status();
         status.certificate = Some(self.transport.get_credentials().get_expiry());
+        status.disk = self.disk_load.get_disk_status();
         status
     }
 
@@ -161,7 +162,7 @@ impl ProtocolHost {
             }
             Event::WriteCompleted(id) => self.replica.handle_write_completed(id),
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
-            Event::LogSpace(has_space) => self.replica.handle_log_space(has_space),
+            Event::LogSpace(space) => self.replica.handle_log_space(space),
             Event::LogTrimmed(op) => self.replica.handle_log_trimmed(op),
             Event::LogDamaged(ops) => self.replica.handle_log_damaged(ops),
             Event::Checkpointer(event) => self.replica.handle_checkpointer_event(event),

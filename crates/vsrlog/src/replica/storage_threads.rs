@@ -7,11 +7,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
+use vsrlog_core::storage::{
+    DiskState, LogSpace, ReadCommand, ReadOutcome, WriteCommand, WriteOperation,
+};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
 use super::chunks::{DiskLoad, Pacer, RateMeter};
+use super::disk_forecast::DiskForecast;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -37,7 +40,7 @@ pub(super) fn run_writer(
     disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     let mut queue = VecDeque::new();
-    let (mut has_space, mut is_sealed) = (true, false);
+    let (mut space, mut is_sealed) = (LogSpace::default(), false);
     let mut trimmed_op = writer.get_trimmed_op();
     let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
@@ -45,18 +48,17 @@ pub(super) fn run_writer(
             trimmed_op = writer.get_trimmed_op();
             protocol.send_event(Event::LogTrimmed(trimmed_op));
         }
-        if has_space != writer.has_space() {
-            has_space = !has_space;
-            protocol.send_event(Event::LogSpace(has_space));
+        if space != writer.get_space() {
+            let previous = std::mem::replace(&mut space, writer.get_space());
+            protocol.send_event(Event::LogSpace(space));
             let (replica, log_bytes) = (lifecycle.replica.0, writer.get_log_size());
-            if has_space {
-                tracing::info!(replica, log_bytes, "the log has space again");
-            } else {
-                tracing::warn!(
-                    replica,
-                    log_bytes,
-                    "the disk is full or the log is at max_log_size_mib"
-                );
+            match (previous.has_space(), space.has_space()) {
+                (false, true) => tracing::info!(replica, log_bytes, "the log has space again"),
+                (true, false) if space.is_log_full => {
+                    tracing::warn!(replica, log_bytes, "the log is at max_log_size_mib");
+                }
+                (true, false) => tracing::warn!(replica, log_bytes, "the disk is full"),
+                _ => {}
             }
         }
         let counted_command_count = queue.len();
@@ -82,7 +84,7 @@ pub(super) fn run_writer(
         match result {
             Ok(Some(id)) => protocol.send_event(Event::WriteCompleted(id)),
             Ok(None) => {}
-            Err(error) if error.is_retryable() && has_space => {}
+            Err(error) if error.is_retryable() && space.disk != DiskState::Exhausted => {}
             Err(error) if error.is_retryable() => {
                 lifecycle.sleep_while_running(DISK_FULL_RETRY_INTERVAL);
             }
@@ -162,7 +164,7 @@ pub(super) fn run_reader(
     Ok(())
 }
 
-/// Prepares segments, and scrubs what the protocol's own scrubber does not read: record headers and
+/// Prepares segments and the reserve, and scrubs what the protocol's own scrubber does not read: record headers and
 /// the superblock.
 pub(super) fn run_maintenance(
     lifecycle: &Lifecycle,
@@ -173,7 +175,7 @@ pub(super) fn run_maintenance(
 ) -> Result<(), StorageError> {
     let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
-    let mut check_time = Instant::now();
+    let (mut check_time, mut forecast) = (Instant::now(), DiskForecast::default());
     while !lifecycle.is_stopping() {
         if Instant::now() >= check_time {
             let (operation, name) = ("keep using", "the data directory".to_owned());
@@ -186,7 +188,11 @@ pub(super) fn run_maintenance(
             }
             scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
         }
-        if let Some(bytes) = preparer.run_step()? {
+        let written_bytes = preparer.run_step()?;
+        let mut status = preparer.get_disk_status();
+        status.time_until_full_s = forecast.estimate_time_s(Instant::now(), status.remaining_bytes);
+        disk_load.set_disk_status(status);
+        if let Some(bytes) = written_bytes {
             pacer.wait_for_budget(lifecycle, bytes);
         } else {
             lifecycle.sleep_while_running(PREPARER_IDLE_INTERVAL);

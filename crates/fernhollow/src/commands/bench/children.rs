@@ -54,6 +54,10 @@ impl StateMachine for NextVersion {
         Ledger::get_name()
     }
 
+    fn frees_space(request: &[u8]) -> bool {
+        Ledger::frees_space(request)
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

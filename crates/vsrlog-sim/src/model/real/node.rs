@@ -64,6 +64,7 @@ fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
         address: None,
         state_machine_version: INITIAL_VERSION,
         request_validator: None,
+        frees_space: |_| true,
         config,
         boot_id: BootId(1),
         trust_disk: false,

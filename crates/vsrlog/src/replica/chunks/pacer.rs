@@ -3,12 +3,12 @@
 //! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
 //! the next checkpoint is due. `journal/checkpoint-pacing.md` has the measurements.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::types::OpNumber;
-use vsrlog_core::{ReplicaStatus, WaitReason};
+use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
 
@@ -32,12 +32,21 @@ pub(in crate::replica) struct DiskLoad {
     is_checkpoint_urgent: AtomicBool,
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
+    disk_status: Mutex<Option<DiskStatus>>,
 }
 
 impl DiskLoad {
     /// Returns an op up to which the log is both synced and committed.
     pub(in crate::replica) fn get_synced_commit(&self) -> OpNumber {
         OpNumber(self.synced_commit.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn get_disk_status(&self) -> Option<DiskStatus> {
+        *self.disk_status.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(in crate::replica) fn set_disk_status(&self, status: DiskStatus) {
+        *self.disk_status.lock().unwrap_or_else(PoisonError::into_inner) = Some(status);
     }
 
     pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
@@ -55,8 +64,8 @@ impl DiskLoad {
 
     pub(in crate::replica) fn record_status(&self, status: &ReplicaStatus) {
         self.synced_commit.store(status.commit.min(status.synced_op).0, Ordering::Relaxed);
-        let is_urgent =
-            status.is_waiting_for_checkpoint || status.wait_reason == Some(WaitReason::LogSpace);
+        let is_urgent = status.is_waiting_for_checkpoint
+            || matches!(status.wait_reason, Some(WaitReason::LogSpace | WaitReason::DiskFull));
         self.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
     }
 }

@@ -1,0 +1,47 @@
+//! The ledger with the default configuration on disks that its history fills.
+
+use std::time::Duration;
+
+use fernhollow::{Transfer, generate_transfer_id};
+
+use crate::disk_fixture::DISK_FULL_ERROR;
+use crate::fixture::TestCluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_of_the_history_frees_full_disks() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[48; 3]);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let ledger = cluster.connect_ledger().await.with_timeout(Duration::from_secs(3));
+    let mut transfer_count = 0;
+    loop {
+        let transfer = Transfer {
+            debit_account_id: 1,
+            credit_account_id: 2,
+            amount: 1,
+            ledger: 1,
+            ..Default::default()
+        };
+        let transfers: Vec<_> =
+            (0..8_000).map(|_| Transfer { id: generate_transfer_id(), ..transfer }).collect();
+        match ledger.create_transfers(&transfers).await {
+            Ok(_) => transfer_count += 8_000,
+            Err(error) if error.to_string().contains(DISK_FULL_ERROR) => break,
+            Err(_) => {}
+        }
+    }
+    assert!(transfer_count > 500_000, "the disks are full after {transfer_count} transfers");
+    disks.iter().for_each(|disk| disk.fill().unwrap());
+    cluster.wait_until_any_full();
+    drop((ledger, processes));
+    let processes = cluster.launch_replicas();
+    let balance = cluster.get_balance("2");
+    assert!(balance >= 100 + transfer_count);
+
+    let last_op = cluster.get_status()["commit"].as_u64().unwrap();
+    cluster.run_client(&format!("delete-history --before-op {last_op}"));
+
+    cluster.run_client("transfer --from 1 --to 2 --amount 5");
+    assert_eq!(cluster.get_balance("2"), balance + 5);
+    cluster.wait_until_ready(&processes, 3);
+}

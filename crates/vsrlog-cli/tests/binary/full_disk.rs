@@ -1,0 +1,115 @@
+//! The plain log with the default configuration on small and full disks.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::disk_fixture::DISK_FULL_ERROR;
+use crate::fixture::{TestCluster, expect_error, send_signal, wait_until};
+
+const DISK_SIZE_MIB: u64 = 96;
+
+impl TestCluster {
+    /// Appends more than the disks hold, and expects the error that says so.
+    fn append_until_refused(&self) {
+        let path = self.get_directory().join("lines");
+        fs::write(&path, format!("{:1023}\n", "").repeat((DISK_SIZE_MIB << 10) as usize)).unwrap();
+        wait_until("appends are refused", || {
+            let mut command = self.build_command("append --timeout-ms 3000");
+            let output = command.stdin(fs::File::open(&path).unwrap()).output().unwrap();
+            let error = String::from_utf8(output.stderr).unwrap();
+            (error.contains(DISK_FULL_ERROR) && self.get_status()["is_serving"] == false)
+                .then_some(())
+        });
+    }
+
+    fn get_last_op(&self) -> u64 {
+        self.get_status()["commit"].as_u64().unwrap()
+    }
+}
+
+#[test]
+fn retention_below_the_disk_size_accepts_many_times_that_size() {
+    let (cluster, _disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB; 3]);
+    let processes = cluster.start_replicas();
+    cluster.run_client("retention --max-mib 20");
+    (0..8).for_each(|_| _ = cluster.append_lines("a", 40 << 10));
+    cluster.wait_until_ready(&processes, 3);
+    let summary = cluster.run_client("status");
+    assert!(summary.contains("more of 96.0 MiB"), "{summary}");
+}
+
+#[test]
+fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB; 3]);
+    let processes = cluster.start_replicas();
+    cluster.append_until_refused();
+    let history = &cluster.get_status()["replicas"][0]["status"]["history"];
+    assert!(history["total_bytes"].as_u64() > Some((DISK_SIZE_MIB << 20) / 2), "{history}");
+    disks.iter().for_each(|disk| disk.fill().unwrap());
+
+    drop(processes);
+    let processes = cluster.launch_replicas();
+    cluster.run_client("retention --max-mib 1000");
+    let status = cluster.get_status();
+    let mut replicas = status["replicas"].as_array().unwrap().iter();
+    let primary = replicas.position(|it| it["status"]["role"] == "primary").unwrap();
+    let process_id = processes.get_process_id(primary).unwrap();
+    send_signal(process_id, Signal::STOP);
+    cluster.run_client(&format!("trim --before-op {}", cluster.get_last_op()));
+    cluster.append_lines("b", 20 << 10);
+
+    send_signal(process_id, Signal::CONT);
+    cluster.wait_until_ready(&processes, 3);
+}
+
+#[test]
+fn cluster_resumes_by_itself_when_another_program_frees_the_space() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB]);
+    let processes = cluster.start_replicas();
+    cluster.append_lines("a", 10 << 10);
+    disks[0].fill().unwrap();
+    cluster.append_until_refused();
+    assert_eq!(cluster.wait_until_any_full(), 0);
+    expect_error(&mut cluster.build_command("status"), "the disk is full");
+    let disk = &cluster.get_status()["replicas"][0]["status"]["disk"];
+    assert_eq!((&disk["remaining_bytes"], &disk["time_until_full_s"]), (&0.into(), &0.into()));
+
+    disks[0].remove_filler().unwrap();
+
+    cluster.append_lines("b", 10 << 10);
+    cluster.wait_until_ready(&processes, 1);
+}
+
+#[test]
+fn one_full_replica_stops_nothing_and_is_freed_by_the_trim_of_the_others() {
+    let (cluster, _disks) = TestCluster::create_on_small_disks(&[48, 256, 256]);
+    let processes = cluster.start_replicas();
+    cluster.append_lines("a", 100 << 10);
+    assert_eq!(cluster.wait_until_any_full(), 0);
+
+    cluster.run_client(&format!("trim --before-op {}", cluster.get_last_op()));
+
+    cluster.wait_until_ready(&processes, 3);
+}
+
+#[test]
+fn replica_whose_disk_fills_before_a_transfer_gets_every_record_when_space_returns() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB; 3]);
+    let processes = cluster.start_replicas();
+    let process_id = processes.get_process_id(2).unwrap();
+    send_signal(process_id, Signal::STOP);
+    let lines = cluster.append_lines("a", 40 << 10);
+    disks[2].fill().unwrap();
+    send_signal(process_id, Signal::CONT);
+    wait_until("the transfer has begun", || {
+        (cluster.get_status()["replicas"][2]["status"]["transfer_count"].as_u64()? > 0)
+            .then_some(())
+    });
+    cluster.append_record("last");
+
+    disks[2].remove_filler().unwrap();
+
+    cluster.wait_until_ready(&processes, 3);
+    assert!(cluster.read_output("tail --replica 2") == format!("{lines}last\n").as_bytes());
+}

@@ -1,0 +1,168 @@
+//! What a replica does while disks are full.
+//!
+//! A full disk still has a reserve, which is spent only on a way out: an operator's request that frees space,
+//! a checkpoint, a view change or a membership change.
+//!
+//! - A full backup takes no entries while the primary serves without it.
+//! - The primary refuses ordinary requests if its own disk is full, or if the voters with space could not change
+//!   the view or the membership by themselves. Full backups then follow its log again.
+//! - Checkpoints come as often as the smallest disk needs them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Phase, Replica};
+use crate::message::{Heartbeat, RejectionReason};
+use crate::storage::{DiskState, LogSpace};
+use crate::types::{Instant, OpNumber};
+
+/// A backup that no quorum needs shortens the checkpoint interval of the others by at most this factor.
+const MAX_INTERVAL_DIVISOR: u64 = 16;
+
+/// The use of the file system that holds a replica's data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// The size of the file system.
+    pub total_bytes: u64,
+    /// Its free space.
+    pub available_bytes: u64,
+    /// The size of the files of the write-ahead log.
+    pub log_bytes: u64,
+    /// The space that the replica has allocated for a way out of a full disk.
+    pub reserve_bytes: u64,
+    /// About how much more the history, or another program, can take before the replica refuses requests.
+    pub remaining_bytes: u64,
+    /// When that happens at the rate of the last minutes, if the space is shrinking.
+    pub time_until_full_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct DiskSpace {
+    own: LogSpace,
+    full_since: Option<Instant>,
+    /// Whether this replica or a linked one is full.
+    is_any_full: bool,
+    is_quorum_full: bool,
+    /// The checkpoint interval that the disks have room for.
+    max_interval_bytes: Option<u64>,
+}
+
+impl DiskSpace {
+    pub(super) fn is_full(&self) -> bool {
+        self.own.disk != DiskState::Available
+    }
+
+    pub(super) fn is_any_full(&self) -> bool {
+        self.is_any_full
+    }
+
+    pub(super) fn is_quorum_full(&self) -> bool {
+        self.is_quorum_full
+    }
+
+    pub(super) fn is_log_full(&self) -> bool {
+        self.own.is_log_full
+    }
+
+    /// Returns the value for [`Heartbeat::max_checkpoint_interval_bytes`].
+    pub(super) fn get_reported_interval_bytes(&self) -> u64 {
+        if self.is_full() { 0 } else { self.own.max_checkpoint_interval_bytes }
+    }
+}
+
+impl Heartbeat {
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.max_checkpoint_interval_bytes == 0
+    }
+}
+
+impl Replica {
+    /// Handles a change of the space for the log. Until the first call, it is unlimited.
+    pub fn handle_log_space(&mut self, space: LogSpace) {
+        self.has_new_events = true;
+        let (now, is_full) = (self.get_now(), space.disk != DiskState::Available);
+        self.is_heartbeat_due |= is_full != self.disk_space.is_full();
+        self.has_space = space.has_space();
+        self.disk_space.own = space;
+        self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
+        self.update_disk_space();
+    }
+
+    pub(super) fn advance_disk_space(&mut self) {
+        if self.is_heartbeat_due {
+            self.update_disk_space();
+        }
+    }
+
+    fn update_disk_space(&mut self) {
+        let own = [(self.id, self.disk_space.get_reported_interval_bytes())];
+        let iter_intervals = || {
+            let peers = self.peers.iter_linked();
+            peers.map(|(id, it)| (id, it.max_checkpoint_interval_bytes)).chain(own)
+        };
+        let iter_available = || iter_intervals().filter(|&(_, bytes)| bytes > 0);
+        let membership = &self.membership;
+        let weight = membership.compute_weight(iter_available().map(|(id, _)| id));
+        let is_quorum_full = weight < membership.compute_weight(iter_intervals().map(|(id, _)| id))
+            && weight
+                < membership.get_replication_quorum().max(membership.get_view_change_quorum());
+
+        let floor = self.config.checkpoint_interval_bytes as u64 / MAX_INTERVAL_DIVISOR;
+        let smallest = iter_available().map(|(_, bytes)| bytes.max(floor)).min();
+        let replicated =
+            Some(membership.find_replicated_value(iter_intervals())).filter(|&it| it > 0);
+        let own_bytes = Some(self.disk_space.own.max_checkpoint_interval_bytes);
+        self.disk_space = DiskSpace {
+            is_any_full: iter_intervals().any(|(_, bytes)| bytes == 0),
+            is_quorum_full,
+            max_interval_bytes: [smallest, replicated, own_bytes].into_iter().flatten().min(),
+            ..self.disk_space
+        };
+    }
+
+    /// Returns `checkpoint_interval_bytes`, or less if a disk has no room for that.
+    pub(super) fn get_checkpoint_interval_bytes(&self) -> usize {
+        let max_bytes = self.disk_space.max_interval_bytes.unwrap_or(u64::MAX);
+        max_bytes.min(self.config.checkpoint_interval_bytes as u64) as usize
+    }
+
+    /// Returns why this replica, as the primary, has no room for an ordinary request.
+    pub(super) fn find_space_refusal(&self) -> Option<RejectionReason> {
+        if self.disk_space.is_full() || self.disk_space.is_quorum_full {
+            Some(RejectionReason::DiskFull)
+        } else {
+            self.disk_space.is_log_full().then_some(RejectionReason::LogFull)
+        }
+    }
+
+    /// Returns whether the disk of this backup allows more entries. With an exhausted reserve it takes only those
+    /// that cannot commit without it: an append that finds no space blocks all later writes, votes included.
+    pub(super) fn has_disk_room(&self) -> bool {
+        let is_needed = || !self.find_primary_heartbeat().is_some_and(|it| it.is_serving);
+        match self.disk_space.own.disk {
+            DiskState::Available => true,
+            DiskState::Full => is_needed(),
+            DiskState::Exhausted => is_needed() && self.get_matched_op() >= self.known_commit,
+        }
+    }
+
+    /// Returns the size of the entries that a backup may have appended and not synced.
+    pub(super) fn get_max_unsynced_bytes(&self) -> usize {
+        let room_bytes = self.disk_space.own.max_checkpoint_interval_bytes;
+        let max_bytes = room_bytes.min(self.config.max_pipeline_bytes as u64) as usize;
+        if self.can_extend_log() { max_bytes } else { 0 }
+    }
+
+    /// Returns the op after the log of a backup that has been full for long. The next `Checkpoint` entry may be
+    /// further away than its disk has room for, so only a peer's checkpoint can free that log.
+    pub(super) fn find_op_after_full_log(&self) -> Option<OpNumber> {
+        let delay = Duration::from_millis(self.config.checkpoint_lease_ms);
+        let head_op = self.log.get_head().op;
+        (self.disk_space.full_since.is_some_and(|time| self.get_now() - time >= delay)
+            && matches!(self.phase, Phase::Backup(_))
+            && head_op > self.log.get_checkpoint().head.op
+            && !self.has_disk_room())
+        .then_some(head_op + 1)
+    }
+}
