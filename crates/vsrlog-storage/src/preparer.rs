@@ -278,6 +278,8 @@ impl SegmentPreparer {
 
     /// Returns the use of the disk as of the last step, without a forecast.
     pub fn get_disk_status(&self) -> DiskStatus {
-        self.pool.space.get_status()
+        let status = self.pool.space.get_status();
+        let is_full = self.pool.get_disk_state() != DiskState::Available;
+        DiskStatus { remaining_bytes: if is_full { 0 } else { status.remaining_bytes }, ..status }
     }
 }

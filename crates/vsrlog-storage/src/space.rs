@@ -200,11 +200,11 @@ impl SpaceBudget {
             available_bytes: self.available_size.load(Relaxed),
             log_bytes: self.log_file_size.load(Relaxed),
             reserve_bytes: self.reserve.get_size(),
-            remaining_bytes: match self.is_reserve_short.load(Relaxed) {
-                true => 0,
-                // The smallest log needs about as much as the margin.
-                false => self.usable_size.load(Relaxed).saturating_sub(2 * self.get_margin_size()),
-            },
+            // The smallest log needs about as much as the margin.
+            remaining_bytes: self
+                .usable_size
+                .load(Relaxed)
+                .saturating_sub(2 * self.get_margin_size()),
             time_until_full_s: None,
         }
     }

@@ -22,10 +22,6 @@ impl TestCluster {
                 .then_some(())
         });
     }
-
-    fn get_last_op(&self) -> u64 {
-        self.get_status()["commit"].as_u64().unwrap()
-    }
 }
 
 #[test]
@@ -56,8 +52,9 @@ fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
     let primary = replicas.position(|it| it["status"]["role"] == "primary").unwrap();
     let process_id = processes.get_process_id(primary).unwrap();
     send_signal(process_id, Signal::STOP);
-    cluster.run_client(&format!("trim --before-op {}", cluster.get_last_op()));
-    cluster.append_lines("b", 20 << 10);
+    let middle_op = status["commit"].as_u64().unwrap() / 2;
+    cluster.run_client(&format!("trim --before-op {middle_op}"));
+    cluster.append_lines("b", 10 << 10);
 
     send_signal(process_id, Signal::CONT);
     cluster.wait_until_ready(&processes, 3);
@@ -88,7 +85,7 @@ fn one_full_replica_stops_nothing_and_is_freed_by_the_trim_of_the_others() {
     cluster.append_lines("a", 100 << 10);
     assert_eq!(cluster.wait_until_any_full(), 0);
 
-    cluster.run_client(&format!("trim --before-op {}", cluster.get_last_op()));
+    cluster.run_client(&format!("trim --before-op {}", cluster.append_record("last")));
 
     cluster.wait_until_ready(&processes, 3);
 }

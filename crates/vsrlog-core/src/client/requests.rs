@@ -309,7 +309,8 @@ impl RequestPipeline {
             }
             (RejectionReason::Lost, Some(index)) => {
                 self.rewind_to(index);
-                self.start_backoff(context, reason);
+                // The requests after a refused one are lost too, and the refusal names the cause.
+                self.start_backoff(context, self.last_rejection.unwrap_or(reason));
             }
             _ if is_registering && session == SessionId(0) => self.start_backoff(context, reason),
             _ => {}

@@ -157,7 +157,11 @@ impl Replica {
     /// Returns the op after the log of a backup that has been full for long. The next `Checkpoint` entry may be
     /// further away than its disk has room for, so only a peer's checkpoint can free that log.
     pub(super) fn find_op_after_full_log(&self) -> Option<OpNumber> {
-        let delay = Duration::from_millis(self.config.checkpoint_lease_ms);
+        let delay = match self.disk_space.own.disk {
+            // Its own checkpoint may never fit.
+            DiskState::Exhausted => self.config.get_health_timeout(),
+            _ => Duration::from_millis(self.config.checkpoint_lease_ms),
+        };
         let head_op = self.log.get_head().op;
         (self.disk_space.full_since.is_some_and(|time| self.get_now() - time >= delay)
             && matches!(self.phase, Phase::Backup(_))

@@ -60,7 +60,7 @@ fn finished_checkpoint_survives_a_power_loss_at_any_point_of_the_next_and_of_a_r
     let disk = Arc::new(MemoryDisk::new(1));
     let first_root = write_checkpoint(&Checkpoint::new(open_store(&disk)), 0).unwrap().1;
     let mut finished_count = 0;
-    for (operation_count, seed) in (0..40).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
+    for (operation_count, seed) in (0..70).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
         let disk = Arc::new(MemoryDisk::clone(&disk));
         disk.set_seed(seed);
         let previous = Checkpoint::open(open_store(&disk), first_root).unwrap();
@@ -76,7 +76,7 @@ fn finished_checkpoint_survives_a_power_loss_at_any_point_of_the_next_and_of_a_r
         let previous = Checkpoint::open(store.clone(), first_root).unwrap();
         check_chunks(&store, write_checkpoint(&previous, 1).unwrap().1, 2).unwrap();
     }
-    assert!((1..120).contains(&finished_count), "{finished_count} runs had no power loss");
+    assert!((1..210).contains(&finished_count), "{finished_count} runs had no power loss");
 }
 
 #[test]
