@@ -66,3 +66,6 @@ above 657 ms. The two runs of seed 2 had three each, all within one cap of 40 Mb
 The first three were recorded without the heads of the logs, so their cause is inferred from the others. A new primary sends the clients' backlog in batches of 512 KiB, and
 five copies share its link, so no backup holds the first batch for half a second. Batches that start small and follow the drain rate should remove that; it was not tried.
 A replica that has died counts toward the quorum until its status query times out, which lengthens a gap by up to 0.5 s.
+
+Two more runs followed once every replica had become the entry point of its clients. One had a gap of 1,330 ms with a new cause: the clients' entry point had a full disk. It
+kept forwarding, and the other replicas committed 400 ops, but it applied none and so sent no reply. The clients left it only 0.3 s after it was stopped. This is not fixed yet.
