@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::TransferResult::*;
+use fernhollow::wire::Operation::PrefetchTransfers;
 use fernhollow::{
     Account, BatchReply, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits,
     MAX_BATCH_SIZE, Transfer, TransferExport, TransferResult, TransferState, WriteBatch,
@@ -10,7 +11,7 @@ use fernhollow::{
 };
 use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{CallError, ClientError, OpNumber, Position, ReplicaId};
+use vsrlog::{CallError, ClientError, OpNumber, Position, Replica, ReplicaId};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -100,17 +101,44 @@ async fn open_chains_and_encoded_batches_are_sent_alone_and_in_order() {
 }
 
 #[tokio::test]
-async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes() {
-    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
-    let first_op = client.get_summary().await.unwrap().op;
-    let deposits: Vec<_> =
-        (0..640).map(|index| build_old_transfer(HOUR_MS + index * 60_000, [1, 3])).collect();
-    let deposit_call = client.create_transfers(&deposits);
-    let withdrawal = client.create_transfers(&[build_transfer([3, 2], 640)]).await.unwrap();
+async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes_only_if_they_are_on_disk() {
+    let create_ledger = || Ledger::new().unwrap().with_id_cache_size(100);
+    let mut cluster = TestCluster::create(3, create_ledger).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
+    cluster.start_stopped_replicas().unwrap();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let limited = build_account(3, Account::DEBITS_MUST_NOT_EXCEED_CREDITS);
+    client.create_accounts(&[build_account(1, 0), build_account(2, 0), limited]).await.unwrap();
+    let build_deposits = || -> Vec<_> {
+        (0..640).map(|index| build_old_transfer(HOUR_MS + index * 60_000, [1, 3])).collect()
+    };
+    let count_prefetches = async || {
+        let log_client = client.get_log_client();
+        let last_op = client.get_summary().await.unwrap().time.write_op;
+        let (mut subscription, mut count) = (log_client.subscribe(OpNumber(1)), 0);
+        loop {
+            for entry in subscription.next_batch().await.unwrap().iter() {
+                count += usize::from(entry.body.get(1) == Some(&(PrefetchTransfers as u8)));
+                if entry.position.op.0 >= last_op {
+                    return count;
+                }
+            }
+        }
+    };
+    let deposits = build_deposits();
+    let reply = client.create_transfers(&deposits).await.unwrap();
+    let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > reply.op;
+    while !cluster.iter_replicas().all(is_saved) {
+        client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    }
+    assert_eq!(client.create_transfers(&build_deposits()[..200]).await.unwrap().results, [Ok; 200]);
+    assert_eq!(count_prefetches().await, 0);
+
+    let mixed_call = client.create_transfers(&[&deposits[..], &build_deposits()[..10]].concat());
+    let withdrawal = client.create_transfers(&[build_transfer([3, 2], 850)]).await.unwrap();
     assert_eq!(withdrawal.results, [Ok]);
-    let reply = deposit_call.await.unwrap();
-    let op = reply.op;
-    assert!(op.0 > first_op.0 + 10, "op {op} follows op {first_op} too closely");
+    assert_eq!(mixed_call.await.unwrap().results, [&[Exists; 640][..], &[Ok; 10]].concat());
+    assert_eq!(count_prefetches().await, 10);
 
     let ids: Vec<_> = deposits.iter().map(|transfer| transfer.id).collect();
     assert_eq!(reply.results, [Ok; 640]);

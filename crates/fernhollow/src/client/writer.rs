@@ -1,7 +1,7 @@
 //! Submits the writes of a client in the order of their calls.
 //!
-//! Small batches of transfers are coalesced. A batch of scattered old ids is preceded by
-//! `prefetch_transfers` requests, one at a time, between which the replicas serve other clients. A
+//! Small batches of transfers are coalesced. A batch of scattered old ids that are on disk is preceded
+//! by `prefetch_transfers` requests, one at a time, between which the replicas serve other clients. A
 //! thread waits for those, and later writes wait in its backlog. The child of a `fork` has no such
 //! thread, so it neither locks the backlog nor waits for it.
 
@@ -15,15 +15,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use forkguard::Guard;
 use tokio::sync::oneshot;
-use vsrlog::{
-    Call, CallError, Client, ClientError, CoalescedCall, Coalescer, Execution, OpNumber, Wait,
-};
+use vsrlog::{Call, CallError, Client, ClientError, CoalescedCall, Coalescer, Execution, OpNumber};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::SubmittedItems;
-use super::old_ids::split_old_ids;
+use super::old_ids::{prefetch_stored_ids, split_old_ids};
 use crate::records::Transfer;
-use crate::wire::{Operation, compute_max_batch_size, encode_request, encode_transfers};
+use crate::wire::{compute_max_batch_size, encode_transfers};
 
 /// A larger batch gains little from company, and is encoded without a copy.
 const MAX_COALESCED_BATCH_SIZE: usize = 1_000;
@@ -32,6 +30,7 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// Clones share the order of their writes.
 #[derive(Clone, Debug)]
 pub(super) struct Writer {
+    client: Client,
     coalescer: Coalescer,
     max_coalesced_size: usize,
     /// It exists while its thread runs.
@@ -47,9 +46,10 @@ struct Backlog {
 
 #[derive(Debug)]
 struct WaitingWrite {
-    /// It has the timeout of the caller.
+    /// Both have the timeout of the caller.
+    client: Client,
     coalescer: Coalescer,
-    prefetch_requests: Vec<Vec<u8>>,
+    prefetched_ids: Vec<u128>,
     request: Bytes,
     call_sender: oneshot::Sender<Call>,
 }
@@ -87,6 +87,7 @@ impl Writer {
     pub(super) fn new(client: Client) -> Self {
         let max_batch_size = compute_max_batch_size(client.get_max_request_bytes());
         Self {
+            client: client.clone(),
             coalescer: Coalescer::with_encoder(client, max_batch_size, encode_coalesced_transfers),
             max_coalesced_size: max_batch_size.min(MAX_COALESCED_BATCH_SIZE),
             backlog: Arc::default(),
@@ -95,7 +96,9 @@ impl Writer {
     }
 
     pub(super) fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { coalescer: self.coalescer.with_timeout(timeout), ..self.clone() }
+        let (client, coalescer) =
+            (self.client.with_timeout(timeout), self.coalescer.with_timeout(timeout));
+        Self { client, coalescer, ..self.clone() }
     }
 
     /// Submits a batch whose size is valid.
@@ -103,20 +106,12 @@ impl Writer {
         &self,
         transfers: &[Transfer],
     ) -> (PendingWrite, SubmittedItems) {
-        let submit_alone = |prefetch_requests| {
+        let submit_alone = |prefetched_ids| {
             let request = Bytes::from(encode_transfers(transfers));
-            (
-                self.submit_request(request.clone(), prefetch_requests),
-                SubmittedItems::Request(request),
-            )
+            (self.submit_request(request.clone(), prefetched_ids), SubmittedItems::Request(request))
         };
-        let parts = split_old_ids(transfers, |transfer| transfer.id);
-        if parts.len() > 1 {
-            let encode_prefetch = |part: &[Transfer]| {
-                let ids: Vec<_> = part.iter().map(|transfer| transfer.id).collect();
-                encode_request(Operation::PrefetchTransfers, &ids)
-            };
-            return submit_alone(parts.into_iter().map(encode_prefetch).collect());
+        if split_old_ids(transfers, |transfer| transfer.id).len() > 1 {
+            return submit_alone(transfers.iter().map(|transfer| transfer.id).collect());
         }
         // An open chain would continue in the batch of the next caller.
         let is_open = transfers.last().is_some_and(|last| last.flags & Transfer::LINKED != 0);
@@ -130,18 +125,14 @@ impl Writer {
         submit_alone(Vec::new())
     }
 
-    /// Submits `request` as an op of its own, once `prefetch_requests` have been answered in turn.
-    pub(super) fn submit_request(
-        &self,
-        request: Bytes,
-        prefetch_requests: Vec<Vec<u8>>,
-    ) -> PendingWrite {
+    /// Submits `request` as an op of its own, once the replicas have `prefetched_ids` in memory.
+    pub(super) fn submit_request(&self, request: Bytes, prefetched_ids: Vec<u128>) -> PendingWrite {
         let mut backlog = match self.lock_backlog() {
             Ok(backlog) => backlog,
             Err(error) => return PendingWrite::Failed(error),
         };
         if backlog.is_none() {
-            if prefetch_requests.is_empty() {
+            if prefetched_ids.is_empty() {
                 return PendingWrite::Alone(self.coalescer.submit_alone(request));
             }
             let (writer, builder) = (self.clone(), std::thread::Builder::new());
@@ -155,11 +146,12 @@ impl Writer {
             return PendingWrite::Failed(CallError::QueueFull { limit: MAX_BACKLOG_BYTES }.into());
         }
         let (call_sender, call_receiver) = oneshot::channel();
-        let coalescer = self.coalescer.clone();
+        let Self { client, coalescer, .. } = self.clone();
         backlog.size += request.len();
         backlog.writes.push_back(WaitingWrite {
+            client,
             coalescer,
-            prefetch_requests,
+            prefetched_ids,
             request,
             call_sender,
         });
@@ -167,12 +159,11 @@ impl Writer {
     }
 
     fn submit_backlog(&self) {
-        while let Some(WaitingWrite { coalescer, prefetch_requests, request, call_sender }) =
+        while let Some(WaitingWrite { client, coalescer, prefetched_ids, request, call_sender }) =
             self.take_write()
         {
             // A prefetch affects only speed. After an error, the request reports its own.
-            let _ = (prefetch_requests.into_iter())
-                .try_for_each(|prefetch| coalescer.submit_alone(prefetch).wait().map(drop));
+            let _ = prefetch_stored_ids(&client, &coalescer, prefetched_ids);
             let _ = call_sender.send(coalescer.submit_alone(request));
         }
     }

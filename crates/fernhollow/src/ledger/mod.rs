@@ -265,6 +265,7 @@ impl StateMachine for Ledger {
         match Query::decode(query) {
             Ok(Query::LookupAccounts(ids)) => self.lookup_accounts(ids),
             Ok(Query::LookupTransfers(ids)) => self.lookup_transfers(ids),
+            Ok(Query::FindStoredIds(ids)) => self.find_stored_ids(ids),
             Ok(Query::GetSummary) => self.encode_summary(),
             Ok(Query::History(_)) => unreachable!("defer_read must precede read"),
             Err(refusal) => encode_refusal(self.get_time(), refusal),

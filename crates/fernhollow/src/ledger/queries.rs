@@ -29,6 +29,14 @@ impl Ledger {
         reply
     }
 
+    /// Its answer depends on this replica's memory.
+    pub(super) fn find_stored_ids(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
+        let stored_ids = self.history.list_stored_ids(ids.iter().map(Unalign::get), &self.hasher);
+        let mut reply = begin_reply::<u8>(self.get_time(), ids.len());
+        reply.extend(ids.iter().map(|id| u8::from(stored_ids.binary_search(&id.get()).is_ok())));
+        reply
+    }
+
     pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
         let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
         for account in self.find_account_states(ids.iter().map(Unalign::get)) {

@@ -58,6 +58,8 @@ pub enum Operation {
     ImportTransfers = 12,
     /// A read without items, of the [`ImportStatus`](history::ImportStatus).
     GetImportStatus = 13,
+    /// A read whose items are transfer ids. It tells for which of them the replica would read its disk.
+    FindStoredIds = 14,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -176,6 +178,7 @@ impl<'a> Write<'a> {
 pub(crate) enum Query<'a> {
     LookupAccounts(&'a [Unalign<u128>]),
     LookupTransfers(&'a [Unalign<u128>]),
+    FindStoredIds(&'a [Unalign<u128>]),
     GetSummary,
     History(HistoryQuery<'a>),
 }
@@ -187,6 +190,8 @@ impl<'a> Query<'a> {
             decode_batch(&header, items).map(Self::LookupAccounts)
         } else if header.operation == Operation::LookupTransfers as u8 {
             decode_batch(&header, items).map(Self::LookupTransfers)
+        } else if header.operation == Operation::FindStoredIds as u8 {
+            decode_batch(&header, items).map(Self::FindStoredIds)
         } else if header.operation != Operation::GetSummary as u8 {
             HistoryQuery::decode(&header, items).map(Self::History)
         } else if header.item_count != 0 {

@@ -69,21 +69,32 @@ impl FetchedRecords {
 }
 
 impl IdHistory {
-    /// Returns those of `ids` with `times_ms` that only the checkpoint can hold, in ascending order.
+    /// Returns those of `ids` with `times_ms` that only the checkpoint can hold, in ascending order, and
+    /// whether one of the others has a saved record in memory.
     fn list_missing_ids(
-        &mut self,
+        &self,
         ids: impl Iterator<Item = u128>,
         times_ms: RangeInclusive<u64>,
         hasher: &IdHasher,
-    ) -> Vec<u128> {
+    ) -> (Vec<u128>, bool) {
         let ids = ids.filter(|&id| times_ms.contains(&get_id_time_ms(id)));
         let mut missing_ids = self.filter.list_candidates(ids);
         let candidate_count = missing_ids.len();
         missing_ids.retain(|&id| self.find_record_number(id, hasher.hash_id(id)).is_none());
-        self.fetched.has_cached_records = missing_ids.len() < candidate_count;
+        let has_cached_records = missing_ids.len() < candidate_count;
         missing_ids.sort_unstable();
         missing_ids.dedup();
-        missing_ids
+        (missing_ids, has_cached_records)
+    }
+
+    /// Returns those of `ids` in the window that a request would read from disk, in ascending order.
+    pub(in crate::ledger) fn list_stored_ids(
+        &self,
+        ids: impl Iterator<Item = u128>,
+        hasher: &IdHasher,
+    ) -> Vec<u128> {
+        self.list_missing_ids(ids, self.window.start_ms..=self.window.get_accepted_end_ms(), hasher)
+            .0
     }
 
     /// Loads the stored records of `ids` from the latest `checkpoint`, whose state is `journal`, for the
@@ -98,8 +109,9 @@ impl IdHistory {
     ) -> Result<(), CheckpointError> {
         let (start_ms, max_time_ms) = self.window.predict_bounds_ms(window_move);
         let times_ms = start_ms..=window_move.now_ms + MAX_LEAD_MS;
-        let mut missing_ids = self.list_missing_ids(ids, times_ms, hasher);
+        let (mut missing_ids, has_cached_records) = self.list_missing_ids(ids, times_ms, hasher);
         let fetched = &mut self.fetched;
+        fetched.has_cached_records = has_cached_records;
         fetched.records.clear();
         missing_ids.retain(|id| {
             let Some(record) = fetched.warmed_records.remove(id) else { return true };
@@ -122,8 +134,7 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
-        let missing_ids = self.list_missing_ids(ids, times_ms, hasher);
+        let missing_ids = self.list_stored_ids(ids, hasher);
         let records = self.fetched.read_records(
             &missing_ids,
             self.window.is_resident(),
