@@ -12,6 +12,8 @@ use crate::table::{OwnedRow, prefetch};
 use crate::wire::MAX_BATCH_SIZE;
 
 pub(super) const PAGE_RECORDS: usize = 4_096;
+/// Records count as scattered once they have a span for one in this many.
+const SCATTERED_SPAN_DIVISOR: usize = 8;
 
 // The fields of `PackedRecord::details`, from the lowest bit: the code, and then these.
 const ITEM_INDEX_SHIFT: u32 = u16::BITS;
@@ -211,11 +213,15 @@ pub(in crate::ledger) struct Span<'a> {
     pub(in crate::ledger) offset: u32,
 }
 
-/// Divides `ranges` into spans, and orders those by id time. Records arrive almost in that order, so
-/// there are far fewer spans than records.
+/// Divides `ranges` into spans, and orders those by id time. Records that arrive almost in that order
+/// have few spans. Scattered ones have one each, so the list is neither copied to grow nor to be sorted.
 pub(in crate::ledger) fn list_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
+    let record_count: usize = ranges.iter().map(|range| range.indexes.len()).sum();
     let (mut spans, mut offset) = (Vec::new(), 0);
     for RecordRange { page, indexes } in ranges {
+        if spans.len() > record_count / SCATTERED_SPAN_DIVISOR {
+            spans.reserve_exact(record_count - offset as usize);
+        }
         let mut start = indexes.start as u16;
         let get_time_ms = |record: &PackedRecord| get_id_time_ms(record.id);
         let records = &page.records[indexes.clone()];
@@ -230,7 +236,7 @@ pub(in crate::ledger) fn list_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
             (start, offset) = (end, offset + records.len() as u32);
         }
     }
-    spans.sort_by_key(|span| span.id_time_ms);
+    spans.sort_unstable_by_key(|span| (span.id_time_ms, span.offset));
     spans
 }
 

@@ -71,7 +71,7 @@ impl<'a> IndexWriter<'a> {
         window_start_ms: u64,
     ) -> Result<(), CheckpointError> {
         let first_open_group = window_start_ms / Tier::OPEN.group_ms;
-        let mut open_spans: BTreeMap<u64, Vec<Span<'_>>> = BTreeMap::new();
+        let mut open_spans: BTreeMap<u64, Vec<&[Span<'_>]>> = BTreeMap::new();
         if let Some(last_group) = first_open_group.checked_sub(1) {
             for (key, _) in writer.get_previous().iter_chunks(Tier::OPEN.get_keys(0..=last_group)) {
                 open_spans.entry(Tier::OPEN.split_key(key).0).or_default();
@@ -84,7 +84,7 @@ impl<'a> IndexWriter<'a> {
                 self.write_dense_run(writer, period, spans)?;
             } else {
                 let group = spans[0].id_time_ms / Tier::OPEN.group_ms;
-                open_spans.entry(group).or_default().extend_from_slice(spans);
+                open_spans.entry(group).or_default().push(spans);
             }
         }
         for (group, spans) in open_spans {
@@ -139,7 +139,7 @@ impl<'a> IndexWriter<'a> {
         &mut self,
         writer: &mut CheckpointWriter<'_>,
         group: u64,
-        spans: &[Span<'_>],
+        period_spans: &[&[Span<'_>]],
         is_expired: bool,
     ) -> Result<(), CheckpointError> {
         let previous = writer.get_previous();
@@ -153,16 +153,18 @@ impl<'a> IndexWriter<'a> {
             runs.len()
         } else {
             let sizes: Vec<_> = runs.iter().map(|run| run.iter().map(|it| it.1).sum()).collect();
-            let new_size =
-                TYPICAL_HEADER_SIZE + count_span_records(spans) * Tier::OPEN.typical_entry_size;
+            let record_count: usize = period_spans.iter().copied().map(count_span_records).sum();
+            let new_size = TYPICAL_HEADER_SIZE + record_count * Tier::OPEN.typical_entry_size;
             select_first_merged_run(&sizes, new_size, MAX_MERGE_SIZE)
         };
         for &(key, _) in runs[first_merged_run..].iter().copied().flatten() {
             visit_entries(key, &previous.read_chunk(key)?, |entry| self.entries.push(entry))?;
             writer.remove_chunk(key);
         }
-        (spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
-            .for_each(|spans| self.append_entries(Tier::OPEN, spans));
+        for spans in period_spans {
+            (spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
+                .for_each(|spans| self.append_entries(Tier::OPEN, spans));
+        }
         // The stable sort merges sorted sequences instead of sorting them again.
         self.entries.sort_by_key(|&[fingerprint, ..]| fingerprint);
         let is_settled = is_expired || self.entries.len() >= SETTLED_ENTRY_COUNT;
