@@ -71,3 +71,45 @@ of a checkpoint rose from 0.5 to 1.8 ms when 30 million ids are in 7,000 small s
 takes 5 ms, where an earlier run on another machine had 3, probably because some steps now load chunks.
 
 Late ids beyond those indexes, if spread evenly over much more than 5 million stored ones, still cost two reads per request.
+
+## A filter of stored ids
+
+### Problem
+
+A restore forgot which ids were stored, so every late id of the replay cost two reads, or a search in packed pages of the chunk cache.
+The indexes that outlasted their records took 21 bytes per id, 500 MB in all, and an id that was scattered over 30 s searched up to seven of them.
+
+### Options
+
+No structure in memory can cover the window: a day is 13 billion ids. The question was how many ids fit in about 250 MB, and what the main job pays.
+
+| Option | Verdict |
+|---|---|
+| Keep the index chunks in memory as they are | Nothing to build at a restore, but a binary search in packed rows for each of up to four runs. Estimated at 0.5 µs per id or more. Not built. |
+| Load stored ids into the hash indexes | The index on disk has 24 bits of a hash without a key, so clients could make probes quadratic. Not built. |
+| A Bloom filter | It cannot grow with a period, and a batch of 8,000 needs fewer than one false match in 100,000. Not built. |
+| Elias-Fano on the 24 bits | 2.3 bytes per id. But `overload` has 15,000 ids in a millisecond, so one late id in 1,000 would be read. Not built. |
+| Sorted 32-bit hashes for each period, with a directory of milliseconds (**chosen**) | 4 bytes per id and two cache misses. The index writer sorts those hashes anyway, so the apply thread does nothing. |
+
+The filter grows to four times its size while ids are that late, because reads cannot keep up with such a load at all. A period has a large
+and a small run, and merges them at every fourth checkpoint: under scattered ids every period changes, and a copy of all would double the memory.
+
+The records in memory have one index per generation of 2 million, in ranges of id time that end when they fill a page. That replaced the ring of
+slices, the sealing of segments, and the rebuild after a reset of log time.
+
+`apply_benchmark --ids 8000 --batches 1600 --transfers-per-s 2000000`, the old and the new build at once on a busy machine, one run, with the smaller account rows of `restart.md`:
+
+| | Before | After |
+|---|---|---|
+| Uniform batch to the reply, p50 (µs) | 173 | 134 |
+| Its whole time on the apply thread | 613 | 574 |
+| CPU time of a checkpoint of uniform, Zipf and small Zipf batches (s) | 1.07, 1.31, 1.16 | 0.96, 1.22, 1.31 |
+| Peak memory (GiB) | 4.87 | 3.86 |
+
+### What was wrong at first
+
+- A prefetched id that was not stored is remembered until a request names it, and a request looked only at ids that the filter listed. A filter
+  that grew in between left the stale answer, and the id could have executed twice. Reading the code found it, before it was committed.
+- The restore counted bytes on disk against the filter's size, and so loaded only 57% of a sparse history.
+- Inserting a scattered id was assumed to find its bucket in the cache after the probe. It took a quarter of a replay, and now has bursts of prefetches too.
+- The client prefetched any batch of scattered old ids in 125 round trips. It now first asks which of them are stored.

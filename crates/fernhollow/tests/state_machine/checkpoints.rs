@@ -185,7 +185,7 @@ fn replicas_agree_on_a_large_state() {
 /// replays the log of another. The first hash is that of release 0.1.0.
 #[test]
 fn checkpoint_has_the_bytes_of_each_format() {
-    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "13a518be03821355"]);
+    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "58cefb1972450de1"]);
 }
 
 fn compute_fixed_root(format: u32) -> String {

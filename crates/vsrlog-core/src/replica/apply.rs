@@ -124,6 +124,9 @@ impl Replica {
             && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
         {
             let next_op = self.apply_feed.sent_op + 1;
+            self.log.size_executor_read(
+                self.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
+            );
             let entries = match self.apply_feed.held_entries.take() {
                 Some(entries) => entries,
                 None => match self.log.load_entries(

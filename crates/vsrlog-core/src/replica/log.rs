@@ -20,6 +20,10 @@ use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{Epoch, OpNumber, ReplicaId, View};
 
+/// The most messages' worth of entries in one read for the executor, which prepares a range's later requests
+/// while it applies the earlier ones.
+const EXECUTOR_READ_RANGE_COUNT: usize = 4;
+
 /// What a write changes once it is synced.
 #[derive(Clone, Debug)]
 enum PendingWrite {
@@ -88,6 +92,7 @@ pub(super) struct Log {
     generation: u64,
     cache_bytes: usize,
     max_range_bytes: usize,
+    executor_read_bytes: usize,
     max_history_views: usize,
 }
 
@@ -122,6 +127,7 @@ impl Log {
             generation: 0,
             cache_bytes: config.log_cache_bytes,
             max_range_bytes: config.max_range_bytes,
+            executor_read_bytes: config.max_range_bytes,
             max_history_views: config.max_history_views,
         }
     }
@@ -431,6 +437,12 @@ impl Log {
         self.cache.find_entries(first_op, self.commit, self.max_range_bytes)
     }
 
+    /// Sizes the next read for the executor, whose queue has room for `free_bytes`.
+    pub(super) fn size_executor_read(&mut self, free_bytes: usize) {
+        let max_bytes = self.max_range_bytes.saturating_mul(EXECUTOR_READ_RANGE_COUNT);
+        self.executor_read_bytes = free_bytes.clamp(self.max_range_bytes, max_bytes);
+    }
+
     pub(super) fn is_reading(&self, reader: Reader) -> bool {
         self.pending_reads.values().any(|read| read.reader == reader)
     }
@@ -461,7 +473,11 @@ impl Log {
         actions: &mut Actions,
     ) {
         self.read_count += 1;
-        let (id, max_bytes) = (self.read_count, self.max_range_bytes);
+        let max_bytes = match reader {
+            Reader::Executor => self.executor_read_bytes,
+            _ => self.max_range_bytes,
+        };
+        let id = self.read_count;
         self.pending_reads.insert(id, PendingRead { reader, generation: self.generation });
         actions.push_back(Action::Read(ReadCommand { id, first_op, last_op, max_bytes }));
     }

@@ -25,7 +25,7 @@ pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_
 pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
-use super::history::{ClosedIds, IdWindow, RecordRange, Span, list_spans};
+use super::history::{ClosedIds, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
 use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
@@ -70,6 +70,8 @@ struct LedgerSnapshot {
     edits: Arc<HistoryEdits>,
     previous_journal: Arc<JournalState>,
     previous_filter: Arc<IdFilter>,
+    /// Freeing it would pause the apply thread for half a millisecond.
+    replaced_filter: Option<Arc<IdFilter>>,
     filter_size: usize,
     written_journal: WrittenJournal,
     total_writer: Arc<Mutex<TotalWriter>>,
@@ -79,7 +81,8 @@ impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
         let window = self.window.lock().map_err(CheckpointError::from_cause)?.clone();
         self.fields.write_chunks(writer, self.previous.account_count)?;
-        let spans = list_spans(&self.records);
+        self.replaced_filter = None;
+        let spans = list_period_spans(&self.records);
         let mut filter = FilterBuilder::new(
             &self.previous_filter,
             self.filter_size,
@@ -197,6 +200,7 @@ impl Ledger {
             edits: Arc::clone(&self.edits),
             previous_journal: Arc::clone(&self.journal),
             previous_filter: Arc::clone(self.history.get_filter()),
+            replaced_filter: self.history.take_replaced_filter(),
             filter_size: self.history.get_filter_size(),
             written_journal: Arc::clone(self.written_journal.insert(Arc::default())),
             total_writer: Arc::clone(&self.total_writer),

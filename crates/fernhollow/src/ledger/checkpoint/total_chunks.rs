@@ -30,13 +30,35 @@ const PREFETCH_DISTANCE: usize = 16;
 
 type IncrementLayout = Layout<3>;
 
-/// One side of a successful transfer.
+/// One side of a successful transfer, in 8 bytes. From the lowest bit, it has the number of the total in
+/// its group, whether it is the second posting of a large amount, and its part of the amount.
 #[derive(Clone, Copy, FromZeros)]
-#[repr(C, packed(4))]
-struct Posting {
-    /// The number of the total in its group.
-    number: u32,
-    amount: u64,
+struct Posting(u64);
+
+impl Posting {
+    const NUMBER_BITS: u32 = GROUP_TOTALS.ilog2();
+    const AMOUNT_BITS: u32 = u64::BITS - Self::NUMBER_BITS - 1;
+
+    /// Passes the one or two postings that add `amount` to the total with `number` to `visit`.
+    #[inline(always)]
+    fn split_amount(number: u32, amount: u64, mut visit: impl FnMut(Self)) {
+        visit(Self(amount << (Self::NUMBER_BITS + 1) | u64::from(number)));
+        if amount >> Self::AMOUNT_BITS != 0 {
+            let high_part = amount >> Self::AMOUNT_BITS << 1 | 1;
+            visit(Self(high_part << Self::NUMBER_BITS | u64::from(number)));
+        }
+    }
+
+    #[inline(always)]
+    fn get_number(self) -> usize {
+        self.0 as usize % GROUP_TOTALS
+    }
+
+    #[inline(always)]
+    fn get_amount(self) -> u64 {
+        let shift = (self.0 >> Self::NUMBER_BITS & 1) as u32 * Self::AMOUNT_BITS;
+        self.0 >> (Self::NUMBER_BITS + 1) << shift
+    }
 }
 
 /// Writes the totals of each checkpoint. It keeps its buffers, so that it touches no fresh memory.
@@ -139,7 +161,7 @@ impl TotalWriter {
     }
 }
 
-/// Calls `visit` with the group index and the posting of each side of each successful transfer.
+/// Calls `visit` with the group index and each posting of each side of each successful transfer.
 #[inline(always)]
 fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)) {
     for range in records {
@@ -147,7 +169,8 @@ fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)
             if record.result == TransferResult::Ok as u8 {
                 for (side, row) in (0..2).zip(record.rows) {
                     let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
-                    visit(row as usize / GROUP_ACCOUNTS, Posting { number, amount: record.amount });
+                    let group_index = row as usize / GROUP_ACCOUNTS;
+                    Posting::split_amount(number, record.amount, |it| visit(group_index, it));
                 }
             }
         }
@@ -156,11 +179,12 @@ fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)
 
 impl Increments {
     fn add_postings(&mut self, postings: &[Posting]) {
-        for (index, &Posting { number, amount }) in postings.iter().enumerate() {
+        for (index, posting) in postings.iter().enumerate() {
             if let Some(later) = postings.get(index + PREFETCH_DISTANCE) {
-                prefetch(self.sums.as_ptr().wrapping_add(later.number as usize));
+                prefetch(self.sums.as_ptr().wrapping_add(later.get_number()));
             }
-            self.add_increment(number as usize, amount.into()).expect("the account exists");
+            self.add_increment(posting.get_number(), posting.get_amount().into())
+                .expect("the account exists");
         }
     }
 

@@ -9,7 +9,9 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::id_chunks::{CHUNK_RECORDS, Tier, decode_chunk, encode_chunk};
 use crate::ledger::checkpoint::{Group, KeySorter, select_first_merged_run};
-use crate::ledger::history::{RecordRange, Span, TransferRecord, count_span_records, list_spans};
+use crate::ledger::history::{
+    RecordRange, Span, TransferRecord, count_span_records, list_period_spans, split_spans,
+};
 
 /// A period with fewer new records shares a run with its neighbors: a chunk costs a write, however
 /// small it is. `journal/first-checkpoint-of-a-sparse-history.md` has the figures.
@@ -32,7 +34,8 @@ pub(in crate::ledger) fn write_records(
     for tier in Tier::ALL {
         tier.iter_expired_groups(&expired_ms).for_each(|group| group.remove_runs(writer, 0));
     }
-    let mut spans = list_spans(ranges);
+    let mut spans = Vec::new();
+    split_spans(&list_period_spans(ranges), &mut spans);
     spans.retain(|span| span.id_time_ms >= expired_ms.end);
     let mut run_writer = RunWriter { previous_start_ms: expired_ms.start, ..RunWriter::default() };
     for spans in split_groups(&spans, Tier::Sparse) {

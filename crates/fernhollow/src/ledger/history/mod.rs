@@ -24,7 +24,8 @@ use self::fetch::FetchedRecords;
 use self::generation::{Generation, GenerationPool, IdRun};
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
-    FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records, list_spans,
+    FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records,
+    list_period_spans, split_spans,
 };
 pub(super) use self::window::{IdWindow, MAX_RESIDENT_LEAD_MS, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
@@ -54,6 +55,8 @@ pub(super) struct IdHistory {
     pool: GenerationPool,
     /// That of the latest finished checkpoint.
     filter: Arc<IdFilter>,
+    /// The one before, until the next snapshot frees it.
+    replaced_filter: Option<Arc<IdFilter>>,
     fetched: FetchedRecords,
     insertion_buffers: (Vec<IdHash>, Vec<IdRun>),
 }
@@ -72,6 +75,7 @@ impl IdHistory {
             generations: [Generation::new(&mut pool, 0)].into(),
             pool,
             filter: Arc::default(),
+            replaced_filter: None,
             fetched: FetchedRecords::default(),
             insertion_buffers: Default::default(),
         })
@@ -113,6 +117,10 @@ impl IdHistory {
     #[inline]
     pub(super) fn get_filter(&self) -> &Arc<IdFilter> {
         &self.filter
+    }
+
+    pub(super) fn take_replaced_filter(&mut self) -> Option<Arc<IdFilter>> {
+        self.replaced_filter.take()
     }
 
     /// Shares the records with `numbers`, which are in memory, with another thread.
@@ -285,7 +293,7 @@ impl IdHistory {
     /// are evicted at once.
     pub(super) fn finish_checkpoint(&mut self, filter: Arc<IdFilter>, keeps_cache: bool) {
         self.fetched.follow_checkpoint(&filter);
-        self.filter = filter;
+        self.replaced_filter = Some(std::mem::replace(&mut self.filter, filter));
         self.records.finish_checkpoint();
         self.evict_records(if keeps_cache { self.cache_size } else { 0 });
     }

@@ -14,7 +14,7 @@ use vsrlog::{Checkpoint, CheckpointError};
 use super::IdFilter;
 use super::loader::load_runs;
 use super::run::{Precision, Run, compose_key};
-use crate::ledger::history::{IdWindow, PERIOD_MS, Span, count_span_records};
+use crate::ledger::history::{IdWindow, PERIOD_MS, Span, count_span_records, split_spans};
 use crate::ledger::journal::{JournalState, compute_hash};
 
 const LATE_SIZE_MULTIPLE: usize = 4;
@@ -26,14 +26,14 @@ const MIN_FINE_KEY_COUNT: usize = 4 * PERIOD_MS as usize;
 /// previous filter is still in use, so rebuilding all at once would double the memory.
 const MERGE_STRIDE: u64 = 4;
 
-/// Returns the time from which on the filter should cover the new records with `spans`, which are sorted.
+/// Returns the time from which on the filter should cover the new records with `spans`, which are ordered by period.
 pub(in crate::ledger) fn find_late_start_ms(spans: &[Span<'_>]) -> Option<u64> {
     let (ignored_count, mut count) = (count_span_records(spans) / IGNORED_LATE_RATIO, 0);
     let span = spans.iter().find(|span| {
         count += span.indexes.len();
         count > ignored_count
     });
-    span.map(|span| span.id_time_ms)
+    span.map(|span| span.get_period() * PERIOD_MS)
 }
 
 fn convert_to_times_ms(periods: &Range<u64>) -> Range<u64> {
@@ -142,10 +142,11 @@ impl FilterBuilder {
         }
     }
 
-    /// Adds the new records with `spans`, which are sorted.
+    /// Adds the new records with `spans`, which are ordered by period.
     pub(in crate::ledger) fn add_spans(&mut self, spans: &[Span<'_>]) {
-        let mut hashes = Vec::new();
-        for spans in spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
+        let (mut hashes, mut parts) = (Vec::new(), Vec::new());
+        split_spans(spans, &mut parts);
+        for spans in parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
             for Span { page, indexes, .. } in spans {
                 hashes.extend(indexes.clone().map(|it| compute_hash(page.get_id(it.into()))));
             }

@@ -12,7 +12,7 @@ use super::index_chunks::{
     visit_entries,
 };
 use crate::ledger::checkpoint::{KeySorter, select_first_merged_run};
-use crate::ledger::history::{Span, count_span_records};
+use crate::ledger::history::{Span, count_span_records, split_spans};
 use crate::ledger::id_filter::FilterBuilder;
 
 /// A period with fewer new records shares a run with its neighbors.
@@ -63,7 +63,7 @@ impl<'a> IndexWriter<'a> {
         Self { page_indexes, filter, run, stamp, sort_keys, sorter, entries, bytes }
     }
 
-    /// Indexes the sorted `spans`, and moves the open groups below `window_start_ms` to the history.
+    /// Indexes `spans`, which are ordered by period, and moves the open groups below `window_start_ms` to the history.
     pub(super) fn write_index(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
@@ -125,8 +125,9 @@ impl<'a> IndexWriter<'a> {
         period: u64,
         spans: &[Span<'_>],
     ) -> Result<(), CheckpointError> {
-        let mut chunk_count = 0;
-        for spans in spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
+        let (mut chunk_count, mut parts) = (0, Vec::new());
+        split_spans(spans, &mut parts);
+        for spans in parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
             self.append_entries(Tier::DENSE, spans);
             let entry_count = self.entries.len() / CHUNK_ENTRIES * CHUNK_ENTRIES;
             self.write_chunks(writer, Tier::DENSE, period, chunk_count, entry_count)?;
@@ -161,8 +162,10 @@ impl<'a> IndexWriter<'a> {
             visit_entries(key, &previous.read_chunk(key)?, |entry| self.entries.push(entry))?;
             writer.remove_chunk(key);
         }
+        let mut parts = Vec::new();
         for spans in period_spans {
-            (spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
+            split_spans(spans, &mut parts);
+            (parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
                 .for_each(|spans| self.append_entries(Tier::OPEN, spans));
         }
         // The stable sort merges sorted sequences instead of sorting them again.
