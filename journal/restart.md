@@ -25,7 +25,7 @@ one thread that commits all memory (`checkpoint-pacing.md`) was slow.
 | Restore, with chunks on tmpfs | 1.02 s | 16 threads instead of 4, each inserting the chunk that it read | 0.42 s |
 | Restore, from disk | Three stages in turn | Reads run beside the first touch and the insertions | 0.4 s |
 | Replay of 5.9 million ids that are 30 s late | Two reads per id, or the chunk cache | The filter (`late-ids.md`) | 2.2 s |
-| The same | 2.2 s | Prefetched insertions; reads of 2 MiB, whose later batches are prepared ahead | See `docs/benchmarks.md` |
+| The same | 2.2 s | Prefetched insertions; reads of 2 MiB, whose later batches are prepared ahead | 1.2 s for 4.5 million |
 
 The two changes of the last row were measured together, and with the new prepare stage. Dialing and the view change take about 50 ms, beside the restore.
 
