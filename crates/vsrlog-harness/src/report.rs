@@ -132,6 +132,8 @@ pub struct Report {
     pub scaled: Option<Scale>,
     /// Whether the cluster was an existing one, without the emulator and without access to its log.
     pub existing_cluster: bool,
+    /// Whether the links inside each zone bypassed the emulator, and so had the MTU of loopback.
+    pub direct_links: bool,
     /// Whether `[expect]` was ignored.
     pub answers_only: bool,
     /// What went wrong, apart from `[expect]`.
@@ -257,6 +259,12 @@ impl fmt::Display for Report {
                 ", emulator {:.3} ms ({} unintended drops)",
                 self.emulator.lateness_p99_us as f64 / 1e3,
                 self.emulator.packets.count_unintended_drops(),
+            )?;
+        }
+        if self.direct_links {
+            write!(
+                formatter,
+                "\nlinks inside a zone bypassed the emulator, with the MTU of loopback"
             )?;
         }
         writeln!(formatter, "\n{}", self.processors)?;

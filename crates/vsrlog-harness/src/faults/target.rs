@@ -10,7 +10,7 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
-    pub(super) fn get_zone(self, node: Node) -> usize {
+    pub(crate) fn get_zone(self, node: Node) -> usize {
         match node {
             Node::Replica(index) => index % self.voter_count * ZONE_COUNT / self.voter_count,
             Node::Clients(zone) => zone,

@@ -1,7 +1,7 @@
 //! The cluster of a run: a temporary directory, the emulator, and the replica processes.
 //!
 //! Each replica and each zone of clients has its own configuration, in which the other replicas'
-//! addresses are its own routes through the emulator.
+//! addresses are its own routes through the emulator, except on direct links.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -148,7 +148,17 @@ impl Cluster {
         let rules = build_initial_rules(scenario, replica_count);
         let emulator_config = EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed);
         let emulator = Emulator::start_process(emulator_command, emulator_config, &rules)?;
-        let create_config = |node: Node| emulator.route_config(&config, node);
+        let create_config = |node: Node| {
+            let (mut routed, topology) =
+                (emulator.route_config(&config, node), scenario.get_topology());
+            for (index, replica) in config.replicas.iter().enumerate() {
+                let is_near = topology.get_zone(Node::Replica(index)) == topology.get_zone(node);
+                if is_near && scenario.has_direct_links() {
+                    routed.replicas[index] = replica.clone();
+                }
+            }
+            routed
+        };
         let mut replica_commands = Vec::new();
         for replica in 0..replica_count {
             let path = directory.join(format!("replica-{replica}.toml"));

@@ -114,6 +114,7 @@ pub fn run_scenario<D: Driver>(
         scenario: name.to_owned(),
         scaled: (scaled != *scenario).then(|| options.scale.clone()),
         existing_cluster: options.config.is_some(),
+        direct_links: options.config.is_none() && scaled.has_direct_links(),
         answers_only: options.answers_only,
         ..Report::default()
     };

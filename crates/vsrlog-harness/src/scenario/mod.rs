@@ -276,6 +276,19 @@ impl Scenario {
         Ok(())
     }
 
+    /// Returns whether the links inside a zone bypass the emulator, because it would do nothing to their
+    /// packets. Any fault that stops or replaces a process keeps them in it, where that is silent.
+    pub(crate) fn has_direct_links(&self) -> bool {
+        use FaultKind::{Backup, Load, Pause, SlowDisk};
+        let Network { mtu, backup_ingress_mib_s, replica_egress_mbit_s, .. } = self.network;
+        mtu == Network::default().mtu
+            && backup_ingress_mib_s.or(replica_egress_mbit_s).is_none()
+            && self
+                .faults
+                .iter()
+                .all(|fault| matches!(fault.kind, Backup | Load | Pause | SlowDisk))
+    }
+
     pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {
         self.faults.iter().any(|fault| fault.kind == kind)
     }

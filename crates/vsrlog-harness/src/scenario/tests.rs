@@ -169,3 +169,18 @@ fn restores_divide_the_time_and_the_faults_into_phases() {
         scenario.list_phases().into_iter().map(describe_phase).collect();
     assert_eq!(phases, [(0, 4, vec![0.0]), (4, 7, vec![3.0]), (7, 10, vec![6.0, 9.0])]);
 }
+
+#[test]
+fn links_are_direct_only_without_a_cap_or_a_fault_that_concerns_them() {
+    let cases = [
+        ("", true),
+        ("faults = [{ at_s = 1, kind = 'load', factor = 2, for_s = 1 }]", true),
+        ("faults = [{ at_s = 1, kind = 'kill', target = 'primary', for_s = 1 }]", false),
+        ("faults = [{ at_s = 1, kind = 'drop', target = 'backup' }]", false),
+        ("network.replica_egress_mbit_s = 500", false),
+        ("network.mtu = 1300", false),
+    ];
+    for (text, expected) in cases {
+        assert_eq!(Scenario::parse(text).unwrap().has_direct_links(), expected, "{text}");
+    }
+}
