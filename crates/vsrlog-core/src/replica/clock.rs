@@ -14,7 +14,7 @@ pub struct Now {
 }
 
 /// The most heartbeat intervals by which one step advances [`Clock::get_running_time`].
-const MAX_STEP_INTERVALS: u32 = 3;
+pub(super) const MAX_STEP_INTERVALS: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub(super) struct Clock {

@@ -125,6 +125,18 @@ impl Replica {
         }
     }
 
+    /// Returns the time until the disk or the executor is probed, which is zero while either has work.
+    pub(super) fn compute_time_to_probe(&self) -> Duration {
+        let Health { executions, writes, is_executor_probed, .. } = &self.health;
+        let is_executing =
+            *is_executor_probed || self.apply_feed.get_applied_op() < self.log.get_commit();
+        if is_executing || self.log.count_writes().1 > 0 {
+            return Duration::ZERO;
+        }
+        let advanced_at = executions.advanced_at.min(writes.advanced_at);
+        (advanced_at + self.config.get_health_timeout() / 2) - self.get_now()
+    }
+
     fn update_lag_meters(&mut self) {
         let Some((start, _)) = self.find_view_start() else { return };
         let (view_start_op, max_age) = (start.view_start_op, self.config.get_health_timeout());

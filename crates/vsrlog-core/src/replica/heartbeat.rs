@@ -20,7 +20,7 @@ const URGENCY_TIMEOUTS: u32 = 16;
 #[derive(Clone, Debug, Default)]
 pub(super) struct HeartbeatSchedule {
     last_sent_at: Instant,
-    /// The last description that went to all peers, its view, and when it is due again.
+    /// The last description that went to all peers, its view, and when it left.
     announced: Option<(Box<Heartbeat>, View, Instant)>,
     urgent_until: Instant,
     active_until: Instant,
@@ -107,16 +107,21 @@ impl Replica {
         if description.role == Role::Primary && announced_op != Some(description.head_op) {
             self.heartbeats.active_until = period_end;
         }
-        let is_for_all = description.is_urgent
+        let announced = self.heartbeats.announced.as_ref();
+        let has_news = description.is_urgent
             || now < self.heartbeats.active_until
-            || self.heartbeats.announced.as_ref().is_none_or(|(announced, view, due_at)| {
-                **announced != description || *view != self.view || now >= *due_at
-            });
+            || announced.is_none_or(|(it, view, _)| **it != description || *view != self.view);
+        // The last tick before the idle interval ends.
+        let tick = Duration::from_millis(self.config.heartbeat_interval_ms);
+        let max_age = self.peers.get_idle_interval().saturating_sub(tick * 9 / 10);
+        let recent_at = announced.map(|it| it.2).filter(|&time| !has_news && now - time < max_age);
+        let is_for_all = recent_at.is_none();
         if is_for_all {
-            // The last tick before the idle interval ends.
-            let tick = Duration::from_millis(self.config.heartbeat_interval_ms);
-            let due_at = now + self.peers.get_idle_interval().saturating_sub(tick * 9 / 10);
-            self.heartbeats.announced = Some((Box::new(description), self.view, due_at));
+            self.heartbeats.announced = Some((Box::new(description), self.view, now));
+        }
+        match has_news {
+            true => self.require_ticks_until(period_end),
+            false => self.postpone_tick(recent_at.unwrap_or(now)),
         }
         let machine_time = self.clock.get_machine_time();
         let sent_at = machine_time.monotonic.max(Instant(self.heartbeats.last_sent_at.0 + 1));
@@ -152,6 +157,9 @@ impl Replica {
         let previous_head_op = self.peers.find_heartbeat(sender).map(|previous| previous.head_op);
         if !self.peers.record_heartbeat(sender, view, heartbeat, &self.clock) {
             return;
+        }
+        if heartbeat.is_urgent {
+            self.require_ticks_until(self.get_now() + self.peers.get_idle_interval());
         }
         self.learn_commit(heartbeat.commit);
         self.handle_token(sender, heartbeat);

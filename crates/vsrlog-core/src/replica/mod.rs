@@ -53,6 +53,7 @@ mod handover;
 mod health;
 mod heartbeat;
 mod history_upkeep;
+mod idle;
 mod local_reads;
 mod log;
 mod log_time;
@@ -232,6 +233,7 @@ pub struct Replica {
     /// In machine time.
     next_batch_at: Option<Instant>,
     heartbeats: HeartbeatSchedule,
+    idle: idle::IdleState,
     is_heartbeat_due: bool,
     has_new_events: bool,
     actions: Actions,
@@ -293,6 +295,7 @@ impl Replica {
             next_tick_at: now.monotonic,
             next_batch_at: None,
             heartbeats: HeartbeatSchedule::default(),
+            idle: idle::IdleState::default(),
             is_heartbeat_due: false,
             has_new_events: true,
             actions: Actions::new(),
@@ -315,7 +318,8 @@ impl Replica {
         let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
         self.has_new_events |= self.next_batch_at.take_if(|time| *time <= machine_time).is_some();
-        if machine_time >= self.next_tick_at {
+        if machine_time >= self.get_tick_times().0 {
+            self.begin_tick();
             // Every timer expires at a tick, so without jitter all of them would keep their phase
             // against a periodic loss.
             let permille =
@@ -333,7 +337,8 @@ impl Replica {
 
     /// Returns the monotonic time at which [`Replica::handle_time`] is due.
     pub fn get_next_deadline(&self) -> Instant {
-        let time = self.next_batch_at.map_or(self.next_tick_at, |it| it.min(self.next_tick_at));
+        let (_, tick_at) = self.get_tick_times();
+        let time = self.next_batch_at.map_or(tick_at, |it| it.min(tick_at));
         self.clock.convert_to_reading(time)
     }
 
@@ -529,7 +534,7 @@ impl Replica {
             self.advance_heartbeat();
             self.update_restart_record();
         }
-        self.actions.pop_front()
+        self.actions.pop_front().inspect(|action| self.record_action(action))
     }
 
     fn get_now(&self) -> Instant {

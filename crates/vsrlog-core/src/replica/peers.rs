@@ -127,6 +127,12 @@ impl Peers {
         self.heard.iter().filter(|&id| self.find_peer(id).is_some_and(is_overdue)).collect()
     }
 
+    /// Returns the time until a heard replica is overdue.
+    pub(super) fn find_time_to_overdue(&self, now: Instant) -> Option<Duration> {
+        let heard_at = self.heard.iter().filter_map(|id| Some(self.find_peer(id)?.heard_at)).min();
+        heard_at.map(|heard_at| (heard_at + self.get_timeout() / 2) - now)
+    }
+
     /// Returns the replicas whose last heartbeat is more recent than the timeout.
     pub(super) fn get_heard(&self) -> ReplicaSet {
         self.heard

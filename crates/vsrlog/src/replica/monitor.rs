@@ -15,7 +15,7 @@ use super::clock_log::ClockLog;
 use super::lifecycle::{Lifecycle, ThreadGroup};
 use super::shared_status::SharedStatus;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A shorter wait, such as a view change, is routine.
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
