@@ -21,6 +21,7 @@ use super::client_output::ClientOutput;
 use super::command_queue::{CommandQueue, Task};
 use super::protocol_host::Event;
 use super::query_threads::QueryPool;
+use super::reply_batch::ReplyBatch;
 
 /// The running call to the state machine, for the report of a panic.
 #[derive(Default)]
@@ -148,9 +149,10 @@ pub(super) fn run_executor(
     let mut executor = Executor::new(lifecycle.replica, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);
     let fatal_error = Cell::new(None);
+    let replies = ReplyBatch::default();
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
-            drop(clients.queue_message(connection, message));
+            replies.send_reply(clients, connection, message);
         }
         ExecutorOutput::RunRead(read) => query_pool.queue_read(read),
         ExecutorOutput::WriteCheckpoint(mut job) => {
@@ -184,12 +186,14 @@ pub(super) fn run_executor(
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }
+            replies.begin_command(&command);
             match command {
                 ExecutorCommand::Read { connection, read_id, query } if is_expired => {
                     executor.expire_read(connection, read_id, &query, &mut emit)
                 }
                 _ => executor.handle_command(command, &mut emit),
             }
+            replies.wake_threads();
             if let Some(error) = fatal_error.take() {
                 return Err(error);
             }

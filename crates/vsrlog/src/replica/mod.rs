@@ -30,6 +30,7 @@ mod protocol_runner;
 mod query_threads;
 mod read_queue;
 mod record_file;
+mod reply_batch;
 mod retained_log;
 mod role_watcher;
 mod shared_status;
