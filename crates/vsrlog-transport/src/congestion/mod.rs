@@ -70,6 +70,11 @@ pub(crate) fn get_path_signals(connection: &quinn_proto::Connection) -> Arc<Path
     controller.downcast::<SignalingController>().expect("every profile uses it").signals
 }
 
+/// Returns whether neither the window nor pacing would hold back a packet of `connection`.
+pub(crate) fn has_open_window(connection: &quinn_proto::Connection) -> bool {
+    connection.congestion_state().window() == UNLIMITED_WINDOW
+}
+
 struct SignalingController {
     inner: Box<dyn Controller>,
     signals: Arc<PathSignals>,

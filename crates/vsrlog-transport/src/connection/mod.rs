@@ -4,6 +4,7 @@
 //! link and carries messages. Each lane has one unidirectional stream per direction, except
 //! heartbeats, which are datagrams. The driver calls the `poll_*` methods after every event.
 
+mod ack_delay;
 mod answers;
 mod credit;
 mod framing;
@@ -16,6 +17,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ack_delay::{AckDelay, MAX_BURST_DELAY};
 pub(crate) use answers::ANSWER_BYTES_PER_TURN;
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
@@ -30,7 +32,7 @@ use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
 use crate::certificates::Identity;
-use crate::congestion::get_path_signals;
+use crate::congestion::{get_path_signals, has_open_window};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
 use crate::path_mtu::{PacketSizer, QuicConfig};
@@ -45,10 +47,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
 const SEND_QUANTUM_BATCH_COUNT: usize = 2;
-
-/// ACKs wait for up to this long while a burst arrives. Each costs both ends a system call and
-/// the sender a wake-up, which together add a tenth to the latency of a large message.
-const MAX_BURST_ACK_DELAY: Duration = Duration::from_micros(500);
 
 /// What the connections of a driver share.
 pub(crate) struct Context {
@@ -110,7 +108,10 @@ pub(crate) struct Connection {
     is_next_packet_urgent: bool,
     /// Whether the last quantum of sending did not suffice.
     pub(crate) is_sending: bool,
-    deferred_ack_at: Option<Instant>,
+    /// Whether it ended because QUIC had no data, and not at a limit that an ACK may lift.
+    is_drained: bool,
+    is_replica_link: bool,
+    ack_delay: AckDelay,
 }
 
 impl Connection {
@@ -137,7 +138,9 @@ impl Connection {
             receiver: Receiver::default(),
             is_next_packet_urgent: false,
             is_sending: false,
-            deferred_ack_at: None,
+            is_drained: false,
+            is_replica_link: profile == Profile::Replica,
+            ack_delay: AckDelay::default(),
         }
     }
 
@@ -238,13 +241,19 @@ impl Connection {
     ) -> bool {
         let has_output =
             self.is_sending || self.is_next_packet_urgent || self.get_queued_bytes() > 0;
-        if self.receiver.is_inside_burst
-            && !has_output
-            && now < *self.deferred_ack_at.get_or_insert(now + MAX_BURST_ACK_DELAY)
-        {
+        let delay = if has_output {
+            None
+        } else if self.receiver.is_inside_burst {
+            Some(MAX_BURST_DELAY)
+        } else if self.is_replica_link && self.is_drained && !self.prober.is_lossy() {
+            self.ack_delay.find_replica_delay(&self.quic.stats())
+        } else {
+            None
+        };
+        if self.ack_delay.poll_waiting(now, delay) {
             return false;
         }
-        self.deferred_ack_at = None;
+        self.is_drained = false;
         self.is_sending = self.send_quantum(now, socket, buffer);
         self.is_sending
     }
@@ -270,9 +279,16 @@ impl Connection {
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
-            let Some(transmit) = transmit else { return false };
+            let Some(transmit) = transmit else {
+                self.is_drained = self.is_replica_link
+                    && self.get_link().is_some()
+                    && has_open_window(&self.quic);
+                return false;
+            };
+            let statistics = self.quic.stats();
+            self.ack_delay.handle_sent(&statistics);
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
-            let copy_count = self.prober.handle_sent(now, &transmit, &self.quic.stats());
+            let copy_count = self.prober.handle_sent(now, &transmit, &statistics);
             let copy_count = copy_count.max(1 + usize::from(is_dialing));
             if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
                 (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
@@ -292,7 +308,8 @@ impl Connection {
             Phase::Closed => None,
         };
         let stalled_at = self.receiver.get_stall_deadline();
-        let deadlines = [own_deadline, stalled_at, self.deferred_ack_at, self.quic.poll_timeout()];
+        let deadlines =
+            [own_deadline, stalled_at, self.ack_delay.get_deadline(), self.quic.poll_timeout()];
         deadlines.into_iter().flatten().min()
     }
 

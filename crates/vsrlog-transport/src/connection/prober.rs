@@ -218,7 +218,7 @@ impl Prober {
     }
 
     /// Redundancy would worsen loss that congestion causes.
-    fn is_lossy(&self) -> bool {
+    pub(super) fn is_lossy(&self) -> bool {
         self.loss_ratio > LOSSY_RATIO
             && self.awaiting_connection_count <= MAX_LOSSY_AWAITING_COUNT
             && self.queue_delay <= MAX_LOSSY_QUEUE_DELAY
