@@ -115,6 +115,10 @@ pub struct NetworkConfig {
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
     pub client_thread_count: Option<u8>,
+    /// Whether a replica's event loop gets a processor that its other threads avoid. It is off because it gained
+    /// nothing measurable, and the loop cannot leave a processor that another process uses
+    /// (`journal/event-loop.md`). Try it on a machine that runs nothing else, if the loop waits in run queues.
+    pub pins_event_loop: bool,
     /// The algorithm that limits what this process sends.
     pub congestion_control: CongestionControl,
 }
@@ -126,6 +130,7 @@ impl Default for NetworkConfig {
             _udp_payload_bytes: None,
             socket_buffer_bytes: options.socket_buffer_size,
             client_thread_count: None,
+            pins_event_loop: false,
             congestion_control: options.congestion_control,
         }
     }

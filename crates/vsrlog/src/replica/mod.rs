@@ -1,9 +1,11 @@
 //! A running replica: the sans-I/O replica of `vsrlog-core` and the threads that serve it.
 //!
 //! ```text
-//! network threads --> protocol --> wal, read, chunk --(completions)--> protocol
-//!        ^               |    \--> apply --(progress)--> protocol
-//!        \---messages----/---------/   \--> checkpoint --(result)--> protocol
+//!                   other replicas
+//!                         |
+//! client threads --> event loop --> wal, read, chunk --(completions)--> event loop
+//!        ^               |    \--> apply --(progress)--> event loop
+//!        \---messages----/---------/   \--> checkpoint --(result)--> event loop
 //! ```
 //!
 //! The channels never block, because a protocol step must not. They are bounded at their
@@ -11,6 +13,7 @@
 //! protocol limits its outstanding writes, reads, executions and chunk commands.
 
 mod adoption;
+mod affinity;
 mod apply_thread;
 mod checkpoint_threads;
 mod chunks;
@@ -52,6 +55,7 @@ use vsrlog_transport::{
     ThreadClass, TransportStatistics,
 };
 
+use self::affinity::{ReservedProcessor, pin_current_thread};
 use self::chunks::{DiskLoad, Pacer, ReadPool, StoreContext};
 use self::client_output::ClientOutput;
 pub use self::error::ReplicaError;
@@ -146,6 +150,12 @@ impl Replica {
         if disk.is_none() && directory.exists() {
             disk = Some(open_disk().map_err(to_error)?);
         }
+        let reservation = config
+            .network
+            .pins_event_loop
+            .then(|| ReservedProcessor::reserve_for(replica))
+            .transpose()?;
+        let loop_processor = reservation.as_ref().map(|it| it.index);
         let protocol = ProtocolRunner::new()?;
         let peers = PeerAddresses::resolve_configured(config)?;
         let (transport, peer_loop) =
@@ -249,6 +259,7 @@ impl Replica {
         };
         let runner = Arc::clone(&protocol);
         workers.spawn_thread("protocol", ThreadClass::Interactive, move |lifecycle| {
+            loop_processor.into_iter().for_each(pin_current_thread);
             runner.run_event_loop(lifecycle, host, peer_loop);
             Ok(())
         })?;
