@@ -68,4 +68,4 @@ five copies share its link, so no backup holds the first batch for half a second
 A replica that has died counts toward the quorum until its status query times out, which lengthens a gap by up to 0.5 s.
 
 Two more runs followed once every replica had become the entry point of its clients. One had a gap of 1,330 ms with a new cause: the clients' entry point had a full disk. It
-kept forwarding, and the other replicas committed 400 ops, but it applied none and so sent no reply. The clients left it only 0.3 s after it was stopped. This is not fixed yet.
+kept forwarding, and the other replicas committed 400 ops, but it applied none and so sent no reply. The clients left it only 0.3 s after it was stopped. It did not recur in two runs after full disks got a reserve, but no change addresses it.

@@ -21,12 +21,12 @@ fn every_promise_holds_under_every_fault() {
     let output = run_audit(
         "--seed 1 --duration-s 10 --transfers-per-s 5000 --accounts 5000 --fault-duration-ms 300 \
          --checkpoint-interval-mib 1 --heartbeat-scale 5 --max-gap-ms 120000 \
-         --recovery-timeout-s 600 --verbose --skip-faults full-disk,full-disks",
+         --recovery-timeout-s 600 --verbose",
     );
     let [report, events] =
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{events}\n{report}");
-    assert_eq!(report.matches("faults: ").count(), 23, "{report}");
+    assert_eq!(report.matches("faults: ").count(), 25, "{report}");
     for figure in ["writes acknowledged", "reads, linearizable", "Subscription ops", "Export ops"] {
         assert!(report.contains(figure), "the report lacks `{figure}`:\n{report}");
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use vsrlog::Wait;
+use vsrlog::{Wait, WaitReason};
 use vsrlog_harness::SmallFileSystem;
 use vsrlog_harness::injector::data_directory::copy_files_to;
 use vsrlog_harness::launcher::get_disk_usage_bytes;
@@ -108,5 +108,6 @@ fn wait_until_noticed(scheduler: &Scheduler, replicas: &[&Replica]) -> Result<()
 /// Returns `None` if `replica` does not answer.
 fn find_is_full(scheduler: &Scheduler, replica: &Replica) -> Option<bool> {
     let status = scheduler.operator.with_timeout(super::STATUS_TIMEOUT).get_status(replica.id);
-    Some(status.wait().ok()?.wait_reason == Some(vsrlog::WaitReason::LogSpace))
+    let reason = status.wait().ok()?.wait_reason;
+    Some(matches!(reason, Some(WaitReason::DiskFull | WaitReason::QuorumDisksFull)))
 }
