@@ -37,3 +37,9 @@ path through the client and its coalescer. `StateMachine::frees_space` decides i
 
 The checkpoint interval counts entries, but an entry that is synced alone takes a block of 4 KiB, so 256 MiB of them can be 10 GB of log. The interval
 that a disk reports is scaled by that ratio.
+
+## The ledger's window
+
+My first test of `delete-history` on full disks passed, but only after a minute, when expired leases returned a few chunks. The deletion had freed
+nothing: records stay while their ids are in the window, and only a transfer moves the window. Shortening it by default would take the first answer from retries
+after every deletion, so it is an option of the command. The test now requires that the history shrinks.

@@ -161,7 +161,7 @@ impl LedgerClient {
         };
         let first_kept = kept.map(|kept| kept[0]).filter(|first| !first.lost_fields.timestamp);
         let timestamp_ns = first_kept.map_or(time.timestamp_ns, |first| first.timestamp_ns);
-        self.submit_cut(HistoryCut { op, timestamp_ns }).await
+        self.submit_cut(HistoryCut { op, timestamp_ns, shortens_window: 0 }).await
     }
 
     /// Like [`LedgerClient::delete_history`], for the transfers with a timestamp before `timestamp_ns`.
@@ -177,8 +177,15 @@ impl LedgerClient {
             return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
         }
         let timestamp_ns = timestamp_ns.saturating_sub(1).min(time.timestamp_ns);
-        self.submit_cut(HistoryCut { op: results[0].0, timestamp_ns }).await?;
+        self.submit_cut(HistoryCut { op: results[0].0, timestamp_ns, shortens_window: 0 }).await?;
         Ok(results[0])
+    }
+
+    /// Moves the start of the id window up to about 10 s ago, from where the window grows again. The next
+    /// checkpoint then frees the deleted transfers that were in it, and their retries no longer get their
+    /// first answer. It needs an operator's certificate.
+    pub async fn shorten_id_window(&self) -> Result<(), LedgerError> {
+        self.submit_cut(HistoryCut { op: 0, timestamp_ns: 0, shortens_window: 1 }).await
     }
 
     async fn submit_cut(&self, cut: HistoryCut) -> Result<(), LedgerError> {

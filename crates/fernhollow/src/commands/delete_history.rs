@@ -13,6 +13,10 @@ use super::parse_time;
 pub(crate) struct Arguments {
     #[command(flatten)]
     position: Position,
+    /// Also free the deleted transfers of the last 24 hours, apart from about 10 s. Ids from before then leave
+    /// the id window: new ones are refused, and deleted ones no longer get their first answer.
+    #[arg(long)]
+    shorten_id_window: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -39,10 +43,18 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 ledger.delete_history_before_time(before_time.expect("one is required")).await?
             }
         };
+        if arguments.shorten_id_window {
+            ledger.shorten_id_window().await?;
+        }
         let message =
             "the transfers are deleted, but only a later checkpoint will free their space";
         client.request_checkpoint().await.context(message)?;
         Ok(first_op)
     })?;
+    if !arguments.shorten_id_window {
+        eprintln!(
+            "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
+        );
+    }
     Ok(writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?)
 }

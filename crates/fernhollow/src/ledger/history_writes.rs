@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use vsrlog::ApplyContext;
 
+use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
 use super::{FIRST_FORMAT, Ledger};
 use crate::results::Refusal;
@@ -59,13 +60,18 @@ impl Ledger {
         }
     }
 
-    pub(super) fn edit_history(&mut self, write: &HistoryWrite) -> Vec<u8> {
+    pub(super) fn edit_history(&mut self, context: &ApplyContext, write: &HistoryWrite) -> Vec<u8> {
         let edits = Arc::make_mut(&mut self.edits);
         match write {
             HistoryWrite::Delete(cut) => edits.delete_history(*cut, self.counters.timestamp_ns),
             HistoryWrite::Import(import) => {
                 edits.import_transfers(self.counters.write_op, import.clone())
             }
+        }
+        // Deleted records stay while their ids are in the window, and on a full disk no transfer moves it.
+        if matches!(write, HistoryWrite::Delete(cut) if cut.shortens_window != 0) {
+            let window_move = self.plan_window_move(context, 0);
+            self.history.move_window(&WindowMove { max_resident_count: 0, ..window_move });
         }
         begin_reply::<u8>(self.get_time(), 0)
     }

@@ -256,7 +256,7 @@ impl StateMachine for Ledger {
                 self.create_transfers(context)
             }
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
-            Write::History(write) => self.edit_history(write),
+            Write::History(write) => self.edit_history(context, write),
         }
     }
 

@@ -62,6 +62,8 @@ define_records! {
         op: u64,
         /// No deleted transfer has a later timestamp, in Unix nanoseconds.
         timestamp_ns: u64,
+        /// Unless it is zero, the id window shrinks to its minimum, so that recent transfers can be freed too.
+        shortens_window: u64,
     }
 
     /// The totals of an account at the requested op or a later one.

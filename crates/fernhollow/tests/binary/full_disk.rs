@@ -5,7 +5,7 @@ use std::time::Duration;
 use fernhollow::{Transfer, generate_transfer_id};
 
 use crate::disk_fixture::DISK_FULL_ERROR;
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deletion_of_the_history_frees_full_disks() {
@@ -39,7 +39,14 @@ async fn deletion_of_the_history_frees_full_disks() {
     assert!(balance >= 100 + transfer_count);
 
     let last_op = cluster.get_status()["commit"].as_u64().unwrap();
-    cluster.run_client(&format!("delete-history --before-op {last_op}"));
+    // The window keeps the ids of the last 10 s in any case.
+    wait_until("the history is freed", || {
+        cluster.run_client(&format!("delete-history --before-op {last_op} --shorten-id-window"));
+        std::thread::sleep(Duration::from_secs(2));
+        let status = cluster.get_status();
+        (status["replicas"][0]["status"]["history"]["total_bytes"].as_u64()? < 4 << 20)
+            .then_some(())
+    });
 
     cluster.run_client("transfer --from 1 --to 2 --amount 5");
     assert_eq!(cluster.get_balance("2"), balance + 5);

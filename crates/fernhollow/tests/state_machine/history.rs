@@ -330,8 +330,10 @@ fn only_an_operator_deletes_history_and_only_of_past_ops() {
     let mut ledger = TestLedger::new();
     ledger.create_transfer(build_transfer(START_MS, 0));
     assert_eq!(ledger.delete_history(4, START_MS), Err(ReplyError::Refused(Refusal::OpOutOfRange)));
-    let request =
-        encode_request(Operation::DeleteHistory, &[HistoryCut { op: 3, timestamp_ns: 0 }]);
+    let request = encode_request(
+        Operation::DeleteHistory,
+        &[HistoryCut { op: 3, timestamp_ns: 0, shortens_window: 0 }],
+    );
     let mut context = ApplyContext::new(OpNumber(4), Timestamp(START_MS * 1_000_000));
     context.caller = ClientIdentity::default();
     let refusal = decode_reply::<u8, u8>(&ledger.ledger.apply(&context, &request), 0, Some);

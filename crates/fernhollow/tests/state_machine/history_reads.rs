@@ -91,7 +91,7 @@ impl TestLedger {
 
     /// `time_ms` is that of the last deleted transfer.
     pub(crate) fn delete_history(&mut self, op: u64, time_ms: u64) -> Result<(), ReplyError> {
-        let cut = HistoryCut { op, timestamp_ns: time_ms * 1_000_000 };
+        let cut = HistoryCut { op, timestamp_ns: time_ms * 1_000_000, shortens_window: 0 };
         self.apply_edit(&encode_request(Operation::DeleteHistory, &[cut]))
     }
 }
