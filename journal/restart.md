@@ -40,6 +40,12 @@ A scan is right with any records missing, so the boot skips segments as if they 
 model compares both kinds of boot after each fault. Its seed 96 found that the second scan lost two intact entries when it used the
 superblock that the boot had written, whose history was shorter. It now uses the one that the boot found.
 
+## The cost to neighbors
+
+In a shortened `zone_loss`, two replicas restart on the machine and the disk of the four that serve. They caught up in 2.5 s, where earlier full runs took 5 to 14. But in
+that one run, the second of their start had a p50 of 19 ms and a p99 of 118, where the paced restart had a p99 of 22. Whether the threads or the reads cause that
+was not measured. Fewer threads in `table/parallel.rs` and a lower `restore_rate_mib_s` are the two things to try.
+
 ## Memory
 
 | Change | Saves at 40 million accounts |
