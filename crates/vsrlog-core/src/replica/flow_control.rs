@@ -26,6 +26,8 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// The window holds at least this many of the largest ranges, so that the links never idle.
 const MIN_WINDOW_RANGE_COUNT: usize = 2;
+/// Five copies of this take over half a millisecond at 1 Gbit/s.
+const LOADED_BYTES: usize = 16 << 10;
 /// A backup is skipped when its link trails the quorum's by a window and by this many suspicion timeouts.
 const MAX_LAG_TIMEOUTS: u32 = 8;
 
@@ -56,6 +58,11 @@ impl Replica {
         self.find_flow_control().map_or(0, |FlowControl { window, .. }| {
             window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes())
         })
+    }
+
+    /// Returns whether this is a primary with enough entries in transit to lengthen its round trips.
+    pub(super) fn are_links_loaded(&self) -> bool {
+        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() >= LOADED_BYTES)
     }
 
     /// Returns the backups to which the primary sends new entries.

@@ -326,7 +326,7 @@ impl Replica {
                 fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
             let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
             self.record_interruption(step);
-            self.peers.handle_tick(self.get_now());
+            self.peers.handle_tick(self.get_now(), self.are_links_loaded());
             self.adjust_steady_clock();
             self.next_tick_at = machine_time
                 + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));

@@ -287,14 +287,16 @@ impl Peers {
         true
     }
 
-    pub(super) fn handle_tick(&mut self, now: Instant) {
+    /// A period at whose end the links are `is_loaded` does not count for the distances. Under a lasting
+    /// load no sample is free of queueing, so the earlier ones must stay.
+    pub(super) fn handle_tick(&mut self, now: Instant, is_loaded: bool) {
         if now >= self.next_period_at {
             self.next_period_at = now + SAMPLING_PERIOD;
             self.timeout_growth = self.timeout_growth * 7 / 8;
-            self.period_count = (self.period_count + 1) % DISTANCE_PERIOD_COUNT;
+            self.period_count = (self.period_count + u32::from(!is_loaded)) % DISTANCE_PERIOD_COUNT;
             for peer in self.peers.iter_mut().flatten() {
                 peer.round_trips.begin_period();
-                if self.period_count == 0 {
+                if self.period_count == 0 && !is_loaded {
                     peer.path_round_trips.begin_period();
                 }
             }

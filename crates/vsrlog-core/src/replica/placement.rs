@@ -19,6 +19,9 @@ const MAX_FULLY_RATED_ATTEMPTS: u32 = 2;
 const MAX_RATED_ATTEMPTS: u32 = 5;
 /// Distances that differ by less than this, or than an eighth, count as equal.
 const MIN_DISTANCE_MARGIN_US: u32 = 700;
+/// What a primary's own traffic may add to its distance, which has three round trips. Any successor
+/// would have the same traffic.
+const LOAD_DISTANCE_US: u32 = 6_000;
 /// The utilization of the executor is averaged over this many `lag_timeout_ms`.
 const UTILIZATION_TIMEOUTS: u32 = 4;
 
@@ -257,6 +260,8 @@ impl Replica {
             let peer_count = self.membership.get_replication_quorum() - 1;
             let distance_us =
                 self.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
+            let load_us = if self.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };
+            let distance_us = distance_us.saturating_sub(load_us);
             // A replica with fewer links omits a peer from its distance.
             let is_nearer = |it: &Heartbeat| {
                 is_clearly_nearer(it.distance_us, distance_us)
