@@ -9,7 +9,8 @@
 //! lack. That happens at once when a loss is likely (another entry point or connection, a rejection). A
 //! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
 //! if that prefix is answered and the remainder still is not. A large request is resent only after the
-//! answer to a probe, which follows it on its connection, has shown that it does not wait there.
+//! answer to a probe, which follows it on its connection, has shown that it waits neither there nor in a
+//! backlog of the entry point.
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
@@ -181,8 +182,14 @@ impl RequestPipeline {
             let entry_point = context.router.get_entry_point();
             let is_rejected = self.last_rejection.is_some_and(|it| it != RejectionReason::Lost);
             let is_probe_answered =
-                self.retry_count > 1 && context.router.is_entry_point_responsive();
-            context.router.handle_timeout(context.now, self.retry_count, is_rejected);
+                self.retry_count > 1 && context.router.is_entry_point_keeping_up();
+            self.window.record_timeout(context.now);
+            context.router.handle_timeout(
+                context.now,
+                self.retry_count,
+                self.in_flight_bytes,
+                is_rejected,
+            );
             if context.router.get_entry_point() != entry_point {
                 // The caller resends everything.
                 return;
@@ -332,7 +339,7 @@ impl RequestPipeline {
     /// Sends everything that is unanswered again, because the entry point probably lacks it.
     pub(super) fn resend_all(&mut self, context: &mut Context) {
         (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
-        self.window = SendWindow::default();
+        self.window.record_new_path();
         self.rewind_to(0);
         self.send_registration(context);
         self.send_requests(context);

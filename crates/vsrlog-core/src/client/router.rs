@@ -22,8 +22,11 @@ const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const SURVEY_PROBE_COUNT: u8 = 8;
 /// A suspected replica is probed again after this long.
 const SUSPICION_DURATION: Duration = Duration::from_secs(10);
-/// An entry point that answers probes, but no request, is left after this many retry timeouts.
+/// An entry point that answers probes, but no request, is left after this many retry timeouts, unless it
+/// reports a backlog.
 const MAX_TIMEOUT_COUNT: u32 = 8;
+/// A probe follows the requests on its connection, and gets one more timeout for every so many bytes of them.
+const BYTES_PER_TIMEOUT: usize = 64 << 10;
 /// The connection for a query stays for this long.
 const QUERY_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -49,6 +52,8 @@ pub(super) struct Router {
     unprobed: ReplicaSet,
     /// The time of the last retry timeout, and the replicas that have since shown a link to a primary.
     responsive: (Instant, ReplicaSet),
+    /// Whether the entry point's last notice reported a backlog.
+    is_backlogged: bool,
     suspected: ReplicaSet,
     suspected_until: Instant,
     /// The targets of queries, since the start of the current period and in the one before.
@@ -77,6 +82,7 @@ impl Router {
             survey: None,
             unprobed: ReplicaSet::default(),
             responsive: Default::default(),
+            is_backlogged: false,
             suspected: ReplicaSet::default(),
             suspected_until: Instant(0),
             query_targets: Default::default(),
@@ -114,9 +120,10 @@ impl Router {
         self.connected.contains(replica) && self.membership.contains(replica)
     }
 
-    /// Returns whether the entry point has shown a link to a primary since the last retry timeout.
-    pub(super) fn is_entry_point_responsive(&self) -> bool {
-        self.responsive.1.contains(self.entry_point)
+    /// Returns whether the entry point has shown a link to a primary since the last retry timeout, and has
+    /// no backlog.
+    pub(super) fn is_entry_point_keeping_up(&self) -> bool {
+        self.responsive.1.contains(self.entry_point) && !self.is_backlogged
     }
 
     /// A primary of such a view has been deposed, and may not even know the client's session.
@@ -202,13 +209,22 @@ impl Router {
     }
 
     /// Handles the `timeout_count`th consecutive retry timeout. The last one has sent probes.
-    pub(super) fn handle_timeout(&mut self, now: Instant, timeout_count: u32, is_rejected: bool) {
+    pub(super) fn handle_timeout(
+        &mut self,
+        now: Instant,
+        timeout_count: u32,
+        in_flight_bytes: usize,
+        is_rejected: bool,
+    ) {
         let (_, mut responsive) =
             std::mem::replace(&mut self.responsive, (now, Default::default()));
-        let is_responsive = responsive.contains(self.entry_point);
+        let probe_timeout_count = (1 + in_flight_bytes / BYTES_PER_TIMEOUT) as u32;
+        let is_silent =
+            !responsive.contains(self.entry_point) && timeout_count > probe_timeout_count;
         responsive.remove(self.entry_point);
-        let is_stuck = timeout_count.is_multiple_of(MAX_TIMEOUT_COUNT) && !is_rejected;
-        if timeout_count > 1 && (is_stuck || !is_responsive) {
+        let is_stuck =
+            timeout_count.is_multiple_of(MAX_TIMEOUT_COUNT) && !is_rejected && !self.is_backlogged;
+        if is_stuck || is_silent {
             if responsive.count_replicas() > 0 {
                 self.suspected = ReplicaSet(self.connected.0 & !responsive.0);
                 self.suspected_until = now + SUSPICION_DURATION;
@@ -235,6 +251,9 @@ impl Router {
     fn handle_notice(&mut self, now: Instant, sender: ReplicaId, view: View, notice: &ViewNotice) {
         if view > self.primary.0 && self.membership.contains(notice.primary) {
             self.primary = (view, notice.primary);
+        }
+        if sender == self.entry_point {
+            self.is_backlogged = notice.is_backlogged;
         }
         if notice.entry_points.replicas.count_replicas() > 0 {
             self.topology.record_entry_points(view, notice.entry_points);
@@ -332,7 +351,13 @@ mod tests {
 
     fn create_notice(echo: Instant, mask: u32, version: u32) -> ViewNotice {
         let entry_points = EntryPoints { replicas: ReplicaSet(mask), version };
-        ViewNotice { echo, entry_points, primary: ReplicaId(0), reserved: [0; 7] }
+        ViewNotice {
+            echo,
+            entry_points,
+            primary: ReplicaId(0),
+            is_backlogged: false,
+            reserved: [0; 6],
+        }
     }
 
     /// Makes the connections that `router` requires, answers its probes, and returns the number of handshakes.

@@ -98,7 +98,8 @@ impl Fixture {
             echo: self.now,
             entry_points: EntryPoints { replicas: ReplicaSet(entry_points), version: 1 },
             primary: ReplicaId(((view - 1) % 3) as u8),
-            reserved: [0; 7],
+            is_backlogged: false,
+            reserved: [0; 6],
         };
         self.deliver_from(sender, view, Payload::ViewNotice(notice));
     }
@@ -481,7 +482,10 @@ fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
     fixture.deliver_reply(1, 1);
     assert_eq!(fixture.take_requests(), []);
     fixture.advance_to_deadline();
-    assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
+    // The timeouts have shrunk the window to one such request.
+    assert_eq!(fixture.take_requests(), [(0, 2)]);
+    fixture.deliver_reply(1, 2);
+    assert_eq!(fixture.take_requests(), [(0, 3)]);
 }
 
 #[test]

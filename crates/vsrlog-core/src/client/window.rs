@@ -94,6 +94,16 @@ impl SendWindow {
         }
     }
 
+    /// Records that a request has waited for a whole retry timeout, which is far longer than a queue should be.
+    pub(super) fn record_timeout(&mut self, now: Instant) {
+        self.reduce_to(now, MIN_BYTES);
+    }
+
+    /// Forgets the latency of the previous path. The size stays, so that a move does not add to an overload.
+    pub(super) fn record_new_path(&mut self) {
+        *self = Self { bytes: self.bytes, ..Self::default() };
+    }
+
     /// Records that the primary admitted only `admitted_bytes`.
     pub(super) fn reduce_to(&mut self, now: Instant, admitted_bytes: usize) {
         (self.bytes, self.reduced_at) = (self.bytes.min(admitted_bytes), now);

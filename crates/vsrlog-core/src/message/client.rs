@@ -222,8 +222,10 @@ define_wire_struct! {
         entry_points: EntryPoints,
         /// The primary, or [`CLIENT`](super::CLIENT) if the sender has not seen the view start.
         primary: ReplicaId,
+        /// Whether the sender has a queue of requests that moves. A long wait is then no sign of a fault.
+        is_backlogged: bool,
         /// Zero.
-        reserved: [u8; 7],
+        reserved: [u8; 6],
     }
 }
 

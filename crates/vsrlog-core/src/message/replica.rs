@@ -260,8 +260,10 @@ define_wire_struct! {
         configured_rollback_tolerance: u8,
         /// Whether the sender may lack a segment of the history that it has not left to the archive.
         lacks_history: bool,
+        /// Whether the sender's clients submit faster than the primary takes their requests from it.
+        is_backlogged: bool,
         /// Zero.
-        reserved: [u8; 5],
+        reserved: [u8; 4],
     }
 }
 

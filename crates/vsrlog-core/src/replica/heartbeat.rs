@@ -88,7 +88,8 @@ impl Replica {
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
-            reserved: [0; 5],
+            is_backlogged: self.is_backlogged(),
+            reserved: [0; 4],
         }
     }
 

@@ -5,7 +5,7 @@
 //! from its spare, as soon as the failure detector does, and needs no short timeout of its own.
 //!
 //! Two rules keep clients from moving back and forth. Slow replicas are excluded only while they are a
-//! minority, so overload moves few clients. And a replica returns only after it has been fit for a hold time,
+//! minority, backlogged ones included, so overload moves few clients. And a replica returns only after it has been fit for a hold time,
 //! which doubles if it fails again soon. Nothing here affects safety.
 
 use std::time::Duration;
@@ -76,12 +76,16 @@ impl Replica {
         let was_adopted = self.recommendation.view == self.view;
         let Recommendation { entry_points, records, .. } = &mut self.recommendation;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
+        let mut backlogged = ReplicaSet::default();
         for (replica, heartbeat) in self.peers.iter_linked().chain([(self.id, &own_heartbeat)]) {
             let since = &mut records[replica.to_index()].behind_since;
             let previous = since.filter(|_| was_adopted);
             *since = (heartbeat.load == Load::Behind).then(|| previous.unwrap_or(now));
             if heartbeat.standing == Standing::Verified {
                 working.insert(replica);
+                if heartbeat.is_backlogged {
+                    backlogged.insert(replica);
+                }
                 if heartbeat.is_lagging || since.is_some_and(|time| now - time >= min_lag_time) {
                     slow.insert(replica);
                 }
@@ -91,8 +95,9 @@ impl Replica {
             !entry_points.replicas.contains(replica) && now - record.changed_at < record.hold_time
         };
         // Those that are excluded already count too, or one after another could be.
-        let impaired =
-            working.iter().filter(|&it| slow.contains(it) || !entry_points.replicas.contains(it));
+        let impaired = working.iter().filter(|&it| {
+            slow.contains(it) || backlogged.contains(it) || !entry_points.replicas.contains(it)
+        });
         let may_exclude = 2 * impaired.count() < working.count_replicas();
         let mut selected = ReplicaSet::default();
         for replica in self.membership.iter_replicas() {
@@ -142,7 +147,8 @@ impl Replica {
                 Default::default()
             },
             primary: self.find_view_start().map_or(CLIENT, |_| self.get_primary()),
-            reserved: [0; 7],
+            is_backlogged: self.is_backlogged(),
+            reserved: [0; 6],
         })
     }
 

@@ -16,7 +16,7 @@ use vsrlog_core::types::{Instant, ReplicaId};
 use super::Verbosity;
 use crate::A;
 use crate::bandwidth::{Bottleneck, compute_wire_bytes};
-use crate::cluster::{CallOptions, Cluster, ClusterOptions};
+use crate::cluster::{CallOptions, ClientLocation, Cluster, ClusterOptions};
 use crate::network::{ClientId, Node};
 use crate::random::RngExt;
 
@@ -28,6 +28,11 @@ const GOODPUT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_GOODPUT_RATIO: f64 = 0.9;
 /// The limit of the bytes that a node receives or submits, relative to one copy of each request.
 const MAX_AMPLIFICATION: f64 = 1.1;
+/// The same with several entry points. A backup that falls behind fetches the entries of bodies that are
+/// still on their way to it, and its clients move to another entry point.
+const MAX_SHARED_AMPLIFICATION: f64 = 1.5;
+/// The time in which such clients return.
+const RETURN_TIME: Duration = Duration::from_secs(6);
 /// A queue before a link holds a few ranges, and what commits in this time. A slow backup may trail by
 /// 0.55 s, and the bandwidth that it leaves unused raises the goodput by up to 60%.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
@@ -49,6 +54,8 @@ enum Topology {
     PrimaryLinks,
     /// The only limit is what each client sends.
     ClientEgress,
+    /// Every replica has clients, and limits in both directions. The backlog is deeper than every timeout.
+    EntryPoints,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +82,7 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
         AllEgress, ClientEgress, PrimaryEgress, PrimaryLinks, ReturningZone, SlowBackup,
     };
     let capacity = rng.draw_scaled(256 << 10, 2 << 20);
-    let overload = Overload {
+    let mut overload = Overload {
         topology: rng.draw_element(&[
             PrimaryEgress,
             AllEgress,
@@ -83,6 +90,7 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
             ReturningZone,
             PrimaryLinks,
             ClientEgress,
+            Topology::EntryPoints,
         ]),
         capacity,
         factor: rng.draw_element(&[2, 4, 20, 100]),
@@ -99,6 +107,9 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
     let mut options = ClusterOptions { seed: rng.u64(..), protocol, ..Default::default() };
     options.zones = rng.draw_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]).to_vec();
     options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
+    if overload.topology == Topology::EntryPoints {
+        (overload.client_count, options.protocol.large_request_bytes) = (12, 1024);
+    }
     options.network.encode_probability = 0.0;
     options.storage.segment_size = 4 << 20;
     options.is_tracing = verbosity != Verbosity::Silent;
@@ -112,7 +123,13 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
 
 impl Overload {
     fn check_cluster(self, cluster: &mut Cluster) {
-        let clients: Vec<ClientId> = (0..self.client_count).map(|_| cluster.add_client()).collect();
+        let replicas: Vec<ReplicaId> = cluster.iter_replicas().collect();
+        let add_client = |&replica: &ReplicaId| match self.topology {
+            Topology::EntryPoints => cluster.add_client_at(ClientLocation::At(replica)),
+            _ => cluster.add_client(),
+        };
+        let clients: Vec<ClientId> =
+            replicas.iter().cycle().take(self.client_count).map(add_client).collect();
         clients.iter().for_each(|&client| _ = cluster.commit_request(client));
         self.limit_bandwidth(cluster);
         let normal_latency = self.measure_latency(cluster);
@@ -122,8 +139,10 @@ impl Overload {
         let request_count = self.drain_burst(cluster, &clients);
         cluster.wait_for_convergence();
 
+        let is_shared = self.topology == Topology::EntryPoints;
+        let amplification = if is_shared { MAX_SHARED_AMPLIFICATION } else { MAX_AMPLIFICATION };
         let max_bytes = ((request_count * (self.request_bytes + REQUEST_OVERHEAD_BYTES)) as f64
-            * MAX_AMPLIFICATION) as u64;
+            * amplification) as u64;
         let Traffic { requests, entries } = traffic.take();
         assert!(requests <= max_bytes, "overload: clients sent {requests} bytes, over {max_bytes}");
         for (replica, bytes) in entries.into_iter().enumerate() {
@@ -133,6 +152,7 @@ impl Overload {
             );
         }
         assert_eq!(cluster.count_started_views(), 1, "overload: the view changed");
+        cluster.run_for(if is_shared { RETURN_TIME } else { Duration::ZERO });
         let latency = self.measure_latency(cluster);
         assert!(
             latency <= normal_latency * 3 / 2,
@@ -162,6 +182,12 @@ impl Overload {
             Topology::PrimaryLinks => (backups.iter())
                 .map(|&it| (Bottleneck::Link(A.into(), it.into()), log_rate + heartbeat_rate))
                 .collect(),
+            Topology::EntryPoints => {
+                let ingress_rate = log_rate + backups.len() as u64 * heartbeat_rate;
+                let create_ingress = |it: ReplicaId| (Bottleneck::Ingress(it.into()), ingress_rate);
+                let replicas = cluster.iter_replicas();
+                replicas.flat_map(|it| [create_egress(it), create_ingress(it)]).collect()
+            }
             Topology::ClientEgress => (cluster.iter_clients())
                 .map(|it| (Bottleneck::Egress(it.into()), log_rate / self.client_count as u64))
                 .collect(),
@@ -202,7 +228,9 @@ impl Overload {
         let count_requests = |time: Duration| {
             (self.capacity as f64 * time.as_secs_f64()) as usize / self.request_bytes
         };
-        let request_count = count_requests(BACKLOG_TIME).next_multiple_of(clients.len());
+        let is_shared = self.topology == Topology::EntryPoints;
+        let backlog_time = if is_shared { 3 * BACKLOG_TIME } else { BACKLOG_TIME };
+        let request_count = count_requests(backlog_time).next_multiple_of(clients.len());
         let (start, mut submitted_count) = (cluster.get_time(), 0);
         // The first interval excludes the first round trips.
         let mut interval_start: Option<(Instant, usize)> = None;
@@ -225,7 +253,14 @@ impl Overload {
             if answered_count == request_count {
                 return request_count;
             }
-            if interval_start.is_none() && elapsed_time >= GOODPUT_INTERVAL / 2 {
+            if is_shared {
+                // The clients' first windows take the ingress, and the answers catch up later.
+                let max_time = backlog_time.div_f64(MIN_GOODPUT_RATIO) + GOODPUT_INTERVAL;
+                assert!(
+                    elapsed_time <= max_time,
+                    "overload: the goodput is {answered_count} of {request_count} requests in {max_time:?}"
+                );
+            } else if interval_start.is_none() && elapsed_time >= GOODPUT_INTERVAL / 2 {
                 interval_start = Some((now, answered_count));
             } else if let Some((time, previous_count)) = interval_start
                 && now - time >= GOODPUT_INTERVAL

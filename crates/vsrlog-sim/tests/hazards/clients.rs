@@ -157,7 +157,13 @@ fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
 
     // A replica announces only views that have started. The client does not depend on that.
     let entry_points = EntryPoints { replicas: ReplicaSet::from_iter([C]), version: 1 };
-    let notice = ViewNotice { echo: Instant(0), entry_points, primary: C, reserved: [0; 7] };
+    let notice = ViewNotice {
+        echo: Instant(0),
+        entry_points,
+        primary: C,
+        is_backlogged: false,
+        reserved: [0; 6],
+    };
     packet.message.payload = Payload::ViewNotice(notice);
     cluster.inject_packets([packet]);
     cluster.wait_until(|cluster| cluster.get_client(client).get_entry_point() == C);

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use vsrlog_core::TraceEvent;
 use vsrlog_core::message::{Payload, Role};
 use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_core::operator::{OperatorResult, decode_result};
 use vsrlog_core::types::{ReplicaId, View};
-use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_sim::{
+    A, B, Bottleneck, C, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Stage,
+};
 
 use crate::script::*;
 
@@ -120,6 +122,24 @@ fn placement_leaves_a_far_zone_and_does_not_return_after_a_crash() {
     }
 
     assert_eq!((primary, cluster.count_started_views()), (C, 5));
+}
+
+/// The queue before A's saturated link adds over a millisecond to each of its round trips, for longer than
+/// the samples from before the load are kept otherwise.
+#[test]
+fn primary_with_a_saturated_link_does_not_look_distant() {
+    let protocol = ProtocolConfig { max_range_bytes: 16 << 10, ..ProtocolConfig::default() };
+    let mut options = ClusterOptions { protocol, ..Default::default() };
+    options.storage.segment_size = 4 << 20;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.set_bandwidth(Bottleneck::Egress(A.into()), Some(2 << 20));
+    let options = CallOptions { request_size: 16 << 10, ..Default::default() };
+    let calls: Vec<_> = (0..800).map(|_| cluster.submit_request_with(client, options)).collect();
+
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+
+    assert!(cluster.get_time().0 > 40_000_000_000, "{cluster}");
+    assert_eq!(cluster.count_started_views(), 1);
 }
 
 /// A is the only replica of the nearest zone that runs.
