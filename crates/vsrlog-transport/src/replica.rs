@@ -53,7 +53,8 @@ pub struct ReplicaTransportConfig {
     pub replica_addresses: Vec<Option<SocketAddr>>,
     /// The credentials of `replica_id`.
     pub credentials: Credentials,
-    /// The number of threads for clients, 1 to 16. The default is one per 4 cores, at most 6.
+    /// The number of threads for clients, 1 to 16. The default is 2 from 8 cores on, and 1 below. More
+    /// threads have smaller batches, which cost more per request (`journal/event-loop.md`).
     pub client_thread_count: u8,
     /// The number of threads that encrypt large messages for other replicas in parallel. With 0 the
     /// [`PeerLoop`] does that. The default is one per core beyond 2, at most 5.
@@ -81,7 +82,7 @@ impl ReplicaTransportConfig {
             listen_address,
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
             credentials,
-            client_thread_count: (core_count / 4).clamp(1, 6) as u8,
+            client_thread_count: (core_count / 4).clamp(1, 2) as u8,
             sender_thread_count: core_count.saturating_sub(2).min(5) as u8,
             max_clients_per_thread: 16_384,
             network: NetworkOptions::default(),
