@@ -1,12 +1,13 @@
 //! The replicated session table: which requests have executed, and the replies that a client may
 //! still ask for. It is a deterministic function of the log.
 
-use std::collections::{BTreeMap, VecDeque};
-
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hint::black_box;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use foldhash::fast::FixedState;
+use serde::{Deserialize, Serialize, Serializer};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::EntryHeader;
@@ -115,6 +116,19 @@ impl Session {
     }
 }
 
+type SessionMap = HashMap<SessionId, Arc<Session>, FixedState>;
+
+fn sort_sessions(sessions: &SessionMap) -> BTreeMap<SessionId, &Arc<Session>> {
+    sessions.iter().map(|(&id, session)| (id, session)).collect()
+}
+
+fn serialize_sorted<S: Serializer>(
+    sessions: &SessionMap,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    sort_sessions(sessions).serialize(serializer)
+}
+
 fn compute_charge(reply: &Bytes) -> usize {
     reply.len() + REPLY_OVERHEAD_BYTES
 }
@@ -122,7 +136,9 @@ fn compute_charge(reply: &Bytes) -> usize {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SessionTable {
     /// Copied on write, so that a snapshot costs one pointer per session.
-    sessions: BTreeMap<SessionId, Arc<Session>>,
+    /// Its order depends on its history, so whatever leaves the table is sorted.
+    #[serde(serialize_with = "serialize_sorted")]
+    sessions: SessionMap,
     reply_bytes: usize,
     max_reply_bytes: usize,
     /// The sum of all `SessionTick` entries.
@@ -225,6 +241,15 @@ impl SessionTable {
         }
     }
 
+    /// Loads what the next requests of `ids` will use. In loops this short, the cache misses overlap.
+    pub(crate) fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId> + Clone) {
+        let sessions = ids.filter_map(|id| self.sessions.get(&id));
+        black_box(
+            sessions.clone().map(|it| Arc::strong_count(it) + it.replies.len()).sum::<usize>(),
+        );
+        black_box(sessions.filter_map(|it| it.replies.front()).fold(0, |bits, it| bits ^ it.1));
+    }
+
     pub(crate) fn find_registration(&self, id: SessionId) -> Option<Registration> {
         self.sessions.get(&id).map(|session| session.registration)
     }
@@ -241,8 +266,8 @@ impl SessionTable {
     }
 
     pub(crate) fn summarize_sessions(&self) -> Vec<SessionSummary> {
-        (self.sessions.iter())
-            .map(|(&id, session)| SessionSummary {
+        (sort_sessions(&self.sessions).into_iter())
+            .map(|(id, session)| SessionSummary {
                 id,
                 registration: session.registration,
                 last_request: session.last_request,

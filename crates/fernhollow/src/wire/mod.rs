@@ -227,6 +227,10 @@ fn decode_batch<'a, T: FromBytes + Immutable>(
 /// Returns a reply header in a buffer that has capacity for the `item_count` items of type `T` that
 /// the caller appends.
 pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
+    begin_sized_reply(time, item_count, item_count * size_of::<T>())
+}
+
+fn begin_sized_reply(time: LedgerTime, item_count: usize, item_bytes: usize) -> Vec<u8> {
     let header = ReplyHeader {
         version: VERSION,
         status: 0,
@@ -234,7 +238,7 @@ pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
         item_count: item_count as u32,
         time,
     };
-    let mut reply = Vec::with_capacity(size_of::<ReplyHeader>() + item_count * size_of::<T>());
+    let mut reply = Vec::with_capacity(size_of::<ReplyHeader>() + item_bytes);
     reply.extend_from_slice(header.as_bytes());
     reply
 }
@@ -242,15 +246,21 @@ pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
 /// Encodes the reply to a write: a bitmap of the results that are not `ok`, and a column of their codes.
 pub(crate) fn encode_results<R: IntoBytes + Immutable>(time: LedgerTime, results: &[R]) -> Vec<u8> {
     let codes = results.as_bytes();
-    let mut reply = begin_reply::<u8>(time, codes.len());
-    encode_bitmap(codes, &mut reply);
-    // A failure is unpredictable, so every code is written and only some are kept.
-    let (mut failures, mut failure_count) = (vec![0; codes.len()], 0);
-    for &code in codes {
-        failures[failure_count] = code;
-        failure_count += usize::from(code != 0);
+    let mut failures = Vec::new();
+    if codes.iter().any(|&code| code != 0) {
+        // A failure is unpredictable, so every code is written and only some are kept.
+        let mut failure_count = 0;
+        failures.resize(codes.len(), 0);
+        for &code in codes {
+            failures[failure_count] = code;
+            failure_count += usize::from(code != 0);
+        }
+        failures.truncate(failure_count);
     }
-    encode_column(&failures[..failure_count], |&code| code.into(), &mut reply);
+    // Without a failure this is the exact size, so the replica retains the reply without a copy.
+    let mut reply = begin_sized_reply(time, codes.len(), codes.len().div_ceil(8) + 1);
+    encode_bitmap(codes, &mut reply);
+    encode_column(&failures, |&code| code.into(), &mut reply);
     reply
 }
 

@@ -167,7 +167,7 @@ impl<S: StateMachine> Executor<S> {
                 let result = entries[applied_count.min(entries.len())..]
                     .chunks(PREPARATION_GROUP_SIZE)
                     .try_for_each(|group| {
-                        group.iter().for_each(|entry| self.prepare_entry(entry, false));
+                        self.prepare_group(group);
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
                 emit(self.state.report_applied());

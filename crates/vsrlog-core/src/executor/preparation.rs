@@ -1,6 +1,7 @@
 //! Keeps what [`StateMachine::prepare`] and the validator have computed for a request until its `apply`.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
 use super::{Executor, Failure};
 use crate::entry::{Entry, EntryHeader, EntryKind};
@@ -39,6 +40,15 @@ impl PreparedRequests {
 }
 
 impl<S: StateMachine> Executor<S> {
+    /// Prepares consecutive committed `entries`, which are applied next.
+    pub(super) fn prepare_group(&mut self, entries: &[Entry]) {
+        // Another core has written the bodies, and a session is cold among thousands.
+        let bodies = entries.iter().map(Entry::get_body);
+        black_box(bodies.flat_map(|it| [it.first(), it.last()]).flatten().fold(0, |a, b| a ^ b));
+        self.state.sessions.prefetch_sessions(entries.iter().map(|it| it.get_header().session));
+        entries.iter().for_each(|entry| self.prepare_entry(entry, false));
+    }
+
     /// Prepares the request of `entry`, unless that has been done. One that `awaits_commit` is validated
     /// too, which keeps the decoding of a large typed request off the path from commit to reply.
     pub(super) fn prepare_entry(&mut self, entry: &Entry, awaits_commit: bool) {
