@@ -50,6 +50,7 @@ pub enum Payload {
     PrepareHeader(PrepareHeader, Body),
     RequestBodyFence(BodyFence),
     BodyFence(BodyFence),
+    BodyReceipt(BodyReceipt),
     PrepareOk(PrepareOk),
     DoViewChange(Box<DoViewChange>, ViewHistory),
     ConfirmVote(VoteConfirmation),
@@ -154,6 +155,7 @@ impl Payload {
             | Self::RecoveryResponse(_)
             | Self::RequestRange(_)
             | Self::RequestBodyFence(_)
+            | Self::BodyReceipt(_)
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
             | Self::ChunkUnavailable(_)

@@ -216,6 +216,8 @@ define_wire_struct! {
         linked: ReplicaSet,
         /// The entry points from which the sender wants the bodies of large requests.
         body_sources: ReplicaSet,
+        /// The entry points for whose bodies the sender sends a [`BodyReceipt`].
+        late_sources: ReplicaSet,
         /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
         successor: ReplicaSet,
         /// The replicas that clients should use.
@@ -262,8 +264,6 @@ define_wire_struct! {
         lacks_history: bool,
         /// Whether the sender's clients submit faster than the primary takes their requests from it.
         is_backlogged: bool,
-        /// Zero.
-        reserved: [u8; 4],
     }
 }
 
@@ -332,6 +332,18 @@ define_wire_struct! {
         /// The fields of that `Prepare`.
         prepare: Prepare,
         /// The sender of that `ForwardedRequest`.
+        entry_point: ReplicaId,
+        /// Zero.
+        reserved: [u8; 7],
+    }
+}
+
+define_wire_struct! {
+    /// Tells the primary that the sender has a body whose entry point it reports as late.
+    BodyReceipt {
+        /// See [`ForwardedRequest::token`].
+        token: u64,
+        /// The sender of the body.
         entry_point: ReplicaId,
         /// Zero.
         reserved: [u8; 7],

@@ -171,6 +171,8 @@ define_trace_events! {
     JoinedBody,
     /// A header from the primary was dropped, because its body was lost or late.
     MissedBody,
+    /// The primary sent a body itself, because the receipts for it were too late.
+    SentLateBody,
     /// A body was dropped, because too many had no entry yet.
     DroppedBody,
     /// A backup stopped taking bodies from an entry point, because one was too late.

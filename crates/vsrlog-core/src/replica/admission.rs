@@ -115,16 +115,13 @@ impl Replica {
     pub(super) fn handle_forwarded_request(
         &mut self,
         entry_point: ReplicaId,
-        view: View,
         fields: ForwardedRequest,
         body: Body,
     ) {
         self.store_body(entry_point, &fields, body.clone());
-        if view == self.view {
-            let ForwardedRequest { token, identity, .. } = fields;
-            let submission = Submission::Request(fields.to_request(), body);
-            self.queue_forwarded(entry_point, Forwarded { token, identity, submission });
-        }
+        let ForwardedRequest { token, identity, .. } = fields;
+        let submission = Submission::Request(fields.to_request(), body);
+        self.queue_forwarded(entry_point, Forwarded { token, identity, submission });
     }
 
     /// Drops what exceeds the window of `entry_point`, which only copies and an earlier boot can cause.

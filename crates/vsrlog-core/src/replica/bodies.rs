@@ -25,7 +25,7 @@ use crate::types::{
 };
 
 /// A backup waits for a body for this many suspicion timeouts, while its entry point is linked.
-const MAX_WAIT_TIMEOUTS: u32 = 4;
+pub(super) const MAX_WAIT_TIMEOUTS: u32 = 4;
 /// A body that no entry has used after this many suspicion timeouts was a retry, or was refused.
 const MAX_AGE_TIMEOUTS: u32 = 32;
 
@@ -252,6 +252,9 @@ impl Replica {
         let is_in_transit = !is_lost && self.peers.get_linked().contains(entry_point);
         if !is_in_transit || view != self.view || awaited.header.op <= self.get_matched_op() {
             return false;
+        }
+        if self.get_now() - received_at >= self.peers.get_resend_interval() {
+            self.record_late_body(entry_point);
         }
         if self.get_now() - received_at >= self.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
             self.bodies.slow_entry_points.insert(entry_point);

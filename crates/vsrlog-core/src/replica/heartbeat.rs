@@ -61,6 +61,7 @@ impl Replica {
             heard: self.peers.get_heard(),
             linked: self.peers.get_linked(),
             body_sources: self.get_body_sources(),
+            late_sources: self.get_late_sources(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
             entry_points: self.describe_entry_points(),
             distance_us: self
@@ -89,7 +90,6 @@ impl Replica {
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
-            reserved: [0; 4],
         }
     }
 

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `normal`, `acknowledgements` | `Prepare`, `PrepareOk` and the commit rule |
 //! | `entry_point`, `fair_queue`, `forwarding` | Taking and answering clients' submissions, and their way to the primary |
-//! | `bodies` | Large bodies, which their entry point sends to every replica |
+//! | `bodies`, `body_receipts` | Large bodies, which their entry point sends to every replica |
 //! | `admission`, `sessions`, `batch_timer` | Sessions and backpressure at the primary |
 //! | `recommendation` | Which entry points clients should use |
 //! | `flow_control`, `drain_window` | How fast the primary sends new entries, and to which backups |
@@ -33,6 +33,7 @@ mod admission;
 mod apply;
 mod batch_timer;
 mod bodies;
+mod body_receipts;
 mod cache;
 mod candidate;
 mod checkpoint_schedule;
@@ -98,6 +99,7 @@ use self::acknowledgements::Acknowledgements;
 use self::action::Actions;
 use self::apply::ApplyFeed;
 use self::bodies::Bodies;
+use self::body_receipts::BodyReceipts;
 use self::checkpoints::Checkpoints;
 use self::chunks::ChunkFetcher;
 use self::clock::Clock;
@@ -199,6 +201,7 @@ pub struct Replica {
     known_commit: OpNumber,
     acknowledgements: Acknowledgements,
     bodies: Bodies,
+    body_receipts: BodyReceipts,
     entry_point: EntryPoint,
     recommendation: Recommendation,
     log: Log,
@@ -265,6 +268,7 @@ impl Replica {
             known_commit: stored.commit,
             acknowledgements: Acknowledgements::default(),
             bodies: Bodies::default(),
+            body_receipts: BodyReceipts::default(),
             entry_point: EntryPoint::new(boot_id),
             recommendation: Recommendation::default(),
             log: Log::new(stored, epoch, &config),
@@ -377,9 +381,6 @@ impl Replica {
             | Payload::ReplicationFence(Fence { transfer_id: 0, .. }) => {
                 self.handle_stream_message(message)
             }
-            Payload::ForwardedRequest(fields, body) => {
-                self.handle_forwarded_request(sender, view, fields, body)
-            }
             Payload::RequestBodyFence(fence) => {
                 self.send_to_replica(sender, Payload::BodyFence(fence))
             }
@@ -415,8 +416,10 @@ impl Replica {
             }
             Payload::RequestReadIndex(request) => self.handle_request_read_index(sender, request),
             Payload::Commit(commit) => self.learn_commit(commit.op),
-            Payload::Submissions(_, body) => self.handle_bundle(sender, &body),
-            Payload::ForwardingFence(fence) => self.queue_fence(sender, fence.token),
+            Payload::ForwardedRequest(..)
+            | Payload::Submissions(..)
+            | Payload::ForwardingFence(_) => self.handle_forwarded_message(message),
+            Payload::BodyReceipt(receipt) => self.handle_body_receipt(sender, receipt),
             answer @ (Payload::FenceCommitted(_)
             | Payload::ForwardedRejection(_)
             | Payload::ForwardedRegistration(_)) => self.handle_primary_answer(answer),
@@ -510,6 +513,7 @@ impl Replica {
             self.advance_election();
             self.advance_checkpoints();
             self.advance_bodies();
+            self.advance_body_receipts();
             self.advance_log();
             self.advance_view_change();
             self.advance_recovery();

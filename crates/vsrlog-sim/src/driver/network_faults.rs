@@ -35,7 +35,10 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::RequestReadIndex(_)
         | Payload::ReadIndex(_) => 9,
         Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
-        Payload::ForwardedRequest(..) | Payload::RequestBodyFence(_) | Payload::BodyFence(_) => 12,
+        Payload::ForwardedRequest(..)
+        | Payload::BodyReceipt(_)
+        | Payload::RequestBodyFence(_)
+        | Payload::BodyFence(_) => 12,
         _ => 11,
     }
 }

@@ -1,12 +1,18 @@
 //! Large bodies that their entry point sends to every replica.
 
+use std::time::Duration;
+
 use vsrlog_core::TraceEvent;
 use vsrlog_core::entry::{Body, EntryKind};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, Packet, RuleId};
+use vsrlog_sim::{
+    A, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, Packet, RuleId,
+};
 
 use crate::script::{ALL, Script, is_sent_to, match_packets, start_cluster};
+
+const DURATION: Duration = Duration::from_secs(20);
 
 /// A cluster whose primary is A, and a client whose entry point is a backup.
 struct Fixture {
@@ -200,4 +206,36 @@ fn header_is_not_joined_to_another_body_with_its_request_number() {
 
     fixture.assert_executed_once(call);
     assert_eq!(fixture.cluster.count_event(TraceEvent::MissedBody), 4);
+}
+
+#[test]
+fn entry_point_with_slow_links_rarely_delays_the_clients_of_another() {
+    for bytes_per_s in [250_000, 100_000, 40_000, 10_000] {
+        let Fixture { mut cluster, client, entry_point, others } = Fixture::start();
+        let other_client = cluster.add_client_at(ClientLocation::At(A));
+        cluster.commit_request(other_client);
+        for backup in others {
+            let link = Bottleneck::Link(entry_point.into(), backup.into());
+            cluster.set_bandwidth(link, Some(bytes_per_s));
+        }
+        let create_options = || CallOptions { request_size: 5_760, ..Default::default() };
+        let mut call = cluster.submit_request_with(client, create_options());
+        let (end, mut large_count) = (cluster.get_time() + DURATION, 0);
+        let mut delayed_time = Duration::ZERO;
+        while cluster.get_time() < end {
+            if cluster.get_result(call).is_some() {
+                call = cluster.submit_request_with(client, create_options());
+                large_count += 1;
+            }
+            let start = cluster.get_time();
+            cluster.commit_request(other_client);
+            let latency = cluster.get_time() - start;
+            delayed_time += latency * u32::from(latency > Duration::from_millis(10));
+            cluster.run_for(Duration::from_millis(10));
+        }
+        assert!(
+            delayed_time < DURATION / 10 && large_count >= 20,
+            "at {bytes_per_s} B/s, others waited for {delayed_time:?} during {large_count} requests"
+        );
+    }
 }
