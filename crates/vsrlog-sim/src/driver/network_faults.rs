@@ -13,6 +13,7 @@ use crate::network::{LinkState, Node, Packet, RuleId};
 use crate::random::RngExt;
 
 const COMMAND_CLASS_COUNT: u32 = 13;
+const BODY_CLASS: u32 = 12;
 const MAX_REPLAY_COUNT: usize = 256;
 
 /// Groups the commands that a fault affects together.
@@ -38,7 +39,7 @@ fn get_command_class(payload: &Payload) -> u32 {
         Payload::ForwardedRequest(..)
         | Payload::BodyReceipt(_)
         | Payload::RequestBodyFence(_)
-        | Payload::BodyFence(_) => 12,
+        | Payload::BodyFence(_) => BODY_CLASS,
         _ => 11,
     }
 }
@@ -156,7 +157,7 @@ impl Driver {
     fn draw_command_classes(&mut self) -> u32 {
         match self.rng.u8(..4) {
             // Heartbeats, entries, acknowledgements or bodies.
-            0 => 1 << self.rng.draw_element(&[0, 1, 2, 12]),
+            0 => 1 << self.rng.draw_element(&[0, 1, 2, BODY_CLASS]),
             1 => 1 << self.rng.u32(..COMMAND_CLASS_COUNT),
             2 => self.rng.u32(..) & self.rng.u32(..),
             _ => self.rng.u32(..),
@@ -180,6 +181,14 @@ impl Driver {
     }
 
     pub(super) fn drop_selected_packets(&mut self, replica: ReplicaId) {
+        if self.rng.draw_chance(0.2) {
+            // Longer than a backup waits for a body.
+            let duration = self.draw_timeouts(5.0, 12.0);
+            let rule = self.cluster.drop_packets(move |packet| {
+                packet.destination == replica && has_class(packet, 1 << BODY_CLASS)
+            });
+            return self.schedule_end_after(duration, FaultEnd::RemoveRule(rule));
+        }
         let filter = self.draw_packet_filter(replica);
         let rule = self.cluster.drop_packets(filter);
         self.schedule_end(FaultEnd::RemoveRule(rule));
