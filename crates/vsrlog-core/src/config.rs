@@ -48,9 +48,9 @@ pub struct ProtocolConfig {
     /// The largest request or query.
     pub max_request_bytes: usize,
     /// The size from which a request is worth extra messages and work that shorten its latency: its entry
-    /// point sends it to every replica, each previews it, and no batch delays it.
+    /// point sends it to every replica, and each prepares it early.
     pub large_request_bytes: usize,
-    /// The rate from which small requests wait for up to 1.5 ms, so that they share messages.
+    /// The rate from which requests below 64 KiB wait for up to 1.5 ms, so that they share messages.
     pub batching_ops_per_s: u64,
     /// The largest number of sessions.
     pub max_sessions: usize,

@@ -29,7 +29,7 @@ const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 3;
 /// A driver with this many connections lets the peers of further ones wait longer, as long as quinn
 /// allows. More ACKs then need no packet, and a short stall does not make every connection probe.
 /// The first loss of a last packet is noticed that much later (`journal/small-requests.md`).
-pub(crate) const MIN_DENSE_CONNECTION_COUNT: usize = 256;
+pub(crate) const MIN_DENSE_CONNECTION_COUNT: usize = 64;
 pub(crate) const DENSE_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// Properties of the network and of the hosts.

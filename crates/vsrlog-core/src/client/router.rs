@@ -196,9 +196,7 @@ impl Router {
         if is_connected {
             self.connected.insert(replica);
             self.suspected.remove(replica);
-            if self.survey.is_some() {
-                self.unprobed.insert(replica);
-            }
+            self.unprobed.insert(replica);
         }
         self.select_entry_point(false);
     }
@@ -264,14 +262,15 @@ impl Router {
                 self.suspected.remove(sender);
             }
         }
-        if let Some((ends_at, probe_counts)) = &mut self.survey
-            && notice.echo != Instant(0)
-            && notice.echo <= now
-            && notice.echo + SURVEY_DURATION >= *ends_at
+        let is_answer = (Instant(1)..=now).contains(&notice.echo);
+        if is_answer {
+            self.topology.record_round_trip(sender, now - notice.echo);
+        }
+        if let Some((_, probe_counts)) = &mut self.survey
+            && is_answer
             && let probe_count @ 1.. = &mut probe_counts[sender.to_index()]
         {
             *probe_count -= 1;
-            self.topology.record_round_trip(sender, now - notice.echo);
             match *probe_count {
                 0 => self.update_plan(),
                 _ => self.unprobed.insert(sender),
@@ -285,9 +284,14 @@ impl Router {
         self.preferred = self.choose_replica(entry_points, 1).expect("a cluster has a member");
         let zone = self.membership.find_zone(self.preferred);
         let others = entry_points.iter().filter(|&it| it != self.preferred);
-        let remote = others.clone().filter(|&it| self.membership.find_zone(it) != zone).collect();
+        let remote: ReplicaSet =
+            others.clone().filter(|&it| self.membership.find_zone(it) != zone).collect();
+        // A better spare is not worth a handshake, unless the survey's connections exist anyway.
+        if self.survey.is_none() && self.spare.is_some_and(|it| remote.contains(it)) {
+            return;
+        }
         // The clients of one replica have different spares.
-        let stride = entry_points.count_replicas() - ReplicaSet::count_replicas(remote);
+        let stride = entry_points.count_replicas() - remote.count_replicas();
         self.spare = (self.choose_replica(remote, stride))
             .or_else(|| self.choose_replica(others.collect(), stride));
     }

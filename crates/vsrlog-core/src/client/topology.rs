@@ -23,7 +23,8 @@ pub struct Topology(Arc<Mutex<State>>);
 
 #[derive(Debug, Default)]
 struct State {
-    /// The lowest round trip to each replica, in the last survey and in the one before.
+    /// The lowest round trip to each replica, in the current period and in the one before. A period lasts
+    /// for [`MAX_SURVEY_INTERVAL`], so that no overload makes another zone look nearer.
     round_trips: [[Option<Duration>; 2]; MAX_REPLICA_COUNT],
     view: View,
     entry_points: EntryPoints,
@@ -59,8 +60,10 @@ impl Topology {
             (state.view, state.entry_points.version) = Default::default();
         } else {
             state.survey_interval = (interval * 2).clamp(SURVEY_DURATION * 2, MAX_SURVEY_INTERVAL);
-            for [last, previous] in &mut state.round_trips {
-                *previous = last.take().or(*previous);
+            if interval == MAX_SURVEY_INTERVAL {
+                for [last, previous] in &mut state.round_trips {
+                    *previous = last.take().or(*previous);
+                }
             }
         }
         true

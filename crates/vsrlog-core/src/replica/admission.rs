@@ -132,7 +132,7 @@ impl Replica {
             && queued_bytes[entry_point.to_index()] < max_bytes
         {
             queued_bytes[entry_point.to_index()] += item.submission.get_size();
-            batch_timer.record_item(&item.submission, &self.config);
+            batch_timer.record_item(&item.submission);
             queue.push_back((entry_point, QueueItem::Submission(item)));
         }
     }

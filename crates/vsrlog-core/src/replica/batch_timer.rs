@@ -1,15 +1,16 @@
 //! Delays small requests under a high load, so that one message carries many.
 //!
 //! Each `Prepare` wakes threads on every replica and causes a dozen acknowledgements, whatever its size.
-//! Below `batching_ops_per_s` nothing is delayed, and a large request never is.
+//! Below `batching_ops_per_s` nothing is delayed. Nor is a large body, whose transfer is the longest step.
 
 use std::time::Duration;
 
 use super::Replica;
 use super::clock::Clock;
-use crate::config::ProtocolConfig;
 use crate::message::Submission;
 use crate::types::Instant;
+
+const MIN_UNDELAYED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct BatchTimer {
@@ -24,10 +25,8 @@ impl BatchTimer {
     }
 
     /// Makes the batch due if `submission` is large.
-    pub(super) fn record_item(&mut self, submission: &Submission, config: &ProtocolConfig) {
-        if matches!(submission, Submission::Request(_, body)
-            if body.get_bytes().len() >= config.large_request_bytes)
-        {
+    pub(super) fn record_item(&mut self, submission: &Submission) {
+        if submission.get_size() >= MIN_UNDELAYED_BYTES {
             *self = Self::default();
         }
     }

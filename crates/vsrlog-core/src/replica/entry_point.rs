@@ -144,7 +144,7 @@ impl Replica {
                 let (connection, arrival_index) = (client.connection, *arrival_count);
                 entry.insert(Pending { connection, arrival_index, token: None });
                 let size = submission.get_size();
-                stream.batch_timer.record_item(&submission, &self.config);
+                stream.batch_timer.record_item(&submission);
                 let item = ((arrival_index, client.identity, submission), size);
                 queue.push_item(now, connection, item, outstanding_bytes, &self.config);
             }

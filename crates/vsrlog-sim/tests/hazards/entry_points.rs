@@ -281,8 +281,7 @@ fn high_load_shares_messages_and_a_large_request_does_not_wait() {
 
     assert!((18..=21).contains(&cluster.get_matched_packets(prepares).len()));
     assert!((36..=41).contains(&cluster.get_matched_packets(bundles).len()));
-    let request_size = cluster.get_options().protocol.large_request_bytes;
-    let large = CallOptions { request_size, ..Default::default() };
+    let large = CallOptions { request_size: 64 << 10, ..Default::default() };
     let headers = cluster.copy_packets(match_packets!(Payload::PrepareHeader(..)));
     let start = cluster.get_time();
     cluster.submit_request_with(clients[2], large);
