@@ -26,7 +26,7 @@ use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
 use crate::path_mtu::{MAX_PACKET_SIZE, PathTable, QuicConfig};
-use crate::probe_limiter::ProbeLimiter;
+use crate::prefetch::prefetch_value;
 use crate::profile::{DENSE_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile};
 use crate::random::draw_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
@@ -124,7 +124,6 @@ pub(crate) struct Driver {
     /// The links that have queued answers, in the order of their turns.
     answering: VecDeque<LinkId>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
-    probe_limiter: ProbeLimiter,
     incoming: VecDeque<Incoming>,
     handshake_count: usize,
     queued_bytes: usize,
@@ -190,7 +189,6 @@ impl Driver {
             blocked: Vec::new(),
             answering: VecDeque::new(),
             timers: BTreeSet::new(),
-            probe_limiter: ProbeLimiter::default(),
             incoming: VecDeque::new(),
             handshake_count: 0,
             queued_bytes: 0,
@@ -279,7 +277,7 @@ impl Driver {
 
         while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.timers.pop_first();
-            self.fire_timer(now, handle);
+            self.activate_slot(handle).deadline = None;
         }
         self.write_answers();
         for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
@@ -320,18 +318,6 @@ impl Driver {
         let slot = get_slot(&mut self.slots, handle);
         if slot.connection.has_queued_answers() && !mem::replace(&mut slot.is_answering, true) {
             self.answering.extend(slot.connection.get_link());
-        }
-    }
-
-    fn fire_timer(&mut self, now: Instant, handle: ConnectionHandle) {
-        let is_dense = self.is_dense();
-        let slot = get_slot(&mut self.slots, handle);
-        let is_probe = is_dense && slot.is_awaiting_ack && !slot.is_active;
-        slot.deadline = is_probe.then(|| self.probe_limiter.postpone_timer(now)).flatten();
-        if let Some(deadline) = slot.deadline {
-            self.timers.insert((deadline, handle));
-        } else {
-            self.activate_slot(handle);
         }
     }
 
@@ -711,7 +697,11 @@ impl Driver {
     }
 
     fn activate_slot(&mut self, handle: ConnectionHandle) -> &mut Slot {
+        let is_dense = self.is_dense();
         let slot = get_slot(&mut self.slots, handle);
+        if is_dense {
+            prefetch_value(slot);
+        }
         if !mem::replace(&mut slot.is_active, true) {
             self.active.push_back(handle);
         }

@@ -24,7 +24,7 @@ mod link;
 mod mailbox;
 mod path_mtu;
 mod peer_loop;
-mod probe_limiter;
+mod prefetch;
 mod profile;
 mod random;
 mod replica;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use super::action::{Action, TraceEvent};
 use super::{Phase, Replica};
-use crate::message::{CLIENT, EntryPoints, Heartbeat, Load, Payload, Standing, ViewNotice};
+use crate::message::{CLIENT, EntryPoints, Heartbeat, Payload, Standing, ViewNotice};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::{ConnectionId, Instant, ReplicaId, ReplicaSet, View};
+use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The longest hold time, in `handover_interval_ms`. A failure this long after a return starts again at one.
 const MAX_HOLD_INTERVALS: u32 = 32;
@@ -25,7 +25,8 @@ struct Record {
     hold_time: Duration,
     /// When it was last seen to be unfit, or when it returned.
     changed_at: Instant,
-    behind_since: Option<Instant>,
+    /// An op that half of the replicas had processed at the given time, and that this one has not.
+    lag_mark: Option<(OpNumber, Instant)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,25 +71,29 @@ impl Replica {
     }
 
     fn select_entry_points(&mut self) -> ReplicaSet {
-        let (now, min_lag_time) = (self.get_now(), self.peers.get_timeout() / 2);
+        let (now, max_lag) = (self.get_now(), self.peers.get_timeout());
         // A new primary is about to be verified.
         let own_heartbeat = Heartbeat { standing: Standing::Verified, ..self.describe_self() };
         let was_adopted = self.recommendation.view == self.view;
         let Recommendation { entry_points, records, .. } = &mut self.recommendation;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
         let mut backlogged = ReplicaSet::default();
-        for (replica, heartbeat) in self.peers.iter_linked().chain([(self.id, &own_heartbeat)]) {
-            let since = &mut records[replica.to_index()].behind_since;
-            let previous = since.filter(|_| was_adopted);
-            *since = (heartbeat.load == Load::Behind).then(|| previous.unwrap_or(now));
-            if heartbeat.standing == Standing::Verified {
-                working.insert(replica);
-                if heartbeat.is_backlogged {
-                    backlogged.insert(replica);
-                }
-                if heartbeat.is_lagging || since.is_some_and(|time| now - time >= min_lag_time) {
-                    slow.insert(replica);
-                }
+        let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .filter(|(_, heartbeat)| heartbeat.standing == Standing::Verified);
+        let mut ops: Vec<OpNumber> = heartbeats.clone().map(|(_, it)| it.processed_op).collect();
+        ops.sort_unstable();
+        let median_op = ops[ops.len() / 2];
+        // The primary measures the lag, because a replica that receives nothing does not know of its own.
+        for (replica, &Heartbeat { processed_op, is_lagging, is_backlogged, .. }) in heartbeats {
+            let mark = &mut records[replica.to_index()].lag_mark;
+            mark.take_if(|&mut (op, _)| op <= processed_op || !was_adopted);
+            *mark = mark.or((processed_op < median_op).then_some((median_op, now)));
+            working.insert(replica);
+            if is_backlogged {
+                backlogged.insert(replica);
+            }
+            if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
+                slow.insert(replica);
             }
         }
         let is_held = |replica: ReplicaId, record: &Record| {

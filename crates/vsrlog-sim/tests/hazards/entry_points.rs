@@ -141,6 +141,28 @@ fn flapping_entry_point_delays_its_client_only_once() {
     assert!(max_latencies[1..].iter().all(|&it| it <= bound), "{max_latencies:?}");
 }
 
+/// The flapping has lengthened the replica's own timeout, so it claims to hear the primary for long.
+#[test]
+fn client_leaves_a_deaf_entry_point_that_has_flapped_before_within_the_budget() {
+    let (mut cluster, client) = start_at(C);
+    let other = add_settled_client(&mut cluster, E);
+    for _ in 0..8 {
+        cluster.cut_links(&ALL, &[C]);
+        cluster.run_for(Duration::from_millis(200));
+        cluster.heal_links();
+        cluster.run_for(Duration::from_millis(200));
+    }
+    while cluster.get_client(client).get_entry_point() != C {
+        run_light_load(&mut cluster, &[client], Duration::from_millis(1));
+    }
+    cluster.cut_links(&ALL, &[C]);
+
+    let call = cluster.submit_request(client);
+    run_load(&mut cluster, other, FAILOVER_BUDGET);
+
+    assert!(cluster.get_result(call).is_some());
+}
+
 #[test]
 fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_forth() {
     let (mut cluster, _) = start_with_protocol(configure_single_entry_ranges());

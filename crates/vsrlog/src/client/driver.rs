@@ -506,6 +506,8 @@ impl State {
             | CallKind::Entries(replica, _)
             | CallKind::CheckOp(replica, _)
             | CallKind::Status(replica) => self.to_error(replica),
+            // This spares a request the scan of the peers.
+            _ if self.is_connected(self.core.get_entry_point()) => None,
             _ if self.are_all_incompatible() => self.to_error(self.iter_peers().next()?),
             _ => None,
         }
