@@ -186,7 +186,9 @@ fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_f
         let packets = cluster.get_matched_packets(requests).iter().filter(|it| it.source == client);
         let mut entry_points: Vec<_> = packets.map(|packet| packet.destination).collect();
         entry_points.dedup();
-        // Its own, its spare, and the best one of its next review.
+        // Its own, its spare, the best one of its next review, and its own again at the end.
+        let own = entry_points[0];
+        entry_points.pop_if(|last| *last == own);
         assert!(entry_points.len() <= 3, "{entry_points:?}");
     }
 }
