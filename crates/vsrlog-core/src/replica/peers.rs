@@ -92,6 +92,11 @@ impl Peers {
         self.base_timeout / 8 + self.round_trip * 2
     }
 
+    /// Returns the round trip to `replica` without queueing, or zero if it is unknown.
+    pub(super) fn get_round_trip(&self, replica: ReplicaId) -> Duration {
+        self.find_peer(replica).and_then(|peer| peer.round_trips.find_minimum()).unwrap_or_default()
+    }
+
     /// Returns the longest time between two heartbeats to a peer.
     pub(super) fn get_idle_interval(&self) -> Duration {
         self.base_timeout / 3

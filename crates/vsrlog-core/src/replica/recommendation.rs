@@ -71,7 +71,7 @@ impl Replica {
     }
 
     fn select_entry_points(&mut self) -> ReplicaSet {
-        let (now, max_lag) = (self.get_now(), self.peers.get_timeout());
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
         // A new primary is about to be verified.
         let own_heartbeat = Heartbeat { standing: Standing::Verified, ..self.describe_self() };
         let was_adopted = self.recommendation.view == self.view;
@@ -92,6 +92,9 @@ impl Replica {
             if is_backlogged {
                 backlogged.insert(replica);
             }
+            // Half of the timeout for a return, so that a lag near the limit causes no repetition.
+            let max_lag = self.peers.get_round_trip(replica)
+                + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
             if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
                 slow.insert(replica);
             }

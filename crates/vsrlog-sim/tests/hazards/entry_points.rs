@@ -6,7 +6,7 @@ use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{BundleReader, Payload};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
-use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, D, E};
+use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
 use vsrlog_sim::{LinkState, Packet, RuleId, Stage};
 
 use crate::script::*;
@@ -161,6 +161,22 @@ fn client_leaves_a_deaf_entry_point_that_has_flapped_before_within_the_budget() 
     run_load(&mut cluster, other, FAILOVER_BUDGET);
 
     assert!(cluster.get_result(call).is_some());
+}
+
+#[test]
+fn distant_entry_point_does_not_count_as_slow() {
+    let mut options = ClusterOptions::default();
+    let get_round_trip = |_, zone| Duration::from_millis(if zone == 2 { 100 } else { 2 });
+    options.network.set_zone_round_trips(&options.zones, get_round_trip);
+    let (mut cluster, client) = start_with_options(options);
+    run_load(&mut cluster, client, Duration::from_secs(3));
+    let distant_client = add_settled_client(&mut cluster, E);
+    let excluded_count = cluster.count_event(TraceEvent::ExcludedEntryPoint);
+
+    run_load(&mut cluster, client, Duration::from_secs(2));
+
+    assert_eq!(cluster.count_event(TraceEvent::ExcludedEntryPoint), excluded_count);
+    assert_eq!(cluster.get_client(distant_client).get_entry_point(), E);
 }
 
 #[test]
