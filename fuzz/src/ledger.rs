@@ -138,7 +138,10 @@ fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
             let account = SummedAccount { id: 1, last_op, reserved: 0 };
             encode_query_at(Operation::SumTransfers, first_op, &[account])
         }
-        4 => encode_request(Operation::DeleteHistory, &[HistoryCut { op: first_op, timestamp_ns }]),
+        4 => encode_request(
+            Operation::DeleteHistory,
+            &[HistoryCut { op: first_op, timestamp_ns, shortens_window: first_op % 2 }],
+        ),
         5 => encode_request::<u8>(Operation::GetImportStatus, &[]),
         _ => {
             let transfer = ExportedTransfer::new(
