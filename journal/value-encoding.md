@@ -53,9 +53,11 @@ because it asked only whether the bytes decode.
 | Feed the type a value that fits no variant, and count the errors with equal expectations | Cannot tell `Cents(u64), Dollars(u64)` from the correct `Known(Code), Other(u64)` with `try_from`, and would stop the replicas for it. |
 | Compare a hash of all that a `Serializer` observes | Chosen: methods, values, type names of fields and collections, in any order of elements. |
 
-The sender compares, because only it has the original: the client for a request, and the replica for a reply or a checkpoint. A
-state is always compared. A message is compared only if its decoding called `deserialize_any`, because a request may normalize its input on
-purpose. So each typed message costs one more decoding, whose time is in the first table. State machines on bytes do not pay that.
+The sender compares, because only it has the original: the client for a request, and the replica for a reply or a checkpoint. Every
+value is compared. At first a message was compared only if its decoding called `deserialize_any`, so that a request could normalize its input on
+purpose. That was wrong: with `skip_serializing_if` and a different `default`, 0 arrived as 1, and a flattened `None` arrived as `Some`. A
+`Deserialize` can change a value without any call that the decoder could notice, so no cheaper condition is as strong. Each typed message
+costs one more decoding, whose time is in the first table, and two hashes, which were not timed. State machines on bytes do not pay that.
 
 **What remains cannot be seen through `serde`.** For an untagged newtype variant the derived code is
 `Variant(field) => field.serialize(serializer)`. If two variants make the same calls with the same type parameters, every serializer

@@ -87,7 +87,7 @@ impl Outcome<()> {
     }
 }
 
-/// Encodes a request or a query. Fails if a replica would decode another variant of an `untagged` enum.
+/// Encodes a request or a query. Fails if a replica would decode another value than `value`.
 pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, EncodingError> {
     let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),

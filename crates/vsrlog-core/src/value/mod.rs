@@ -88,20 +88,16 @@ pub fn encode_value<T: Serialize + ?Sized>(
     Ok(encoder.into_bytes())
 }
 
-/// Like [`encode_value`], but fails if the receiver would guess a wrong type for a part of `value`.
+/// Like [`encode_value`], but fails if the receiver would decode another value than `value`.
 ///
-/// A type that guesses nothing passes, so its `Deserialize` may normalize input. So does a value that cannot
-/// be decoded at all, because the receiver reports that.
+/// A value that cannot be decoded at all passes, because the receiver reports that.
 pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
     value: &T,
     prefix: Vec<u8>,
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
     let bytes = encode_value(value, prefix)?;
-    let mut decoder = Decoder::new(&bytes[start..], MAX_INPUT_DEPTH);
-    if let Ok(decoded) = decoder.decode_exactly(PhantomData)
-        && decoder.is_buffered
-    {
+    if let Ok(decoded) = decode_reply(&bytes[start..]) {
         check_equivalence(value, &decoded)?;
     }
     Ok(bytes)
@@ -113,7 +109,8 @@ pub(crate) fn check_equivalence<T: Serialize>(original: &T, decoded: &T) -> Resu
         return Ok(());
     }
     Err(ValueError::new(
-        "the value is decoded as another value, for example as an earlier variant of an `untagged` enum",
+        "the value is decoded as another value, for example as an earlier variant of an `untagged` enum, \
+         or with the default in an omitted field",
     ))
 }
 

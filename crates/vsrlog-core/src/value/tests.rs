@@ -147,6 +147,48 @@ fn value_that_decodes_as_an_earlier_variant_is_an_error() {
     assert_round_trip([Either::First(1_u32), Either::Second(u64::MAX)]);
 }
 
+#[test]
+fn value_that_changes_without_buffering_is_an_error() {
+    #[track_caller]
+    fn assert_changed<T: Serialize + DeserializeOwned>(value: T) {
+        let message = encode_message(&value, Vec::new()).unwrap_err().to_string();
+        assert!(message.contains("decoded as another value"), "{message}");
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Order {
+        #[serde(default = "get_default_count", skip_serializing_if = "is_zero")]
+        count: u8,
+    }
+    fn get_default_count() -> u8 {
+        1
+    }
+    fn is_zero(count: &u8) -> bool {
+        *count == 0
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Limit {
+        limit: Option<u8>,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        limit: Option<Limit>,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "u8")]
+    struct Percentage(u8);
+    impl From<u8> for Percentage {
+        fn from(value: u8) -> Self {
+            Self(value.min(100))
+        }
+    }
+    assert_changed(Order { count: 0 });
+    assert_changed(Flattened { limit: None });
+    assert_changed(Percentage(101));
+    assert_round_trip((Order { count: 2 }, Percentage(100)));
+    assert_round_trip(Flattened { limit: Some(Limit { limit: None }) });
+}
+
 /// This is the documented limit: `Second(value)` calls nothing but `value.serialize`.
 #[test]
 fn untagged_variants_of_one_type_are_equal_for_a_serializer() {
