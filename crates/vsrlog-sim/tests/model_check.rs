@@ -249,7 +249,7 @@ fn every_rule_of_a_continued_view_is_necessary() {
 /// E and F are demoted.
 #[test]
 fn tie_breakers_are_safe_only_with_a_joint_weight_that_raises_the_total() {
-    assert!(run_epoch_check("ABCDef", [3, 1, 0], None).is_complete);
+    assert!(run_epoch_check("ABCDef", [3, 2, 0], None).is_complete);
     assert!(run_epoch_check("ABCDef,ABCDEF", [3, 1, 1], None).is_complete);
     for rule in [EpochRule::JointWeight, EpochRule::TotalWeight] {
         let counterexample = run_epoch_check("ABCDef", [3, 2, 0], Some(rule)).counterexample;
