@@ -3,6 +3,7 @@
 //! Each limit may be exceeded by the one item that reaches it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use vsrlog_core::MAX_PREPARED_COUNT;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
@@ -10,6 +11,7 @@ use vsrlog_core::message::{HEADER_SIZE, Payload};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::session::Registration;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
 
 /// Four reads for the replica itself, and three for each peer.
@@ -27,6 +29,8 @@ pub(crate) struct QueueSizes {
     preview_count: usize,
     query_bytes: usize,
     lookup_count: usize,
+    /// The ops of a `RouteReplies` whose `Apply` has not been issued.
+    routed_ops: Option<RangeInclusive<OpNumber>>,
 }
 
 impl QueueSizes {
@@ -40,6 +44,9 @@ impl QueueSizes {
             }
             _ => max_range_bytes,
         };
+        if let Action::Execute(command) = action {
+            self.check_routes(command);
+        }
         match action {
             Action::SendToReplica(_, message) => {
                 if let Payload::Prepare(_, entries) = &message.payload {
@@ -87,6 +94,26 @@ impl QueueSizes {
                 check_bound("the queue of retries", self.lookup_count, config.max_pipeline_ops);
             }
             _ => {}
+        }
+    }
+
+    /// The apply queue bounds the routes: each is for an op of the next command, an `Apply`, and an op has at
+    /// most one per client identity.
+    fn check_routes(&mut self, command: &ExecutorCommand) {
+        if let Some(ops) = self.routed_ops.take() {
+            assert!(
+                matches!(command, ExecutorCommand::Apply(entries)
+                    if entries[0].get_header().op <= *ops.start() && *ops.end() <= entries.get_last_op()),
+                "the command after the routes of ops {ops:?} is not their Apply"
+            );
+        }
+        if let ExecutorCommand::RouteReplies(routes) = command {
+            assert!(
+                routes.is_sorted_by(|a, b| (a.0, a.1.identity) < (b.0, b.1.identity)),
+                "routes are repeated or out of order: {routes:?}"
+            );
+            let (first, last) = routes.first().zip(routes.last()).expect("routes are not empty");
+            self.routed_ops = Some(first.0..=last.0);
         }
     }
 

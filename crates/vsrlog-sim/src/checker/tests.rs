@@ -12,7 +12,8 @@ use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::storage::StoredState;
 use vsrlog_core::types::{
-    BootId, Epoch, Instant, OpNumber, ReplicaId, RequestNumber, Timestamp, View,
+    BootId, ClientAddress, ClientIdentity, ConnectionId, Epoch, Instant, OpNumber, ReplicaId,
+    RequestNumber, Timestamp, View,
 };
 use vsrlog_core::{
     Action, ExecutorCommand, Now, ProtocolConfig, Replica, ReplicaOptions, ReplicaStatus,
@@ -168,6 +169,37 @@ fn unbounded_queue_is_caught() {
     let action = Action::Execute(ExecutorCommand::Apply(EntryRange::new(entries).unwrap()));
     let mut queues = QueueSizes::default();
     (0..2).for_each(|_| queues.add_action(&action, &config));
+}
+
+/// Issues a `RouteReplies` for each of `routed_ops`, and then the `Apply` of op 1.
+fn issue_routes(routed_ops: &[&[u64]]) {
+    let client = ClientAddress { connection: ConnectionId(1), identity: ClientIdentity::default() };
+    let routes = routed_ops.iter().map(|ops| {
+        ExecutorCommand::RouteReplies(ops.iter().map(|&op| (OpNumber(op), client)).collect())
+    });
+    let entries = vec![create_entry(&LogHead::default(), 1, EntryKind::Request, 1)];
+    let mut queues = QueueSizes::default();
+    for command in routes.chain([ExecutorCommand::Apply(EntryRange::new(entries).unwrap())]) {
+        queues.add_action(&Action::Execute(command), &ProtocolConfig::default());
+    }
+}
+
+#[test]
+#[should_panic(expected = "is not their Apply")]
+fn second_list_of_routes_for_one_apply_is_detected() {
+    issue_routes(&[&[1], &[1]]);
+}
+
+#[test]
+#[should_panic(expected = "is not their Apply")]
+fn route_outside_the_next_apply_is_detected() {
+    issue_routes(&[&[1, 2]]);
+}
+
+#[test]
+#[should_panic(expected = "routes are repeated")]
+fn repeated_route_is_detected() {
+    issue_routes(&[&[1, 1]]);
 }
 
 /// Returns the status of replica A after its first boot, whose id is 1.
