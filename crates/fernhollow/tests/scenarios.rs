@@ -126,7 +126,10 @@ fn run_with_arguments(
     let fixture = Fixture::new();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     let mut command = fixture.create_bench_command(&path);
-    command.args(["--answers-only", "--max-accounts=5000", "--max-transfers-per-s=4000"]);
+    command.args(["--answers-only", "--max-accounts=5000"]);
+    if !arguments.iter().any(|argument| argument.starts_with("--max-transfers-per-s")) {
+        command.arg("--max-transfers-per-s=4000");
+    }
     command.args(["--max-clients=12", "--complete-faults", "--verify-history"]).args(arguments);
     let text = fixture.run_to_exit(command.arg(format!("--max-duration-s={duration_s}")), 0);
     assert!(text.trim_end().ends_with("scaled down; answers only"), "{text}");
@@ -277,7 +280,16 @@ fn answers_survive_a_small_mtu() {
 fn answers_survive_a_drop_of_the_mtu() {
     let report = run_scaled_scenario("mtu_drop", 4, 1);
     assert!(get_count(&report, "/emulator/packets/dropped_by_mtu") > 0);
-    assert!(get_mean_packet_size(&report) > 1500, "jumbo frames were not used");
+}
+
+/// A path sends its first large message in packets of 1,200 bytes, while it probes. The rate is high
+/// enough that the paths of all six entry points carry several before the MTU drops.
+#[test]
+fn jumbo_frames_are_used_around_a_drop_of_the_mtu() {
+    let report = run_with_arguments("mtu_drop", 4, 1, &["--max-transfers-per-s=40000"]);
+    assert!(get_count(&report, "/emulator/packets/dropped_by_mtu") > 0);
+    let mean_size = get_mean_packet_size(&report);
+    assert!(mean_size > 1500, "the mean packet size is {mean_size}: jumbo frames were not used");
 }
 
 #[test]
