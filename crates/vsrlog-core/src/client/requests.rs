@@ -315,7 +315,10 @@ impl RequestPipeline {
                 self.start_backoff(context, reason);
             }
             (RejectionReason::Lost, Some(index)) => {
-                self.rewind_to(index);
+                // A resent request is lost again if its predecessor never reached the entry point. No
+                // timeout resends that one while the lost ones keep the entry point backlogged.
+                let is_repeated = self.rejection_count > 0 && self.resume_time.is_none();
+                self.rewind_to(if is_repeated { 0 } else { index });
                 // The requests after a refused one are lost too, and the refusal names the cause.
                 self.start_backoff(context, self.last_rejection.unwrap_or(reason));
             }

@@ -238,6 +238,17 @@ fn lost_request_is_resent_with_its_successors_unless_an_earlier_entry_point_repo
 }
 
 #[test]
+fn request_that_is_lost_again_is_resent_with_its_predecessors() {
+    let (mut fixture, _) = Fixture::with_requests(3, 1);
+    for expected_requests in [&[(0, 2), (0, 3)][..], &[(0, 1), (0, 2), (0, 3)]] {
+        fixture.sent.clear();
+        fixture.deliver_rejection(1, RejectionReason::Lost, 2);
+        fixture.advance_to_deadline();
+        assert_eq!(fixture.take_requests(), expected_requests);
+    }
+}
+
+#[test]
 fn byte_limits_delay_and_refuse_calls() {
     let config =
         ClientConfig { max_in_flight_bytes: 1000, max_pending_bytes: 3000, ..Default::default() };
