@@ -97,6 +97,7 @@ impl Host {
             ..ProtocolConfig::default()
         };
         let options = StorageOptions {
+            reserve_margin: 16 << 10,
             segment_size: 16 << 10,
             spare_segment_count: 1,
             log_retention: 0,

@@ -162,7 +162,12 @@ fn create_identity() -> ReplicaIdentity {
 }
 
 fn open_storage(disk: &Arc<MemoryDisk>) -> Result<Storage, StorageError> {
-    let options = StorageOptions { segment_size: 16 << 10, salt: Some(SALT), ..Default::default() };
+    let options = StorageOptions {
+        segment_size: 16 << 10,
+        reserve_margin: 16 << 10,
+        salt: Some(SALT),
+        ..Default::default()
+    };
     Storage::open(disk.clone(), &create_identity(), &options)
 }
 

@@ -1,6 +1,6 @@
 //! Messages that are damaged above TLS, between real processes.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use vsrlog::testing::find_free_address;
 use vsrlog::{Client, EntryKind};
@@ -19,6 +19,9 @@ const DAMAGES: [Damage; 7] = [
     Damage::ChangeSize(50_000),
     Damage::ChangeCluster,
 ];
+
+/// Three times as long as a replica waits for the remainder of a message.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Commits distinct requests, and remembers them.
 struct Writer {
@@ -69,7 +72,17 @@ async fn damaged_messages_are_counted_and_never_applied_and_their_streams_recove
             let description = format!("{damage:?} on {lane:?}");
             relay.lock_state().pending_damage = Some((lane, damage));
             stopped_count += 1;
-            let is_stopped = || relay.lock_state().stopped_stream_count >= stopped_count;
+            let mut damaged_at = Instant::now();
+            let is_stopped = || {
+                let mut state = relay.lock_state();
+                let is_stopped = state.stopped_stream_count >= stopped_count;
+                // A client may close the stalled connection before its stream is stopped.
+                let is_client_lane = matches!(lane, Lane::FromClient | Lane::ToClient);
+                if is_client_lane && !is_stopped && damaged_at.elapsed() > REPEAT_INTERVAL {
+                    (state.pending_damage, damaged_at) = (Some((lane, damage)), Instant::now());
+                }
+                is_stopped
+            };
             writer.write_until(&description, is_stopped).await;
             rejected_count += u64::from(lane != Lane::ToClient);
             assert_eq!(count_rejections(), rejected_count, "{description}");
