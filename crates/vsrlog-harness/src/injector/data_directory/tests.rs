@@ -109,7 +109,8 @@ async fn corruption_changes_only_used_blocks_of_the_log_and_the_chunks() {
     let used = list_used_blocks(&FileDisk::open(directory).unwrap()).unwrap();
     let read_files = || -> HashMap<_, _> {
         let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
-        entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+        let files = entries.filter(|entry| entry.path().is_file());
+        files.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
     };
     let original = read_files();
     let count = used.iter().flat_map(|used| used.blocks.clone()).count() * 3 / 4;
