@@ -148,6 +148,8 @@ impl Node {
             match action {
                 Action::SendToReplica(_, message) => match message.payload {
                     Payload::Heartbeat(_) | Payload::Prepare(..) => {}
+                    // Requests enter only at a primary. Each delivery of this would queue another copy.
+                    Payload::Submissions(..) => {}
                     _ => output.messages.push(message),
                 },
                 Action::Write(command) => {
