@@ -238,7 +238,8 @@ impl Cluster {
         // The file of a lost segment may be freed once the object has every block that the file has.
         for (id, archived) in std::mem::take(&mut *archive.damaged_reads.lock().expect("no panic"))
         {
-            let file = self.read_segment_file(replica, id.number);
+            let image = self.get_disk(replica).copy_image();
+            let file = read_readable_blocks(image.get_memory(), id.number);
             if file.is_some_and(|file| list_intact_blocks(id, &file).is_subset(&archived)) {
                 verified_numbers.insert(id.number);
             }
@@ -386,5 +387,17 @@ fn read_file(disk: &dyn Disk, number: u64) -> Option<Vec<u8>> {
     let name = format_history_file_name(number);
     let mut blocks = Block::allocate_zeroed(disk.get_block_count(&name).ok()? as usize);
     disk.read_blocks(&name, 0, &mut blocks).ok()?;
+    Some(blocks.as_bytes().to_vec())
+}
+
+/// Like `read_file`, but returns zeros for each block whose read fails.
+fn read_readable_blocks(disk: &dyn Disk, number: u64) -> Option<Vec<u8>> {
+    let name = format_history_file_name(number);
+    let mut blocks = Block::allocate_zeroed(disk.get_block_count(&name).ok()? as usize);
+    for (index, block) in (0..).zip(blocks.chunks_mut(1)) {
+        if disk.read_blocks(&name, index, block).is_err() {
+            block.as_mut_bytes().fill(0);
+        }
+    }
     Some(blocks.as_bytes().to_vec())
 }
