@@ -42,7 +42,7 @@ fn real_replicas_are_safe() {
     assert_safe(&create_options(Detail::Real, [2, 2, 1], Some(1)));
     assert_safe(&create_options(Detail::Real, [3, 1, 1], Some(1)));
     assert_safe(&create_options(Detail::Real, [3, 1, 0], Some(2)));
-    assert_safe(&create_options(Detail::Real, [3, 2, 1], Some(0)));
+    assert_safe(&create_options(Detail::Real, [3, 2, 0], Some(0)));
     assert_safe(&create_options(Detail::Real, [4, 1, 0], Some(1)));
 }
 

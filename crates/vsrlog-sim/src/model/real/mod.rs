@@ -33,6 +33,26 @@ const IGNORED_FIELDS: [&str; 7] = [
     "token_count: ",
     "is_record_changed: ",
 ];
+/// These decide only timing, repair transfers and the routes of large bodies, none of which the model has.
+const IGNORED_STRUCTS: [&str; 6] = [
+    " bodies: Bodies {",
+    " body_receipts: BodyReceipts {",
+    " flow_control: FlowControl {",
+    " stream: Stream {",
+    " health: Health {",
+    " idle: IdleState {",
+];
+
+/// Removes from `text` the first structure that begins with `start`.
+fn remove_struct(text: &mut String, start: &str) {
+    let Some(index) = text.find(start) else { return };
+    let mut depth = 0;
+    let length = text[index..].find(|character| {
+        depth += i32::from(character == '{') - i32::from(character == '}');
+        character == '}' && depth == 0
+    });
+    text.replace_range(index..=index + length.expect("the braces are balanced"), "");
+}
 
 /// Values that are equal if their `Debug` output is, each with a small index.
 #[derive(Debug)]
@@ -48,7 +68,8 @@ impl<T: Debug> Interner<T> {
 
     /// `log_head` tells apart ranges of entries, whose `Debug` output is abbreviated.
     fn intern_value(interner: &RwLock<Self>, value: T, log_head: Option<LogHead>) -> u32 {
-        let text = format!("{value:?}{log_head:?}");
+        let mut text = format!("{value:?}{log_head:?}");
+        IGNORED_STRUCTS.iter().for_each(|start| remove_struct(&mut text, start));
         let is_relevant = |field: &&str| !IGNORED_FIELDS.iter().any(|name| field.starts_with(name));
         let key =
             Checksum::compute(text.split(", ").filter(is_relevant).collect::<String>().as_bytes());
