@@ -34,6 +34,12 @@ pub struct StorageConfig {
     pub restore_rate_mib_s: u64,
     /// The number of threads that help with one `Checkpoint::read_ranges` call.
     pub chunk_read_thread_count: usize,
+    /// Whether a restarted process may prove with a restart record that its disk is current. Its vote then
+    /// counts in full, so a majority continues after restarts of its processes.
+    ///
+    /// It is off because some rolled-back disks pass that proof (`journal/resumption-default.md`). Turn it
+    /// on only where no disk or machine is ever restored from a copy or a snapshot.
+    pub uses_restart_record: bool,
     /// A directory on tmpfs that outlives the process. A file in it lets a restarted process prove that
     /// its disk is current, so that its vote counts in full.
     pub runtime_directory: PathBuf,
@@ -52,6 +58,7 @@ impl Default for StorageConfig {
             transfer_rate_mib_s: 128,
             restore_rate_mib_s: 1024,
             chunk_read_thread_count: 16,
+            uses_restart_record: false,
             runtime_directory: "/dev/shm".into(),
         }
     }

@@ -58,6 +58,9 @@ pub(super) struct RecordFile {
 impl RecordFile {
     /// Opens the file of `replica`, whose data directory is locked, or logs why it has none.
     pub(super) fn open_configured(config: &Config, replica: ReplicaId) -> Option<Self> {
+        if !config.storage.uses_restart_record {
+            return None;
+        }
         let directory = &config.storage.runtime_directory;
         let owner = format!("{}-{replica}", config.cluster_id);
         let data_directory = &config.replicas[replica.to_index()].data_directory;
