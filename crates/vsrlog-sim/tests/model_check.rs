@@ -42,8 +42,16 @@ fn real_replicas_are_safe() {
     assert_safe(&create_options(Detail::Real, [2, 2, 1], Some(1)));
     assert_safe(&create_options(Detail::Real, [3, 1, 1], Some(1)));
     assert_safe(&create_options(Detail::Real, [3, 1, 0], Some(2)));
-    assert_safe(&create_options(Detail::Real, [3, 2, 0], Some(0)));
     assert_safe(&create_options(Detail::Real, [4, 1, 0], Some(1)));
+}
+
+/// This search has six million states, so it uses several threads.
+#[test]
+fn real_replicas_are_safe_through_a_view_change_with_a_request() {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(12));
+    let options = create_options(Detail::Real, [3, 2, 1], Some(0));
+    let report = check_exhaustively(&options, thread_count, None).unwrap();
+    assert!(report.is_complete, "{options}: {report}");
 }
 
 #[test]
