@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use fernhollow::wire::history::{
-    ExportPage, ExportRange, HistoryCut, Import, LaterTotals, SummedAccount, decode_step,
-    encode_query_at,
+    DeletionBound, ExportPage, ExportRange, HistoryCut, Import, LaterTotals, SummedAccount,
+    decode_step, encode_query_at,
 };
 use fernhollow::wire::{
     Operation, Write, decode_reply, decode_results, encode_request, encode_transfers,
@@ -130,7 +130,7 @@ fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
     let (first_op, last_op) = (take_op(), take_op());
     let ops = ExportRange { first_op, last_op };
     let timestamp_ns = (NOW_MS + first_op % 10 * 1_000) * 1_000_000;
-    match input.take_index(7) {
+    match input.take_index(10) {
         0 => encode_request(Operation::ExportTransfers, &[ops]),
         1 => encode_request(Operation::FindOpAtTime, &[timestamp_ns]),
         2 => encode_query_at(Operation::LookupLaterTotals, first_op, &[1_u128, 9, 1]),
@@ -143,6 +143,11 @@ fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
             &[HistoryCut { op: first_op, timestamp_ns, shortens_window: first_op % 2 }],
         ),
         5 => encode_request::<u8>(Operation::GetImportStatus, &[]),
+        7 => DeletionBound::Op(OpNumber(first_op)).encode_query(),
+        8 => DeletionBound::Time { timestamp_ns }.encode_query(),
+        9 => {
+            encode_request(Operation::DeleteHistory, &[[first_op, u64::MAX, last_op % 2, last_op]])
+        }
         _ => {
             let transfer = ExportedTransfer::new(
                 OpNumber(last_op),

@@ -134,9 +134,10 @@ pub(crate) fn find_op_at_time(session: &Session, timestamp_ns: u64) -> PyResult<
 #[pyfunction]
 pub(crate) fn delete_history(session: &Session, first_op: u64) -> PyResult<Operation> {
     let ledger = get_reader(session, None)?;
-    Ok(Operation::new(async move { ledger.delete_history(OpNumber(first_op)).await }, |(), py| {
-        py.None()
-    }))
+    Ok(Operation::new(
+        async move { ledger.delete_history(OpNumber(first_op)).await },
+        |has_deleted, _| has_deleted,
+    ))
 }
 
 /// Returns the names of the account results and of the transfer results, by code.

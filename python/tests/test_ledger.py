@@ -134,7 +134,7 @@ def test_history_is_found_by_time_and_deleted_only_by_an_operator(ledger_cluster
     with pytest.raises(NotPermittedError):
         ledger.delete_history(second.op)
     with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:
-        operator.delete_history(second.op)
+        assert [operator.delete_history(second.op) for _ in range(2)] == [True, False]
     states = ledger.lookup_transfers([transfer.id for transfer in transfers]).results
     assert [state.presence for state in states] == [Presence.DELETED, Presence.FOUND]
     with pytest.raises(TrimmedError) as error:

@@ -60,6 +60,7 @@ define_codes! {
         MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
         OperatorRequired = 7, "operator_required", "only an operator may delete or import history";
         OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
+        FutureTime = 9, "future_time", "the requested timestamp of the deletion is after log time";
     }
 }
 
@@ -102,7 +103,7 @@ define_codes! {
         LinkedChainOpen = 14, "linked_chain_open",
             "the last transfer of its chain is linked, and ends the batch";
         IdHistoryDeleted = 15, "id_history_deleted",
-            "the id is below the id window, and the history that would show an earlier attempt is deleted";
+            "the id is outside the id window, and the history that would show an earlier attempt is deleted";
     }
 }
 

@@ -101,9 +101,12 @@ class AsyncLedgerClient(AsyncSession):
         """Return the op from which an export has the transfers from `timestamp_ns` on."""
         return self._create_call(_native.find_op_at_time(self._session, timestamp_ns), int)
 
-    def delete_history(self, first_op: int) -> Call[None]:
-        """Permanently delete the transfers before `first_op`. It needs the operator's role."""
-        return self._create_call(_native.delete_history(self._session, first_op), lambda _: None)
+    def delete_history(self, first_op: int) -> Call[bool]:
+        """Permanently delete the transfers before `first_op`, and return whether there were any.
+
+        It needs the operator's role.
+        """
+        return self._create_call(_native.delete_history(self._session, first_op), bool)
 
 
 class LedgerClient(Session[AsyncLedgerClient]):

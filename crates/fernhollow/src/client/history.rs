@@ -1,15 +1,13 @@
-//! Past balances, the search by time, the first answers of old ids, and the deletion of history.
-
-use std::time::UNIX_EPOCH;
+//! Past balances, the search by time, and the first answers of old ids.
 
 use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
 
-use super::{BatchReply, LedgerClient, LedgerError, SummaryReply, check_batch_size};
+use super::{BatchReply, LedgerClient, LedgerError, check_batch_size};
 use crate::decisions::TransferState;
 use crate::records::{AccountState, Transfer};
 use crate::results::{Refusal, TransferResult};
 use crate::wire::history::{
-    HistoryCut, LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
+    LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
 use crate::wire::{LedgerTime, Operation, ReplyError, decode_reply, encode_request};
 
@@ -125,71 +123,16 @@ impl LedgerClient {
         }
     }
 
-    /// Returns the op from which an export has the transfers with a timestamp of `timestamp_ns` or later.
+    /// Returns the op from which an export has every transfer with a timestamp of `timestamp_ns` or later.
+    /// After a reset of log time, earlier timestamps can follow.
     ///
     /// If some of those may be deleted, the op is too. If release 0.1.0 did not keep the timestamps that
     /// would tell, the op is an earlier one.
     pub async fn find_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
-        Ok(self.read_op_at_time(timestamp_ns).await?.results[0])
-    }
-
-    async fn read_op_at_time(
-        &self,
-        timestamp_ns: u64,
-    ) -> Result<BatchReply<OpNumber>, LedgerError> {
         self.try_import_log().await?;
         let query = encode_request(Operation::FindOpAtTime, &[timestamp_ns]);
         let reply = self.start_read(query, None).await?;
-        let (time, results) = decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?;
-        Ok(BatchReply { op: reply.op, first_item_index: 0, time, results })
-    }
-
-    /// Deletes the transfers of all ops before `op`, for ever. It needs the operator's role, and `op`
-    /// must not lie beyond the next op of the log.
-    ///
-    /// Reads of those ops fail at once. Their space is freed once their ids have left the id window.
-    pub async fn delete_history(&self, op: OpNumber) -> Result<(), LedgerError> {
-        let op = self.client.resolve_position(op).await?.op.0;
-        let SummaryReply { op: last_op, time, .. } = self.get_summary().await?;
-        if op > last_op.0 + 1 {
-            return Err(ReplyError::Refused(Refusal::OpOutOfRange).into());
-        }
-        let mut export = self.export_transfers(OpNumber(op)).allow_incomplete();
-        let kept = match export.next_batch_until(OpNumber(time.write_op)).await {
-            Err(LedgerError::Client(ClientError::Call(CallError::Trimmed { .. }))) => None,
-            kept => kept?,
-        };
-        let first_kept = kept.map(|kept| kept[0]).filter(|first| !first.lost_fields.timestamp);
-        let timestamp_ns = first_kept.map_or(time.timestamp_ns, |first| first.timestamp_ns);
-        self.submit_cut(HistoryCut { op, timestamp_ns, shortens_window: 0 }).await
-    }
-
-    /// Like [`LedgerClient::delete_history`], for the transfers with a timestamp before `timestamp_ns`.
-    /// Returns the first op that is kept. It refuses a time after both the latest write and the local clock.
-    pub async fn delete_history_before_time(
-        &self,
-        timestamp_ns: u64,
-    ) -> Result<OpNumber, LedgerError> {
-        let BatchReply { time, results, .. } = self.read_op_at_time(timestamp_ns).await?;
-        let local_time_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        let max_timestamp_ns = local_time_ns.max(time.timestamp_ns.saturating_add(1));
-        if timestamp_ns > max_timestamp_ns {
-            return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
-        }
-        let timestamp_ns = timestamp_ns.saturating_sub(1).min(time.timestamp_ns);
-        self.submit_cut(HistoryCut { op: results[0].0, timestamp_ns, shortens_window: 0 }).await?;
-        Ok(results[0])
-    }
-
-    /// Moves the start of the id window up to about 10 s ago, from where the window grows again. The next
-    /// checkpoint then frees the deleted transfers that were in it, and their retries no longer get their
-    /// first answer. It needs an operator's certificate.
-    pub async fn shorten_id_window(&self) -> Result<(), LedgerError> {
-        self.submit_cut(HistoryCut { op: 0, timestamp_ns: 0, shortens_window: 1 }).await
-    }
-
-    async fn submit_cut(&self, cut: HistoryCut) -> Result<(), LedgerError> {
-        self.submit_edit(encode_request(Operation::DeleteHistory, &[cut])).await
+        Ok(decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?.1[0])
     }
 
     /// Submits a request that changes the history.

@@ -3,6 +3,7 @@
 //! A call starts when its method is called, from any thread, and not when its future is polled. The
 //! writes of one client execute in the order of the calls.
 
+mod deletion;
 mod export;
 mod history;
 mod import;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use vsrlog::{Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
 use zerocopy::{FromBytes, Immutable};
 
+pub use self::deletion::DeletionOutcome;
 pub use self::export::TransferExport;
 use self::old_ids::split_old_ids;
 use self::writer::{PendingWrite, WriteReply, Writer};
@@ -54,12 +56,12 @@ pub enum LedgerError {
     },
     /// [`LedgerClient::delete_history_before_time`] deleted nothing, because its time has not come.
     #[error(
-        "the time {timestamp_ns} ns is in the future, expected at most {max_timestamp_ns} ns; nothing was deleted"
+        "the time {timestamp_ns} ns is in the future, and the latest write was before {max_timestamp_ns} ns; nothing was deleted"
     )]
     FutureTime {
         /// The requested time.
         timestamp_ns: u64,
-        /// The later of the local clock and the time just after the latest write.
+        /// The time just after the latest write.
         max_timestamp_ns: u64,
     },
     /// The batch executed, but the earlier results of its ids outside the id window could not be read.

@@ -2,8 +2,8 @@
 
 use std::io::Write;
 
-use anyhow::Context;
-use fernhollow::LedgerClient;
+use anyhow::{Context, bail};
+use fernhollow::{DeletionBound, LedgerClient};
 use vsrlog::OpNumber;
 use vsrlog_cli::ClientArguments;
 
@@ -33,28 +33,39 @@ struct Position {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let first_op = arguments.client.run_with_operator(async |client| {
+    let bound = match arguments.position {
+        Position { before_op: Some(op), .. } => DeletionBound::Op(OpNumber(op)),
+        Position { before_time, .. } => {
+            DeletionBound::Time { timestamp_ns: before_time.expect("one is required") }
+        }
+    };
+    let outcome = arguments.client.run_with_operator(async |client| {
         let ledger = LedgerClient::new(client.clone());
-        let first_op = match arguments.position {
-            Position { before_op: Some(op), .. } => {
-                ledger.delete_history(OpNumber(op)).await.map(|()| OpNumber(op))?
-            }
-            Position { before_time, .. } => {
-                ledger.delete_history_before_time(before_time.expect("one is required")).await?
-            }
-        };
+        let outcome = ledger.delete_transfers(bound).await?;
         if arguments.shorten_id_window {
             ledger.shorten_id_window().await?;
         }
         let message =
             "the transfers are deleted, but only a later checkpoint will free their space";
         client.request_checkpoint().await.context(message)?;
-        Ok(first_op)
+        Ok(outcome)
     })?;
-    if !arguments.shorten_id_window {
-        eprintln!(
-            "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
+    let first_op = outcome.first_retained_op;
+    if outcome.has_deleted_transfers {
+        if !arguments.shorten_id_window {
+            eprintln!(
+                "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
+            );
+        }
+        writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?;
+    } else {
+        writeln!(std::io::stdout(), "Nothing was deleted; the history begins at op {first_op}")?;
+    }
+    if let Some(earlier_op) = outcome.earlier_op {
+        bail!(
+            "op {earlier_op} has a timestamp before --before-time, but is kept: log time was reset, and a \
+             transfer before it has a later timestamp; to delete both, pass --before-op"
         );
     }
-    Ok(writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?)
+    Ok(())
 }

@@ -7,8 +7,10 @@ use vsrlog::{Checkpoint, CheckpointError, ReadJob};
 use zerocopy::{IntoBytes, Unalign};
 
 use super::Ledger;
-use super::history::{FullRecord, RecordRange, TransferRecord};
-use super::journal::{ChunkSource, JournalView, TimeReset, TransferAdder, resolve_records};
+use super::history::{FullRecord, RecordRange};
+use super::journal::{
+    ChunkSource, JournalView, TimeSearch, TransferAdder, convert_to_id_end_ms, resolve_records,
+};
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
 use crate::wire::history::{
@@ -31,6 +33,8 @@ struct LookupPlan {
     records: Vec<FullRecord>,
     /// The ids that may have other records.
     missing_ids: Vec<u128>,
+    /// Those of `missing_ids` whose records may have been deleted and freed.
+    freed_ids: Vec<u128>,
 }
 
 fn encode_states(
@@ -70,10 +74,20 @@ impl Ledger {
 
     fn plan_lookup(&self, ids: &[Unalign<u128>]) -> LookupPlan {
         let (mut plan, mut other_ids) = (LookupPlan::default(), Vec::new());
+        let (window, deleted_end_ms) =
+            (self.history.get_window(), self.edits.get_deleted_id_end_ms());
+        let may_be_freed = |time_ms| {
+            time_ms < deleted_end_ms
+                && (time_ms < self.edits.get_forgotten_end_ms(window)
+                    || window.may_be_freed(time_ms))
+        };
         for id in ids.iter().map(Unalign::get) {
             if let Some(number) = self.history.find_record_number(id, self.hasher.hash_id(id)) {
                 let (page, index) = self.history.get_records().locate_record(number);
                 plan.records.push(page.get_full_record(index));
+            } else if may_be_freed(get_id_time_ms(id)) {
+                plan.missing_ids.push(id);
+                plan.freed_ids.push(id);
             } else if get_id_time_ms(id) < self.get_time().window_start_ms {
                 plan.missing_ids.push(id);
             } else {
@@ -86,7 +100,7 @@ impl Ledger {
 
     /// Answers a lookup for which [`Ledger::defer_lookup`] returned no job.
     pub(super) fn lookup_transfers(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
-        let LookupPlan { records, missing_ids } = self.plan_lookup(ids);
+        let LookupPlan { records, missing_ids, .. } = self.plan_lookup(ids);
         assert!(missing_ids.is_empty(), "defer_read must precede read");
         let transfers = resolve_records(&records, self.accounts.get_fields(), &self.journal);
         let mut transfers = transfers.into_iter().peekable();
@@ -102,7 +116,7 @@ impl Ledger {
         ids: &[Unalign<u128>],
         checkpoint: &Checkpoint,
     ) -> Option<ReadJob> {
-        let LookupPlan { records, mut missing_ids } = self.plan_lookup(ids);
+        let LookupPlan { records, mut missing_ids, mut freed_ids } = self.plan_lookup(ids);
         if ids.len() <= MAX_INLINE_LOOKUP_COUNT
             && missing_ids.is_empty()
             && records.iter().all(|(record, _)| record.op >= self.edits.first_retained_op)
@@ -110,10 +124,17 @@ impl Ledger {
             return None;
         }
         let ids: Vec<_> = ids.iter().map(Unalign::get).collect();
+        let needs_search = !freed_ids.is_empty() && self.edits.has_unplanned_deletion();
+        let unsaved_records = needs_search.then(|| self.share_unsaved_records());
         Some(create_job(self.create_view(checkpoint), move |view| {
             missing_ids.sort_unstable();
             missing_ids.dedup();
-            let states = view.lookup_transfers(&ids, records, &missing_ids)?;
+            if let Some(unsaved_records) = &unsaved_records {
+                let end_ns = TimeSearch { view, unsaved_records }.find_deleted_end_ns()?;
+                freed_ids.retain(|&id| get_id_time_ms(id) < convert_to_id_end_ms(end_ns));
+            }
+            freed_ids.sort_unstable();
+            let states = view.lookup_transfers(&ids, records, &missing_ids, &freed_ids)?;
             Ok(encode_states(view.time, states.into_iter()))
         }))
     }
@@ -127,8 +148,17 @@ impl Ledger {
         match query {
             HistoryQuery::Export(ops) => self.defer_export(view, ops),
             HistoryQuery::FindOpAtTime { timestamp_ns } => {
-                self.defer_time_search(view, timestamp_ns)
+                self.defer_time_search(view, move |search| {
+                    Ok(encode_item(
+                        search.view.time,
+                        search.find_op_at_time(timestamp_ns)?.as_bytes(),
+                    ))
+                })
             }
+            HistoryQuery::PlanDeletion(bound) => self.defer_time_search(view, move |search| {
+                let plan = search.plan_deletion(bound)?;
+                Ok(encode_step(search.view.time, search.view.begin_progress(plan.op), &[plan]))
+            }),
             HistoryQuery::LookupLaterTotals { op, ids } => self.defer_later_totals(view, op, ids),
             HistoryQuery::SumTransfers { first_op, accounts } => {
                 self.defer_sums(view, first_op, accounts)
@@ -181,27 +211,17 @@ impl Ledger {
         })
     }
 
-    /// Searches the latest stretch between resets of log time that began at `timestamp_ns` or earlier.
-    fn defer_time_search(&self, view: JournalView, timestamp_ns: u64) -> ReadJob {
-        let resets = &self.edits.time_resets;
-        let index = resets.iter().rposition(|reset| reset.timestamp_ns <= timestamp_ns);
-        let get_op = |reset: &TimeReset| reset.op;
-        let ops = index.map_or(0, |index| resets[index].op)
-            ..resets.get(index.map_or(0, |index| index + 1)).map_or(u64::MAX, get_op);
-        let recent = self.history.get_records();
-        let number =
-            recent.find_unsaved_record(|&TransferRecord { op, timestamp_ns: time_ns, .. }| {
-                op >= self.edits.first_retained_op
-                    && (op >= ops.end || (op >= ops.start && time_ns >= timestamp_ns))
-            });
-        let unsaved_op = match recent.get_unsaved_numbers().contains(&number) {
-            true => recent.get_record(number).op,
-            false => self.counters.write_op + 1,
-        };
-        create_job(view, move |view| {
-            let op = view.find_stored_op(ops, timestamp_ns)?.unwrap_or(unsaved_op);
-            Ok(encode_item(view.time, op.as_bytes()))
-        })
+    fn share_unsaved_records(&mut self) -> Vec<RecordRange> {
+        self.history.share_records(self.history.get_records().get_unsaved_numbers())
+    }
+
+    fn defer_time_search(
+        &mut self,
+        view: JournalView,
+        answer: impl FnOnce(TimeSearch<'_>) -> Result<Vec<u8>, CheckpointError> + Send + 'static,
+    ) -> ReadJob {
+        let records = self.share_unsaved_records();
+        create_job(view, move |view| answer(TimeSearch { view, unsaved_records: &records }))
     }
 
     fn defer_later_totals(&self, view: JournalView, op: u64, ids: &[Unalign<u128>]) -> ReadJob {

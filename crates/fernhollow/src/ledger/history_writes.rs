@@ -9,7 +9,7 @@ use super::journal::{FormatSwitch, TimeReset};
 use super::{FIRST_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
-use crate::wire::history::{HistoryWrite, Import};
+use crate::wire::history::{DeletionRequest, HistoryCut, HistoryWrite, Import};
 
 impl Ledger {
     /// Returns why `edit` is refused.
@@ -19,7 +19,8 @@ impl Ledger {
         edit: &HistoryWrite,
     ) -> Result<(), Refusal> {
         let is_in_range = match edit {
-            HistoryWrite::Delete(cut) => cut.op <= context.op.0,
+            HistoryWrite::Delete(DeletionRequest { op, .. })
+            | HistoryWrite::LegacyDelete(HistoryCut { op, .. }) => *op <= context.op.0,
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op =
                     self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
@@ -30,6 +31,10 @@ impl Ledger {
             Err(Refusal::OperatorRequired)
         } else if !is_in_range {
             Err(Refusal::OpOutOfRange)
+        } else if let HistoryWrite::Delete(request) = edit
+            && request.requested_timestamp_ns > context.timestamp.0.saturating_add(1)
+        {
+            Err(Refusal::FutureTime)
         } else {
             Ok(())
         }
@@ -60,16 +65,42 @@ impl Ledger {
         }
     }
 
-    pub(super) fn edit_history(&mut self, context: &ApplyContext, write: &HistoryWrite) -> Vec<u8> {
+    fn delete_history(&mut self, context: &ApplyContext, op: u64, end_timestamp_ns: u64) {
+        let previous_floor_ms = self.edits.get_window_floor_ms(self.history.get_window());
         let edits = Arc::make_mut(&mut self.edits);
-        match write {
-            HistoryWrite::Delete(cut) => edits.delete_history(*cut, self.counters.timestamp_ns),
-            HistoryWrite::Import(import) => {
-                edits.import_transfers(self.counters.write_op, import.clone())
-            }
+        let previous_end_ms = edits.get_deleted_id_end_ms();
+        edits.delete_history(op, end_timestamp_ns, self.counters.timestamp_ns);
+        self.history.update_deleted_ids(previous_end_ms, edits.get_deleted_id_end_ms());
+        // The first such deletion removes the floor of the legacy rules, which can be in the future.
+        let window_move = self.plan_window_move(context, 0);
+        if previous_floor_ms > window_move.floor_ms.max(window_move.now_ms) {
+            self.history.rewind_window(&window_move);
         }
+    }
+
+    pub(super) fn edit_history(&mut self, context: &ApplyContext, write: &HistoryWrite) -> Vec<u8> {
+        let shortens_window = match write {
+            HistoryWrite::Delete(request) => {
+                self.delete_history(context, request.op, request.end_timestamp_ns);
+                request.shortens_window != 0
+            }
+            HistoryWrite::LegacyDelete(cut) => {
+                if self.edits.has_legacy_rules() {
+                    Arc::make_mut(&mut self.edits)
+                        .apply_legacy_cut(*cut, self.counters.timestamp_ns);
+                } else {
+                    self.delete_history(context, cut.op, u64::MAX);
+                }
+                cut.shortens_window != 0
+            }
+            HistoryWrite::Import(import) => {
+                Arc::make_mut(&mut self.edits)
+                    .import_transfers(self.counters.write_op, import.clone());
+                false
+            }
+        };
         // Deleted records stay while their ids are in the window, and on a full disk no transfer moves it.
-        if matches!(write, HistoryWrite::Delete(cut) if cut.shortens_window != 0) {
+        if shortens_window {
             let window_move = self.plan_window_move(context, 0);
             self.history.move_window(&WindowMove { max_resident_count: 0, ..window_move });
         }

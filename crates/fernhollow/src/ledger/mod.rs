@@ -231,7 +231,7 @@ impl StateMachine for Ledger {
     fn frees_space(request: &[u8]) -> bool {
         matches!(
             Write::decode_supported(request, true),
-            Ok(Write::History(HistoryWrite::Delete(_)))
+            Ok(Write::History(HistoryWrite::Delete(_) | HistoryWrite::LegacyDelete(_)))
         )
     }
 

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 use super::column::{PackedColumn, encode_column};
 use super::{
     LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, RequestHeader, begin_reply, decode_batch,
-    decode_reply_body,
+    decode_reply_body, encode_request,
 };
 use crate::decisions::{ExportedTransfer, LostFields};
 use crate::records::{AccountState, Transfer};
@@ -56,7 +56,31 @@ define_records! {
         next_op: u64,
     }
 
-    /// The position before which history is deleted.
+    /// What the ledger derives from its records for a [`DeletionBound`].
+    DeletionPlan {
+        /// The first op that is kept.
+        op: u64,
+        /// Each transfer before `op` has an earlier timestamp, in Unix nanoseconds.
+        end_timestamp_ns: u64,
+        /// 0 if no transfer before `op` remains to be deleted, else 1.
+        has_transfers: u64,
+        /// The first op after `op` with a transfer before the requested time, or 0.
+        earlier_op: u64,
+    }
+
+    /// The item of [`Operation::DeleteHistory`].
+    DeletionRequest {
+        /// The first op that is kept.
+        op: u64,
+        /// That of the [`DeletionPlan`] for `op`, or `u64::MAX` without a plan.
+        end_timestamp_ns: u64,
+        /// Unless it is zero, the id window shrinks to its minimum, so that recent transfers can be freed too.
+        shortens_window: u64,
+        /// The time of a [`DeletionBound::Time`], which log time must have reached, or 0.
+        requested_timestamp_ns: u64,
+    }
+
+    /// The item of [`Operation::DeleteHistory`] in the entries that commit `a31b98e` wrote.
     HistoryCut {
         /// The first op that is kept.
         op: u64,
@@ -107,10 +131,43 @@ define_records! {
     }
 }
 
+/// Where a deletion of history ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionBound {
+    /// Before this op.
+    Op(OpNumber),
+    /// Before the first transfer, in log order, with this timestamp or a later one.
+    Time {
+        /// In Unix nanoseconds.
+        timestamp_ns: u64,
+    },
+}
+
+impl DeletionBound {
+    /// Encodes the [`Operation::PlanDeletion`] request.
+    pub fn encode_query(self) -> Vec<u8> {
+        let item = match self {
+            Self::Op(op) => [0, op.0],
+            Self::Time { timestamp_ns } => [1, timestamp_ns],
+        };
+        encode_request(Operation::PlanDeletion, &[item])
+    }
+
+    fn decode_item(item: [u64; 2]) -> Result<Self, Refusal> {
+        match item {
+            [0, op] => Ok(Self::Op(OpNumber(op))),
+            [1, timestamp_ns] => Ok(Self::Time { timestamp_ns }),
+            _ => Err(Refusal::MalformedItems),
+        }
+    }
+}
+
 /// A valid request that changes the history.
 pub enum HistoryWrite {
     /// Deletes the transfers before an op.
-    Delete(HistoryCut),
+    Delete(DeletionRequest),
+    /// The same, under the rules of commit `a31b98e` until the log has a [`HistoryWrite::Delete`].
+    LegacyDelete(HistoryCut),
     /// Adds what only the log holds of the transfers of release 0.1.0.
     Import(Import),
 }
@@ -118,7 +175,8 @@ pub enum HistoryWrite {
 impl HistoryWrite {
     pub(super) fn decode(header: &RequestHeader, items: &[u8]) -> Result<Self, Refusal> {
         if header.operation == Operation::DeleteHistory as u8 {
-            decode_single_item(header, items).map(Self::Delete)
+            (decode_single_item(header, items).map(Self::Delete))
+                .or_else(|_| decode_single_item(header, items).map(Self::LegacyDelete))
         } else if header.operation != Operation::ImportTransfers as u8 {
             Err(Refusal::UnsupportedOperation)
         } else if header.item_count != 1 {
@@ -136,6 +194,7 @@ pub(crate) enum HistoryQuery<'a> {
     LookupLaterTotals { op: u64, ids: &'a [Unalign<u128>] },
     SumTransfers { first_op: u64, accounts: &'a [Unalign<SummedAccount>] },
     GetImportStatus,
+    PlanDeletion(DeletionBound),
 }
 
 impl<'a> HistoryQuery<'a> {
@@ -151,6 +210,8 @@ impl<'a> HistoryQuery<'a> {
         } else if header.operation == Operation::SumTransfers as u8 {
             let (first_op, items) = split_op()?;
             Ok(Self::SumTransfers { first_op, accounts: decode_batch(header, items)? })
+        } else if header.operation == Operation::PlanDeletion as u8 {
+            DeletionBound::decode_item(decode_single_item(header, items)?).map(Self::PlanDeletion)
         } else if header.operation != Operation::GetImportStatus as u8 {
             Err(Refusal::UnsupportedOperation)
         } else if header.item_count != 0 {

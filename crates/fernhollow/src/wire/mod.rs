@@ -52,7 +52,7 @@ pub enum Operation {
     LookupLaterTotals = 9,
     /// A read of what past transfers added to the totals of accounts.
     SumTransfers = 10,
-    /// A write whose item is a [`HistoryCut`](history::HistoryCut).
+    /// A write whose item is a [`DeletionRequest`](history::DeletionRequest).
     DeleteHistory = 11,
     /// A write of what only the log of release 0.1.0 holds of its transfers.
     ImportTransfers = 12,
@@ -60,6 +60,8 @@ pub enum Operation {
     GetImportStatus = 13,
     /// A read whose items are transfer ids. It tells for which of them the replica would read its disk.
     FindStoredIds = 14,
+    /// A read of the [`DeletionPlan`](history::DeletionPlan) for a [`DeletionBound`](history::DeletionBound).
+    PlanDeletion = 15,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

@@ -45,3 +45,16 @@ fn wrong_clocks_at_boot_and_a_reset_execute_no_transfer_twice() {
     cluster.run_client(&future);
     assert_eq!(cluster.get_balance("2"), 103);
 }
+
+#[test]
+fn deletion_after_log_time_is_refused_although_the_operator_clock_is_ahead() {
+    let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let transfers = cluster.run_client("export");
+    clock.set_offset(2 * YEAR_S);
+    let bound_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + YEAR_S as u64;
+    let deletion = format!("delete-history --before-time {bound_s}000000000");
+    expect_error(&mut clock.attach_to(cluster.build_client_command(&deletion)), "in the future");
+    assert_eq!(cluster.run_client("export"), transfers);
+}

@@ -55,3 +55,20 @@ fn history_is_read_by_op_time_and_id_until_an_operator_deletes_it() {
     assert!(cluster.run_client(&retry).contains("committed earlier"));
     assert_eq!(cluster.get_balance("2"), 127);
 }
+
+#[test]
+fn deletion_says_whether_it_deleted_a_transfer() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    assert!(
+        cluster
+            .run_client("delete-history --before-time 2000-01-01T00:00:00Z")
+            .starts_with("Nothing was deleted")
+    );
+    let op = cluster.run_client("export").parse::<Value>().unwrap()["op"].as_u64().unwrap();
+    for expected in ["Deleted the transfers", "Nothing was deleted"] {
+        let output = cluster.run_client(&format!("delete-history --before-op {}", op + 1));
+        assert!(output.starts_with(expected), "{output}");
+    }
+}

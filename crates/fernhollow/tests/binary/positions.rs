@@ -58,4 +58,13 @@ fn ops_of_the_lost_history_fail_and_kept_ones_have_their_answers() {
     expect_lost_ops();
     assert_eq!(export_transfers(&restored, 1)[..2], [kept, new]);
     assert_eq!(restored.run_client(&show_balance), kept_balance);
+
+    // The totals at the restored op are the opening balances of the history after it.
+    restored.run_client(&format!("delete-history --before-op {}", kept.0 + 1));
+    assert_eq!(restored.run_client(&show_balance), kept_balance);
+    expect_error(
+        &mut restored.build_client_command("export --from-time 2000-01-01T00:00:00Z"),
+        "first available op",
+    );
+    assert_eq!(export_transfers(&restored, kept.0 + 1)[0], new);
 }

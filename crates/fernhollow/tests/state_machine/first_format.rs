@@ -165,6 +165,28 @@ fn stored_transfers_outlast_the_window_until_they_are_deleted() {
 }
 
 #[test]
+fn deletion_among_old_ops_does_not_affect_the_search_for_later_times() {
+    for is_imported in [false, true] {
+        let (mut ledger, transfers) = create_old_ledger(1_000, 10);
+        if is_imported {
+            import_transfers(&mut ledger, [1, 41], &transfers);
+        }
+        let upgrade_ms = ledger.now_ms;
+        ledger.now_ms += 1_000;
+        ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+        let new_op = ledger.op.0;
+        ledger.delete_before_op(20);
+        let deleted_ms =
+            transfers.iter().rfind(|it| it.op.0 < 20).unwrap().timestamp_ns / 1_000_000;
+        check_in_each_state(&mut ledger, |ledger| {
+            assert_eq!(ledger.find_op_at_time(upgrade_ms + 1), new_op);
+            assert!(ledger.find_op_at_time(deleted_ms) < 20);
+            assert_eq!(ledger.find_op_at_time(deleted_ms + 1) == 20, is_imported);
+        });
+    }
+}
+
+#[test]
 fn transfers_after_the_last_old_checkpoint_are_whole_at_any_age() {
     let (mut ledger, _) = create_old_ledger(1_000, 10);
     ledger.format = 1;

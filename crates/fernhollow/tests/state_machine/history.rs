@@ -23,6 +23,14 @@ use crate::history_reads::Gap;
 const YEAR_MS: u64 = 365 * DAY_MS;
 const ACCOUNT_COUNT: u128 = 40;
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum DeletionKind {
+    Legacy,
+    #[default]
+    Planned,
+    Unplanned,
+}
+
 /// What the replies have said.
 #[derive(Default)]
 struct Model {
@@ -30,6 +38,10 @@ struct Model {
     indexes: BTreeMap<u128, usize>,
     first_retained_op: u64,
     has_reset_time: bool,
+    /// That of the next deletion.
+    deletion_kind: DeletionKind,
+    has_legacy_deletion: bool,
+    has_unplanned_deletion: bool,
 }
 
 impl Model {
@@ -88,6 +100,10 @@ impl Model {
         ids.iter().map(|id| totals.get(id).copied().unwrap_or_default()).collect()
     }
 
+    fn has_exact_deleted_times(&self) -> bool {
+        !(self.has_unplanned_deletion || self.has_legacy_deletion && self.has_reset_time)
+    }
+
     fn check_reads(&self, ledger: &mut TestLedger, rng: &mut SmallRng) {
         let op = rng.random_range(1..=ledger.op.0);
         let expected = self.check_retention(op).map(|()| self.split_at_op(op).1);
@@ -116,15 +132,18 @@ impl Model {
             }
         }
 
-        if let Some(transfer) = self.transfers.choose(rng).filter(|_| !self.has_reset_time) {
+        if let Some(transfer) = self.transfers.choose(rng) {
             let time_ms = transfer.timestamp_ns / 1_000_000 + rng.random_range(0..2);
-            let expected_index =
-                self.transfers.partition_point(|it| it.timestamp_ns < time_ms * 1_000_000);
+            let expected_index = self
+                .transfers
+                .iter()
+                .take_while(|it| it.timestamp_ns < time_ms * 1_000_000)
+                .count();
             let op = ledger.find_op_at_time(time_ms);
             if self.transfers.get(expected_index).is_some_and(|it| it.op.0 < self.first_retained_op)
             {
                 assert!(op < self.first_retained_op, "op {op} hides deleted transfers");
-            } else {
+            } else if op >= self.first_retained_op || self.has_exact_deleted_times() {
                 assert_eq!(self.split_at_op(op).0.len(), expected_index, "time {time_ms}");
                 assert!(op >= self.first_retained_op);
             }
@@ -133,7 +152,17 @@ impl Model {
 
     fn delete_history(&mut self, ledger: &mut TestLedger, op: u64) {
         let time_ms = self.split_at_op(op).0.last().map_or(0, |it| it.timestamp_ns / 1_000_000);
-        ledger.delete_history(op, time_ms).unwrap();
+        match self.deletion_kind {
+            DeletionKind::Legacy => ledger.delete_history(op, time_ms).unwrap(),
+            DeletionKind::Unplanned => ledger.submit_deletion(op, u64::MAX, 0).unwrap(),
+            DeletionKind::Planned => {
+                let last = self.split_at_op(op).0.last();
+                let has_transfers = last.is_some_and(|it| it.op.0 >= self.first_retained_op);
+                assert_eq!(ledger.delete_before_op(op).has_transfers, u64::from(has_transfers));
+            }
+        }
+        self.has_legacy_deletion |= self.deletion_kind == DeletionKind::Legacy;
+        self.has_unplanned_deletion |= self.deletion_kind == DeletionKind::Unplanned;
         self.first_retained_op = self.first_retained_op.max(if op > 1 { op } else { 0 });
     }
 }
@@ -176,7 +205,13 @@ fn run_random_history(seed: u64, replica_seed: u64) -> Vec<ChunkId> {
         (Model::default(), Vec::new(), vec![START_MS]);
     let mut snapshot: Option<Box<dyn Snapshot>> = None;
     create_numbered_accounts(&mut ledger, ACCOUNT_COUNT / 2);
-    for _ in 0..150 {
+    for step in 0..150 {
+        model.deletion_kind = match seed % 3 {
+            _ if seed < 60 => DeletionKind::Legacy,
+            1 if step < 75 => DeletionKind::Legacy,
+            2 if step % 2 == 0 => DeletionKind::Unplanned,
+            _ => DeletionKind::Planned,
+        };
         ledger
             .store
             .set_failure_mask(replica_rng.random::<u64>() & replica_rng.random::<u64>() & 0x1084);
@@ -246,7 +281,7 @@ fn run_random_history(seed: u64, replica_seed: u64) -> Vec<ChunkId> {
 #[test]
 fn history_matches_the_replies_across_checkpoints_restores_deletions_and_steps_of_time() {
     let run_seeds = |first_seed| {
-        for seed in (first_seed..60).step_by(4) {
+        for seed in (first_seed..120).step_by(4) {
             println!("seed {seed}");
             assert_eq!(run_random_history(seed, 2 * seed), run_random_history(seed, 2 * seed + 1));
         }
@@ -366,7 +401,7 @@ fn disk_budget_shortens_the_window_but_never_refuses_a_fresh_id() {
 }
 
 #[test]
-fn time_search_uses_the_stretch_after_a_reset_of_log_time() {
+fn time_search_omits_no_later_transfer_before_a_reset_of_log_time() {
     let mut ledger = TestLedger::new();
     let times_ms = [0, 10, YEAR_MS, YEAR_MS + 10, 30, 40, 50].map(|offset_ms| START_MS + offset_ms);
     for time_ms in times_ms {
@@ -374,9 +409,9 @@ fn time_search_uses_the_stretch_after_a_reset_of_log_time() {
         assert_eq!(ledger.create_transfer(build_transfer(time_ms, 0)), TransferResult::Ok);
     }
     for _ in 0..2 {
-        let ops =
-            [0, 5, 20, 30, 35, 60].map(|offset_ms| ledger.find_op_at_time(START_MS + offset_ms));
-        assert_eq!(ops, [2, 3, 4, 6, 7, 9]);
+        let ops = [0, 5, 20, 30, 35, 60, YEAR_MS + 5, YEAR_MS + 11]
+            .map(|offset_ms| ledger.find_op_at_time(START_MS + offset_ms));
+        assert_eq!(ops, [2, 3, 4, 4, 4, 4, 5, 9]);
         ledger.take_checkpoint();
     }
 }

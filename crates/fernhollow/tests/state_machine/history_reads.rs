@@ -1,11 +1,12 @@
 //! The reads of the history that take several steps, as a client performs them.
 
 use fernhollow::wire::history::{
-    ExportPage, ExportRange, HistoryCut, LaterTotals, Progress, SummedAccount, TransferSums,
-    decode_step, encode_query_at,
+    DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, HistoryCut, LaterTotals,
+    Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
 use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
 use fernhollow::{ExportedTransfer, TransferState};
+use vsrlog::OpNumber;
 
 use crate::fixture::TestLedger;
 
@@ -89,7 +90,37 @@ impl TestLedger {
         decode_reply::<u8, u8>(&self.apply_request(request), 0, Some).map(drop)
     }
 
-    /// `time_ms` is that of the last deleted transfer.
+    fn plan_deletion(&mut self, bound: DeletionBound) -> DeletionPlan {
+        let reply = self.read_query(&bound.encode_query());
+        // Unlike the write that follows, this read may use the archive.
+        self.store.take_counters();
+        decode_step(&reply, 1).unwrap().2[0]
+    }
+
+    pub(crate) fn submit_deletion(
+        &mut self,
+        op: u64,
+        end_timestamp_ns: u64,
+        requested_timestamp_ns: u64,
+    ) -> Result<(), ReplyError> {
+        let request =
+            DeletionRequest { op, end_timestamp_ns, shortens_window: 0, requested_timestamp_ns };
+        self.apply_edit(&encode_request(Operation::DeleteHistory, &[request]))
+    }
+
+    pub(crate) fn delete_before_op(&mut self, op: u64) -> DeletionPlan {
+        let plan = self.plan_deletion(DeletionBound::Op(OpNumber(op)));
+        self.submit_deletion(plan.op, plan.end_timestamp_ns, 0).unwrap();
+        plan
+    }
+
+    pub(crate) fn delete_before_time(&mut self, time_ms: u64) -> Result<DeletionPlan, ReplyError> {
+        let timestamp_ns = time_ms * 1_000_000;
+        let plan = self.plan_deletion(DeletionBound::Time { timestamp_ns });
+        self.submit_deletion(plan.op, plan.end_timestamp_ns, timestamp_ns).map(|()| plan)
+    }
+
+    /// Submits the deletion of commit `a31b98e`. `time_ms` is that of the last deleted transfer.
     pub(crate) fn delete_history(&mut self, op: u64, time_ms: u64) -> Result<(), ReplyError> {
         let cut = HistoryCut { op, timestamp_ns: time_ms * 1_000_000, shortens_window: 0 };
         self.apply_edit(&encode_request(Operation::DeleteHistory, &[cut]))

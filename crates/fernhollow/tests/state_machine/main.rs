@@ -4,6 +4,7 @@ mod checkpoints;
 #[expect(dead_code, reason = "the binary uses the other conversions")]
 #[path = "../../src/commands/bench/conversion.rs"]
 mod conversion;
+mod deletion;
 mod encoding;
 mod first_format;
 mod fixture;

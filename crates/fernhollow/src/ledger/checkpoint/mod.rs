@@ -31,6 +31,12 @@ use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
 use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
 
 const FORMAT_VERSION: u32 = 2;
+/// The version of a value with `deleted_ids`. An older binary would ignore them, and must refuse it.
+const DELETED_IDS_FORMAT_VERSION: u32 = 3;
+
+fn select_format_version(edits: &HistoryEdits) -> u32 {
+    if edits.has_legacy_rules() { FORMAT_VERSION } else { DELETED_IDS_FORMAT_VERSION }
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Header {
@@ -46,6 +52,8 @@ struct Value {
     header: Header,
     window: IdWindow,
     closed_ids: Option<ClosedIds>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deleted_ids: Option<ClosedIds>,
     edits: HistoryEdits,
     journal: JournalState,
 }
@@ -140,9 +148,10 @@ impl LedgerSnapshot {
             checkpoint_count: header.mark.checkpoint_count,
         };
         journal.write_changes(writer, &changes, filter)?;
-        let closed_ids = window.closed_ids.clone();
-        let value =
-            Value { header, window, closed_ids, edits: HistoryEdits::clone(&self.edits), journal };
+        let (closed_ids, deleted_ids) = (window.closed_ids.clone(), window.deleted_ids.clone());
+        let edits = HistoryEdits::clone(&self.edits);
+        let header = Header { format_version: select_format_version(&edits), ..header };
+        let value = Value { header, window, closed_ids, deleted_ids, edits, journal };
         writer.write_value(&value)?;
         Ok(value.journal)
     }
@@ -167,11 +176,20 @@ fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
         let journal =
             JournalState::from_first_format(FirstFormatIds::new(&header.counters, &window));
         (
-            Value { header, window, closed_ids: None, edits: HistoryEdits::default(), journal },
+            Value {
+                header,
+                window,
+                closed_ids: None,
+                deleted_ids: None,
+                edits: HistoryEdits::default(),
+                journal,
+            },
             FIRST_FORMAT,
         )
     } else {
-        (checkpoint.read_value()?, FORMAT_VERSION)
+        let value: Value = checkpoint.read_value()?;
+        let version = select_format_version(&value.edits);
+        (value, version)
     };
     match value.header.format_version {
         version if version == expected_version => Ok(value),
@@ -223,8 +241,9 @@ impl Ledger {
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let Value { header, mut window, closed_ids, edits, journal } = read_value(checkpoint)?;
-        window.closed_ids = closed_ids;
+        let Value { header, mut window, closed_ids, deleted_ids, edits, journal } =
+            read_value(checkpoint)?;
+        (window.closed_ids, window.deleted_ids) = (closed_ids, deleted_ids);
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;

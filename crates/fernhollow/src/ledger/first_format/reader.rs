@@ -1,6 +1,7 @@
 //! Reads the records of the first format in the order of their ops, and completes them from imports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use vsrlog::{Bytes, CheckpointError};
 
@@ -113,6 +114,31 @@ impl JournalView {
             first_op = last_op + 1;
         }
         Ok(Some(first_op))
+    }
+
+    /// Returns a time after each transfer of `ops` in the first format, or 0 if they are known to have none.
+    pub(in crate::ledger) fn find_first_format_end_ns(
+        &self,
+        ops: Range<u64>,
+    ) -> Result<u64, CheckpointError> {
+        let Some(ids) = self.get_first_format_ids() else { return Ok(0) };
+        let key = self.iter_import_keys(ops.end).next();
+        let imported = key.map(|key| self.read_import(key)).transpose()?.unwrap_or_default();
+        let (earlier, later) = imported.split_at(imported.partition_point(|it| it.op.0 < ops.end));
+        let last = earlier.last().map(|it| (it.op.0, it.timestamp_ns)).or_else(|| {
+            self.iter_import_keys(0).map(split_op_key).take_while(|it| it.0 < ops.end).last()
+        });
+        // No op from this one on has a transfer, if the imports cover those ops.
+        let first_empty_op = last.map_or(1, |(op, _)| op + 1).max(ops.start);
+        let imported_ops = &self.edits.imported_ops;
+        let last_timestamp_ns = if imported_ops.start <= first_empty_op
+            && imported_ops.end >= ops.end.min(ids.last_op + 1)
+        {
+            last.filter(|(op, _)| ops.contains(op)).map(|(_, timestamp_ns)| timestamp_ns)
+        } else {
+            Some(later.first().map_or(ids.timestamp_ns, |it| it.timestamp_ns))
+        };
+        Ok(last_timestamp_ns.map_or(0, |timestamp_ns| timestamp_ns.saturating_add(1)))
     }
 
     /// Returns the first page of `ops`, which begin in the first format.

@@ -3,6 +3,9 @@
 //! A checkpoint releases the ids below the window, and those far above it. When it does so is no input of
 //! `apply`, so the time of a decided id is *closed* as soon as its record qualifies. With an archive, the
 //! window excludes closed times, also after a reset of log time, and so no commit reads the archive.
+//!
+//! A second instance has the times of the deleted ids. A checkpoint frees only records below the window, so
+//! only those times are closed in it. The window excludes them also without an archive.
 
 use std::ops::Range;
 
@@ -16,6 +19,10 @@ const MAX_RANGE_COUNT: usize = 256;
 struct TimeRanges(Vec<Range<u64>>);
 
 impl TimeRanges {
+    fn iter_ranges_before(&self, end_ms: u64) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().map(move |it| it.start..it.end.min(end_ms)).filter(|it| !it.is_empty())
+    }
+
     #[inline]
     fn insert_range(&mut self, mut range: Range<u64>) {
         let ranges = &mut self.0;
@@ -62,6 +69,20 @@ impl ClosedIds {
     #[inline]
     pub(super) fn add_decided_times(&mut self, times_ms: Range<u64>) {
         self.open.insert_range(times_ms);
+    }
+
+    /// Returns the instance for the deleted ids, given that each has a time before `end_ms`. The closed
+    /// times of `freed` before `freed_end_ms` stay closed.
+    pub(super) fn select_deleted_ids(&self, end_ms: u64, freed: &Self, freed_end_ms: u64) -> Self {
+        let mut open = TimeRanges(self.closed.iter_ranges_before(end_ms).collect());
+        self.open.iter_ranges_before(end_ms).for_each(|range| open.insert_range(range));
+        let closed =
+            TimeRanges(freed.closed.iter_ranges_before(end_ms.min(freed_end_ms)).collect());
+        Self { open, closed, max_time_ms: freed.max_time_ms }
+    }
+
+    pub(super) fn is_closed(&self, time_ms: u64) -> bool {
+        !self.find_gap(time_ms).contains(&time_ms)
     }
 
     /// Closes the times of the decided ids that are not within `resident_ms`.

@@ -119,8 +119,8 @@ impl IdHistory {
             false
         });
         if !missing_ids.is_empty() {
-            let records =
-                fetched.read_records(&missing_ids, max_time_ms.is_some(), journal, checkpoint)?;
+            let is_resident = window_move.excludes_closed_ids && max_time_ms.is_some();
+            let records = fetched.read_records(&missing_ids, is_resident, journal, checkpoint)?;
             fetched.records.extend(records);
         }
         Ok(())

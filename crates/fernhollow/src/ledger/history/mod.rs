@@ -136,6 +136,14 @@ impl IdHistory {
         self.window.move_to(window_move);
     }
 
+    pub(super) fn rewind_window(&mut self, window_move: &WindowMove) {
+        self.window.rewind_to(window_move);
+    }
+
+    pub(super) fn update_deleted_ids(&mut self, previous_end_ms: u64, end_ms: u64) {
+        self.window.update_deleted_ids(previous_end_ms, end_ms);
+    }
+
     /// Yields the generations with records from `first_number` on, the latest first.
     #[inline(always)]
     fn iter_generations(&self, first_number: u64) -> impl Iterator<Item = &Generation> {

@@ -49,6 +49,9 @@ pub(in crate::ledger) struct IdWindow {
     /// It exists once the log has left the first format, whose checkpoints have no such field.
     #[serde(skip)]
     pub(in crate::ledger) closed_ids: Option<ClosedIds>,
+    /// It exists from the first `DeletionRequest` on.
+    #[serde(skip)]
+    pub(in crate::ledger) deleted_ids: Option<ClosedIds>,
 }
 
 fn get_ring_slot(period: u64) -> usize {
@@ -69,6 +72,7 @@ impl IdWindow {
             last_id_time_ms: 0,
             period_record_counts,
             closed_ids: None,
+            deleted_ids: None,
         }
     }
 
@@ -76,7 +80,8 @@ impl IdWindow {
     pub(super) fn copy_from(&mut self, other: &Self) {
         let mut period_record_counts = std::mem::take(&mut self.period_record_counts);
         period_record_counts.copy_from_slice(&other.period_record_counts);
-        *self = Self { period_record_counts, closed_ids: other.closed_ids.clone(), ..*other };
+        let (closed_ids, deleted_ids) = (other.closed_ids.clone(), other.deleted_ids.clone());
+        *self = Self { period_record_counts, closed_ids, deleted_ids, ..*other };
     }
 
     /// Starts tracking the closed ids when the log leaves the first format. The window never returns
@@ -87,6 +92,20 @@ impl IdWindow {
             .filter(|&period| self.period_record_counts[get_ring_slot(period)] > 0)
             .for_each(|period| closed_ids.add_decided_times(get_period_times_ms(period)));
         self.closed_ids = Some(closed_ids);
+    }
+
+    /// Notes a deletion that changes the bound of the deleted id times from `previous_end_ms` to `end_ms`.
+    pub(super) fn update_deleted_ids(&mut self, previous_end_ms: u64, end_ms: u64) {
+        let decided_ids = self.closed_ids.as_ref().expect("the first format has no deletions");
+        let freed_ids = self.deleted_ids.as_ref().unwrap_or(decided_ids);
+        let mut deleted_ids = decided_ids.select_deleted_ids(end_ms, freed_ids, previous_end_ms);
+        deleted_ids.close_times_outside(self.start_ms..u64::MAX);
+        self.deleted_ids = Some(deleted_ids);
+    }
+
+    /// Returns whether a checkpoint can have freed the record of a deleted id with `id_time_ms`.
+    pub(in crate::ledger) fn may_be_freed(&self, id_time_ms: u64) -> bool {
+        self.closed_ids.iter().chain(&self.deleted_ids).all(|ids| ids.is_closed(id_time_ms))
     }
 
     /// Returns a time above every id that has left the window. It is below the start if wrong clocks have
@@ -102,7 +121,8 @@ impl IdWindow {
     /// Returns the last id time of the window. It is below `end_ms` if closed times come first.
     #[inline]
     pub(in crate::ledger) fn get_accepted_end_ms(&self) -> u64 {
-        self.end_ms.min(self.closed_ids.as_ref().and_then(|it| it.max_time_ms).unwrap_or(u64::MAX))
+        let ids = self.closed_ids.iter().chain(&self.deleted_ids);
+        ids.filter_map(|it| it.max_time_ms).fold(self.end_ms, u64::min)
     }
 
     /// Returns whether the local disk holds every decided id of the window.
@@ -111,7 +131,7 @@ impl IdWindow {
     }
 
     /// Returns the start after `window_move`, unless a budget raises it further, and the last id time
-    /// before the next closed one, if the move excludes those.
+    /// before the next closed one, if the move excludes any.
     pub(super) fn predict_bounds_ms(&self, window_move: &WindowMove) -> (u64, Option<u64>) {
         let mut start_ms = window_move.now_ms.saturating_sub(WINDOW_MS);
         if window_move.now_ms + MAX_LEAD_MS < self.end_ms {
@@ -119,12 +139,12 @@ impl IdWindow {
         } else {
             start_ms = self.start_ms.max(start_ms);
         }
-        match &self.closed_ids {
-            Some(closed_ids) if window_move.excludes_closed_ids => {
+        match if window_move.excludes_closed_ids { &self.closed_ids } else { &self.deleted_ids } {
+            Some(closed_ids) => {
                 let gap = closed_ids.find_gap(start_ms.max(window_move.now_ms));
                 (start_ms.max(gap.start), Some(gap.end - 1))
             }
-            _ => (start_ms, None),
+            None => (start_ms, None),
         }
     }
 
@@ -137,9 +157,20 @@ impl IdWindow {
         self.set_start(start_ms);
         self.shorten_to_budgets(window_move);
         if let Some(closed_ids) = &mut self.closed_ids {
-            closed_ids.max_time_ms = max_time_ms;
+            closed_ids.max_time_ms = max_time_ms.filter(|_| window_move.excludes_closed_ids);
             closed_ids.close_times_outside(self.start_ms..end_ms + MAX_RESIDENT_LEAD_MS + 1);
         }
+        if let Some(deleted_ids) = &mut self.deleted_ids {
+            deleted_ids.max_time_ms = max_time_ms;
+            deleted_ids.close_times_outside(self.start_ms..u64::MAX);
+        }
+    }
+
+    /// Like [`IdWindow::move_to`], but lowers the start as a reset of log time does.
+    pub(super) fn rewind_to(&mut self, window_move: &WindowMove) {
+        let start_ms = window_move.now_ms.saturating_sub(WINDOW_MS).max(window_move.floor_ms);
+        self.start_ms = self.start_ms.min(start_ms);
+        self.move_to(window_move);
     }
 
     fn shorten_to_budgets(&mut self, window_move: &WindowMove) {

@@ -19,6 +19,29 @@ pub(in crate::ledger) struct TimeReset {
     pub(in crate::ledger) previous_timestamp_ns: u64,
 }
 
+/// Consecutive ops within which log time does not go back.
+pub(super) struct TimeStretch {
+    pub(super) ops: Range<u64>,
+    /// Contains the timestamp of each of their writes.
+    pub(super) timestamps_ns: Range<u64>,
+}
+
+/// Exclusive upper bounds of the timestamps of deleted transfers.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(in crate::ledger) struct DeletedTimes {
+    /// The bound of all of them.
+    pub(in crate::ledger) end_ns: u64,
+    /// The first op that the latest deletion with a plan kept.
+    pub(super) planned_op: u64,
+    /// The bound of those before `planned_op`, which is derived from their records.
+    pub(super) planned_end_ns: u64,
+}
+
+/// Returns a time after that of each id that was decided before `end_timestamp_ns`.
+pub(in crate::ledger) fn convert_to_id_end_ms(end_timestamp_ns: u64) -> u64 {
+    end_timestamp_ns.checked_sub(1).map_or(0, |last_ns| last_ns / 1_000_000 + MAX_LEAD_MS + 1)
+}
+
 /// The state when the log left the first format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(in crate::ledger) struct FormatSwitch {
@@ -41,10 +64,13 @@ pub(in crate::ledger) struct HistoryEdits {
     pub(in crate::ledger) time_resets: Vec<TimeReset>,
     /// Readers treat earlier ops as deleted at once. Their space is freed once their ids leave the window.
     pub(in crate::ledger) first_retained_op: u64,
-    /// No deleted transfer has a later timestamp, unless it was more than two days ahead at its deletion.
-    pub(in crate::ledger) deleted_timestamp_ns: u64,
-    /// No deleted transfer has a later timestamp.
+    /// The latest timestamp that a [`HistoryCut`] implies, up to two days after its entry.
+    deleted_timestamp_ns: u64,
+    /// The same without that limit.
     deleted_peak_ns: u64,
+    /// Replaces those two from the first `DeletionRequest` on. Until then, checkpoints keep their bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deleted_times: Option<DeletedTimes>,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
     #[serde(skip)]
@@ -52,31 +78,93 @@ pub(in crate::ledger) struct HistoryEdits {
 }
 
 impl HistoryEdits {
+    /// Returns the parts of `ops` between resets of log time. The latest write has `last_timestamp_ns`.
+    pub(super) fn list_stretches(
+        &self,
+        ops: Range<u64>,
+        last_timestamp_ns: u64,
+    ) -> Vec<TimeStretch> {
+        let end =
+            TimeReset { op: u64::MAX, timestamp_ns: 0, previous_timestamp_ns: last_timestamp_ns };
+        let resets = self.time_resets.iter().copied();
+        (std::iter::once(TimeReset::default()).chain(resets.clone()).zip(resets.chain([end])))
+            .map(|(start, end)| TimeStretch {
+                ops: start.op.max(ops.start)..end.op.min(ops.end),
+                timestamps_ns: start.timestamp_ns..end.previous_timestamp_ns.saturating_add(1),
+            })
+            .filter(|stretch| !stretch.ops.is_empty())
+            .collect()
+    }
+
+    /// Returns whether the log has had no `DeletionRequest`.
+    pub(in crate::ledger) fn has_legacy_rules(&self) -> bool {
+        self.deleted_times.is_none()
+    }
+
+    pub(in crate::ledger) fn get_deleted_times(&self) -> DeletedTimes {
+        if !self.has_legacy_rules() || self.first_retained_op == 0 {
+            return self.deleted_times.unwrap_or_default();
+        }
+        // A cut's timestamp can be from after a later reset, and then does not bound the ops before that.
+        let index = self.time_resets.partition_point(|reset| reset.op <= self.first_retained_op);
+        let (later_resets, mut peak_ns) = (&self.time_resets[index..], self.deleted_peak_ns);
+        if later_resets.iter().any(|reset| reset.timestamp_ns <= peak_ns) {
+            peak_ns = peak_ns.max(later_resets[0].previous_timestamp_ns);
+        }
+        DeletedTimes { end_ns: peak_ns.saturating_add(1), ..DeletedTimes::default() }
+    }
+
+    /// Returns whether the first kept record can give a lower bound than [`DeletedTimes::end_ns`].
+    pub(in crate::ledger) fn has_unplanned_deletion(&self) -> bool {
+        self.get_deleted_times().planned_op < self.first_retained_op
+    }
+
     /// Each deleted id has an earlier time.
     pub(in crate::ledger) fn get_deleted_id_end_ms(&self) -> u64 {
-        self.convert_to_id_end_ms(self.deleted_peak_ns)
+        convert_to_id_end_ms(self.get_deleted_times().end_ns)
     }
 
-    fn convert_to_id_end_ms(&self, deleted_timestamp_ns: u64) -> u64 {
-        match self.first_retained_op {
-            0 => 0,
-            _ => deleted_timestamp_ns / 1_000_000 + MAX_LEAD_MS + 1,
-        }
-    }
-
-    /// Returns whether some deleted ids are above the floor of the window.
+    /// Returns whether a [`HistoryCut`] has deleted ids above the floor of the window.
     pub(in crate::ledger) fn has_deleted_future_ids(&self) -> bool {
-        self.deleted_peak_ns > self.deleted_timestamp_ns
+        self.has_legacy_rules() && self.deleted_peak_ns > self.deleted_timestamp_ns
+    }
+
+    /// Returns a time above each id that left the window while the log had the first format.
+    pub(in crate::ledger) fn get_forgotten_end_ms(&self, window: &IdWindow) -> u64 {
+        self.format_switch.map_or(window.get_expired_end_ms(), |it| it.window_start_ms)
     }
 
     /// Returns the id time below which records may be missing, and to which the window must not return.
     pub(in crate::ledger) fn get_window_floor_ms(&self, window: &IdWindow) -> u64 {
-        let forgotten_end_ms =
-            self.format_switch.map_or(window.get_expired_end_ms(), |it| it.window_start_ms);
-        forgotten_end_ms.max(self.convert_to_id_end_ms(self.deleted_timestamp_ns))
+        let deleted_end_ms = match self.has_legacy_rules() && self.first_retained_op > 0 {
+            true => convert_to_id_end_ms(self.deleted_timestamp_ns.saturating_add(1)),
+            false => 0,
+        };
+        self.get_forgotten_end_ms(window).max(deleted_end_ms)
     }
 
-    pub(in crate::ledger) fn delete_history(&mut self, cut: HistoryCut, now_ns: u64) {
+    /// Deletes the ops before `op`. `end_timestamp_ns` is that of their plan, or `u64::MAX`.
+    pub(in crate::ledger) fn delete_history(
+        &mut self,
+        op: u64,
+        end_timestamp_ns: u64,
+        now_ns: u64,
+    ) {
+        let mut times = self.get_deleted_times();
+        if op >= self.first_retained_op.max(2) {
+            let stretches = self.list_stretches(self.first_retained_op..op, now_ns);
+            let ends_ns = stretches.iter().map(|stretch| stretch.timestamps_ns.end);
+            times.end_ns = ends_ns.fold(times.end_ns, u64::max).min(end_timestamp_ns);
+            if end_timestamp_ns != u64::MAX {
+                (times.planned_op, times.planned_end_ns) = (op, times.end_ns);
+            }
+            self.first_retained_op = op;
+        }
+        self.deleted_times = Some(times);
+    }
+
+    /// Replays a deletion of commit `a31b98e`. Later results depend on it, so it must not change.
+    pub(in crate::ledger) fn apply_legacy_cut(&mut self, cut: HistoryCut, now_ns: u64) {
         if cut.op <= self.first_retained_op.max(1) {
             return;
         }

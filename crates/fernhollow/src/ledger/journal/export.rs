@@ -1,6 +1,4 @@
-//! Reads the journal in order, one page of an export at a time, and finds ops by time.
-
-use std::ops::Range;
+//! Reads the journal in order, one page of an export at a time.
 
 use vsrlog::CheckpointError;
 
@@ -96,57 +94,5 @@ impl JournalView {
     ) -> ExportPage {
         let transfers = resolve_records(records, &self.fields, &self.journal);
         ExportPage { progress: self.begin_progress(last_op.saturating_add(1)), hints, transfers }
-    }
-
-    /// Returns the first op of `ops` that has a stored transfer from `timestamp_ns` on. Log time does not
-    /// go back within `ops`. An earlier op is returned if the timestamps before that op are lost or deleted.
-    pub(in crate::ledger) fn find_stored_op(
-        &self,
-        ops: Range<u64>,
-        timestamp_ns: u64,
-    ) -> Result<Option<u64>, CheckpointError> {
-        if ops.start < self.edits.first_retained_op
-            && timestamp_ns <= self.edits.deleted_timestamp_ns
-        {
-            return Ok(Some(self.edits.first_retained_op - 1));
-        }
-        if ops.start == 0
-            && let Some(op) = self.find_first_format_op(timestamp_ns)?
-        {
-            return Ok(Some(op.max(self.edits.first_retained_op)));
-        }
-        let is_match = |op, time_ns| op >= ops.end || (op >= ops.start && time_ns >= timestamp_ns);
-        let (mut start, mut end, mut first_match) =
-            (ops.start.max(self.edits.first_retained_op), self.journal.last_op + 1, None);
-        while start < end {
-            let middle = start.midpoint(end);
-            let mut chunks =
-                self.source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(middle));
-            let Some(chunk) = chunks.next().transpose()? else {
-                end = middle;
-                continue;
-            };
-            let (last_op, last_timestamp_ns) = split_op_key(chunk.get_key());
-            if is_match(last_op, last_timestamp_ns) {
-                (end, first_match) = (middle, Some(chunk));
-            } else {
-                start = last_op + 1;
-            }
-        }
-        let Some(chunk) = first_match else { return Ok(None) };
-        let mut first_op = None;
-        visit_records(
-            chunk.get_key(),
-            &self.source.read_chunks(&[chunk])?[0],
-            |_: [u64; 2]| true,
-            |(record, _)| {
-                if is_match(record.op, record.timestamp_ns)
-                    && record.op >= self.edits.first_retained_op
-                {
-                    first_op.get_or_insert(record.op);
-                }
-            },
-        )?;
-        Ok(first_op)
     }
 }

@@ -57,12 +57,14 @@ pub(in crate::ledger) fn find_records(
 
 impl JournalView {
     /// Returns the state of each of `ids`. `records` are those that were found in memory, and
-    /// `missing_ids`, which ascend, are those that the checkpoint may hold.
+    /// `missing_ids`, which ascend, are those that the checkpoint may hold. `freed_ids`, which ascend, may
+    /// have been deleted and freed.
     pub(in crate::ledger) fn lookup_transfers(
         &self,
         ids: &[u128],
         mut records: Vec<FullRecord>,
         missing_ids: &[u128],
+        freed_ids: &[u128],
     ) -> Result<Vec<TransferState>, CheckpointError> {
         let cache = &mut ChunkCache::default();
         records.extend(find_records(&self.source, cache, &self.journal, missing_ids)?);
@@ -78,9 +80,13 @@ impl JournalView {
             let imported = self.find_imported_transfers(&discarded_ids)?;
             transfers.extend(imported.into_iter().map(|it| (it.transfer.id, it)));
         }
+        let may_be_deleted = |id: &u128| {
+            get_id_time_ms(*id) < self.get_discarded_end_ms().min(self.time.window_start_ms)
+                || freed_ids.binary_search(id).is_ok()
+        };
         let get_state = |id| match transfers.get(id) {
             Some(transfer) if transfer.op.0 >= self.edits.first_retained_op => (*transfer).into(),
-            None if !self.may_be_deleted(get_id_time_ms(*id)) => TransferState::NotFound,
+            None if !may_be_deleted(id) => TransferState::NotFound,
             _ => TransferState::Deleted,
         };
         Ok(ids.iter().map(get_state).collect())
@@ -88,11 +94,5 @@ impl JournalView {
 
     fn get_discarded_end_ms(&self) -> u64 {
         self.journal.first_format.map_or(0, |ids| ids.get_discarded_end_ms())
-    }
-
-    /// Returns whether an id with `id_time_ms` can have been decided although it has no record.
-    fn may_be_deleted(&self, id_time_ms: u64) -> bool {
-        id_time_ms < self.time.window_start_ms
-            && id_time_ms < self.get_discarded_end_ms().max(self.edits.get_deleted_id_end_ms())
     }
 }

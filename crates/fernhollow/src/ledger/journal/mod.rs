@@ -15,6 +15,7 @@ mod lookup;
 mod past_totals;
 mod residency;
 mod source;
+mod time_search;
 mod transfer_chunks;
 mod view;
 
@@ -25,7 +26,7 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
-pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset};
+pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset, convert_to_id_end_ms};
 pub(super) use self::id_chunks::{Fingerprint, IdChunk, LISTED_GROUP_MS};
 pub(super) use self::index_chunks::compute_hash;
 use self::index_writer::IndexWriter;
@@ -34,6 +35,7 @@ use self::past_totals::CopySchedule;
 pub(super) use self::past_totals::write_copy;
 use self::residency::Residency;
 pub(super) use self::source::{ChunkSource, StoredChunk};
+pub(super) use self::time_search::TimeSearch;
 pub(super) use self::view::{JournalView, resolve_records};
 use super::first_format::FirstFormatIds;
 use super::history::{IdWindow, RecordRange, Span};

@@ -1,0 +1,204 @@
+//! Relates ops to timestamps: the search by time, and the bounds of a deletion.
+//!
+//! Timestamps ascend only within a [`TimeStretch`], so each stretch is searched separately, in log order.
+
+use std::ops::Range;
+
+use vsrlog::CheckpointError;
+
+use super::edits::TimeStretch;
+use super::transfer_chunks::visit_records;
+use super::{JournalView, StoredChunk};
+use crate::ledger::checkpoint::{ChunkKind, split_op_key};
+use crate::ledger::history::{RecordRange, TransferRecord};
+use crate::wire::history::{DeletionBound, DeletionPlan};
+
+/// Searches the retained transfers.
+pub(in crate::ledger) struct TimeSearch<'a> {
+    pub(in crate::ledger) view: &'a JournalView,
+    /// All records after the checkpoint of `view`.
+    pub(in crate::ledger) unsaved_records: &'a [RecordRange],
+}
+
+impl TimeSearch<'_> {
+    /// Returns an op before which every transfer is earlier than `timestamp_ns`, or else a deleted op.
+    pub(in crate::ledger) fn find_op_at_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> Result<u64, CheckpointError> {
+        let edits = &self.view.edits;
+        if timestamp_ns < edits.get_deleted_times().end_ns
+            && timestamp_ns < self.find_deleted_end_ns()?
+        {
+            return Ok(edits.first_retained_op - 1);
+        }
+        self.find_retained_op(timestamp_ns)
+    }
+
+    pub(in crate::ledger) fn plan_deletion(
+        &self,
+        bound: DeletionBound,
+    ) -> Result<DeletionPlan, CheckpointError> {
+        let first_retained_op = self.view.edits.first_retained_op.max(1);
+        let mut op = first_retained_op.max(match bound {
+            DeletionBound::Op(op) => op.0,
+            DeletionBound::Time { timestamp_ns } => self.find_retained_op(timestamp_ns)?,
+        });
+        let (mut end_ns, mut earlier_op) = (0, 0);
+        for stretch in self.list_stretches(first_retained_op..op) {
+            end_ns = end_ns.max(self.find_end_ns(stretch.ops)?);
+        }
+        if let DeletionBound::Time { timestamp_ns } = bound {
+            earlier_op = self.find_earlier_op(op, timestamp_ns)?.unwrap_or(0);
+            if end_ns == 0 {
+                op = first_retained_op;
+            }
+        }
+        Ok(DeletionPlan {
+            op,
+            end_timestamp_ns: end_ns.max(self.find_deleted_end_ns()?),
+            has_transfers: (end_ns > 0).into(),
+            earlier_op,
+        })
+    }
+
+    /// Returns a time after the timestamp of each deleted transfer. It reads a record only if the latest
+    /// deletion had no [`DeletionPlan`].
+    pub(in crate::ledger) fn find_deleted_end_ns(&self) -> Result<u64, CheckpointError> {
+        let deleted = self.view.edits.get_deleted_times();
+        let first_retained_op = self.view.edits.first_retained_op;
+        let mut end_ns = deleted.planned_end_ns;
+        for TimeStretch { ops, timestamps_ns } in self.list_stretches(deleted.planned_op..u64::MAX)
+        {
+            if ops.start >= first_retained_op {
+                break;
+            }
+            let stretch_end_ns = if first_retained_op - 1 <= self.get_first_format_last_op() {
+                self.view.find_first_format_end_ns(ops.start..first_retained_op)?
+            } else {
+                let first_kept = self.find_first_record(first_retained_op..ops.end, 0)?;
+                first_kept.map_or(timestamps_ns.end, |it| it.timestamp_ns.saturating_add(1))
+            };
+            end_ns = end_ns.max(stretch_end_ns);
+        }
+        Ok(end_ns.min(deleted.end_ns))
+    }
+
+    fn get_first_format_last_op(&self) -> u64 {
+        self.view.journal.get_first_format_last_op()
+    }
+
+    fn list_stretches(&self, ops: Range<u64>) -> Vec<TimeStretch> {
+        self.view.edits.list_stretches(ops, self.view.time.timestamp_ns)
+    }
+
+    /// Returns the first retained op with a transfer from `timestamp_ns` on, or the op after the latest
+    /// write. It is an earlier op if release 0.1.0 did not keep the timestamps that would tell.
+    fn find_retained_op(&self, timestamp_ns: u64) -> Result<u64, CheckpointError> {
+        let first_retained_op = self.view.edits.first_retained_op;
+        if first_retained_op <= self.get_first_format_last_op()
+            && let Some(op) = self.view.find_first_format_op(timestamp_ns)?
+        {
+            return Ok(op.max(first_retained_op));
+        }
+        for stretch in self.list_stretches(first_retained_op..u64::MAX) {
+            if timestamp_ns < stretch.timestamps_ns.end
+                && let Some(record) = self.find_first_record(stretch.ops, timestamp_ns)?
+            {
+                return Ok(record.op);
+            }
+        }
+        Ok(self.view.time.write_op + 1)
+    }
+
+    /// Returns the first op with a transfer before `timestamp_ns` in the stretches after that of `op`.
+    fn find_earlier_op(&self, op: u64, timestamp_ns: u64) -> Result<Option<u64>, CheckpointError> {
+        for stretch in self.list_stretches(op..u64::MAX).into_iter().skip(1) {
+            if stretch.timestamps_ns.start < timestamp_ns
+                && let Some(record) = self.find_first_record(stretch.ops, 0)?
+                && record.timestamp_ns < timestamp_ns
+            {
+                return Ok(Some(record.op));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first record of `ops`, which are in one stretch, from `timestamp_ns` on.
+    fn find_first_record(
+        &self,
+        ops: Range<u64>,
+        timestamp_ns: u64,
+    ) -> Result<Option<TransferRecord>, CheckpointError> {
+        let is_reached =
+            |op, time_ns| op >= ops.end || (op >= ops.start && time_ns >= timestamp_ns);
+        let is_match = |record: &TransferRecord| is_reached(record.op, record.timestamp_ns);
+        let record = match self.bisect_chunks(&ops, is_reached)? {
+            [_, Some(chunk)] => self.read_records(chunk)?.into_iter().find(is_match),
+            [_, None] => (self.unsaved_records.iter())
+                .find(|range| is_match(&range.page.get_record(range.indexes.end - 1)))
+                .and_then(|range| range.iter_records().find(is_match)),
+        };
+        Ok(record.filter(|record| ops.contains(&record.op)))
+    }
+
+    /// Returns the time just after the last transfer of `ops`, which are in one stretch, or 0 if they have none.
+    fn find_end_ns(&self, ops: Range<u64>) -> Result<u64, CheckpointError> {
+        let get_position = |record: TransferRecord| (record.op, record.timestamp_ns);
+        let mut last = (self.unsaved_records.iter())
+            .rfind(|range| range.page.get_record(range.indexes.start).op < ops.end)
+            .and_then(|range| range.iter_records().take_while(|it| it.op < ops.end).last())
+            .map(get_position);
+        if last.is_none() {
+            let [earlier_chunk, chunk] = self.bisect_chunks(&ops, |op, _| op >= ops.end)?;
+            let records = chunk.map(|it| self.read_records(it)).transpose()?.unwrap_or_default();
+            last = (records.into_iter().rfind(|it| it.op < ops.end).map(get_position))
+                .or(earlier_chunk.map(|chunk| split_op_key(chunk.get_key())));
+        }
+        match last {
+            Some((op, timestamp_ns)) if op >= ops.start => Ok(timestamp_ns.saturating_add(1)),
+            _ if ops.start <= self.get_first_format_last_op() => {
+                self.view.find_first_format_end_ns(ops)
+            }
+            _ => Ok(0),
+        }
+    }
+
+    /// Among the chunks that can have records of `ops`, returns the last one whose last op and timestamp do
+    /// not satisfy `is_reached`, and the first one whose do.
+    fn bisect_chunks(
+        &self,
+        ops: &Range<u64>,
+        is_reached: impl Fn(u64, u64) -> bool,
+    ) -> Result<[Option<StoredChunk>; 2], CheckpointError> {
+        let JournalView { source, journal, .. } = self.view;
+        let mut start = ops.start.max(self.get_first_format_last_op() + 1);
+        let (mut end, mut chunks) = (ops.end.min(journal.last_op + 1), [None; 2]);
+        let first_resident_op = journal.residency.get_first_resident_op();
+        while start < end {
+            // A search that ends among the resident ops should not need the archive.
+            let middle = match (start..end).contains(&first_resident_op) {
+                true => first_resident_op,
+                false => start.midpoint(end),
+            };
+            let keys = ChunkKind::Journal.get_keys_from_op(middle);
+            let Some(chunk) = source.iter_history_chunks(keys).next().transpose()? else {
+                end = middle;
+                continue;
+            };
+            let (last_op, last_timestamp_ns) = split_op_key(chunk.get_key());
+            if is_reached(last_op, last_timestamp_ns) {
+                (end, chunks[1]) = (middle, Some(chunk));
+            } else {
+                (start, chunks[0]) = (last_op + 1, Some(chunk));
+            }
+        }
+        Ok(chunks)
+    }
+
+    fn read_records(&self, chunk: StoredChunk) -> Result<Vec<TransferRecord>, CheckpointError> {
+        let (bytes, mut records) = (self.view.source.read_chunks(&[chunk])?, Vec::new());
+        visit_records(chunk.get_key(), &bytes[0], |_: [u64; 2]| true, |it| records.push(it.0))?;
+        Ok(records)
+    }
+}
