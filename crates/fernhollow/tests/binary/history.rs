@@ -1,8 +1,10 @@
 //! The commands that read and delete the history.
 
+use fernhollow::{Transfer, generate_transfer_id};
 use serde_json::Value;
 
-use crate::fixture::{TestCluster, expect_error};
+use crate::clock_fixture::{OffsetClock, YEAR_S};
+use crate::fixture::{TestCluster, create_command, expect_error, wait_until};
 
 #[test]
 fn history_is_read_by_op_time_and_id_until_an_operator_deletes_it() {
@@ -71,4 +73,40 @@ fn deletion_says_whether_it_deleted_a_transfer() {
         let output = cluster.run_client(&format!("delete-history --before-op {}", op + 1));
         assert!(output.starts_with(expected), "{output}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_ops_are_deleted_while_the_archive_is_down() {
+    let (directory, clock) = (tempfile::tempdir().unwrap(), OffsetClock::create());
+    let (archive_path, mut init) = (directory.path().join("archive"), create_command());
+    init.args(["init", "--local-budget-mib", "1", "--archive"]).arg(&archive_path);
+    let mut cluster = TestCluster::create_with(1, &mut init);
+    cluster.trim_log_early();
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let (ledger, mut ops) = (cluster.connect_ledger().await, Vec::new());
+    for _ in 0..30 {
+        let build_transfer = |_| Transfer { id: generate_transfer_id(), ..Transfer::default() };
+        let transfers: Vec<_> = (0..8_000).map(build_transfer).collect();
+        ops.push(ledger.create_transfers(&transfers).await.unwrap().op);
+    }
+    drop((ledger, processes));
+
+    // The ids leave the window, and a checkpoint releases their records.
+    clock.set_offset(YEAR_S);
+    let _processes = clock.start_replicas(&cluster, 1);
+    cluster.run_client("delete-history --before-op 1 --shorten-id-window");
+    wait_until("only the archive has the first transfers", || {
+        let status = cluster.get_status();
+        (status["replicas"][0]["status"]["history"]["local_bytes"].as_u64()? <= 1 << 20)
+            .then_some(())
+    });
+    std::fs::rename(&archive_path, directory.path().join("unavailable")).unwrap();
+
+    let deletion = format!("delete-history --before-op {} --timeout-ms 3000", ops[2]);
+    wait_until("the deletion succeeds", || {
+        cluster.build_command(&deletion).output().unwrap().status.success().then_some(())
+    });
+    let expected = format!("the first available op is {}", ops[2]);
+    expect_error(&mut cluster.build_client_command("export"), &expected);
 }
