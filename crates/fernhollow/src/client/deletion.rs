@@ -78,7 +78,7 @@ impl LedgerClient {
             // The records are damaged, or in an unavailable archive. The ledger then assumes the latest
             // timestamp that they can have.
             Err(LedgerError::Client(ClientError::Call(
-                CallError::Timeout { .. } | CallError::DataDamaged { .. },
+                CallError::Timeout { .. } | CallError::DataDamaged,
             ))) => {
                 let first_retained_op = self.read_first_retained_op().await?;
                 DeletionPlan {

@@ -94,14 +94,19 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
 
     // The ids leave the window, and a checkpoint releases their records.
     clock.set_offset(YEAR_S);
-    let _processes = clock.start_replicas(&cluster, 1);
+    let processes = clock.start_replicas(&cluster, 1);
     cluster.run_client("delete-history --before-op 1 --shorten-id-window");
     wait_until("only the archive has the first transfers", || {
-        let status = cluster.get_status();
-        (status["replicas"][0]["status"]["history"]["local_bytes"].as_u64()? <= 1 << 20)
+        let history = &cluster.get_status()["replicas"][0]["status"]["history"];
+        (history["total_bytes"].as_u64()? > 8 << 20 && history["local_bytes"].as_u64()? <= 1 << 20)
             .then_some(())
     });
+    // A restart empties the caches.
+    drop(processes);
     std::fs::rename(&archive_path, directory.path().join("unavailable")).unwrap();
+    let _processes = clock.start_replicas(&cluster, 1);
+    let export = format!("export --from-op {} --timeout-ms 1000", ops[2]);
+    assert!(cluster.build_command(&export).output().unwrap().stdout.is_empty());
 
     let deletion = format!("delete-history --before-op {} --timeout-ms 3000", ops[2]);
     wait_until("the deletion succeeds", || {
