@@ -279,7 +279,7 @@ impl Driver {
             self.timers.pop_first();
             self.activate_slot(handle).deadline = None;
         }
-        self.write_answers();
+        self.write_answers(now);
         for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
             let handle = self.active.pop_front().expect("counted above");
             self.run_connection(handle);
@@ -299,7 +299,7 @@ impl Driver {
     }
 
     /// A link that flow control has stopped rejoins the queue when a packet activates it.
-    fn write_answers(&mut self) {
+    fn write_answers(&mut self, now: Instant) {
         let mut remaining_bytes = ANSWER_BYTES_PER_TURN;
         while remaining_bytes > 0
             && let Some(link) = self.answering.pop_front()
@@ -307,7 +307,7 @@ impl Driver {
             let Some(&handle) = self.links.get(&link) else { continue };
             let slot = get_slot(&mut self.slots, handle);
             slot.is_answering = false;
-            if let size @ 1.. = slot.connection.write_answers(remaining_bytes) {
+            if let size @ 1.. = slot.connection.write_answers(now, remaining_bytes) {
                 remaining_bytes -= size;
                 self.activate_slot(handle);
             }

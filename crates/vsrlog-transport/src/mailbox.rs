@@ -15,7 +15,7 @@ use crate::waker::Waker;
 /// Reached only if the driver's thread stalls; the lanes have their own, lower limits.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 
-/// Dropped when its message has left the transport's queues, or has been discarded.
+/// Dropped when its message has been acknowledged or discarded.
 pub(crate) type SendGuard = Box<dyn Send>;
 
 pub(crate) enum Command {

@@ -311,7 +311,7 @@ impl ReplicaTransport {
     }
 
     /// Like [`Self::queue_for_client`] for a message of [`Lane::Answers`]. It drops `guard` when the
-    /// client's flow control has admitted the whole message, or the message is discarded.
+    /// client has acknowledged the whole message, or the message is discarded.
     pub fn queue_answer(
         &self,
         connection: ConnectionId,

@@ -3,6 +3,8 @@
 //! They stay in their lane's queue until the driver lets them into the stream. It lets in a fixed amount
 //! per turn, and its connections take turns, so the length of a turn does not grow with the readers.
 
+use std::time::{Duration, Instant};
+
 use vsrlog_core::message::Lane;
 
 use super::Connection;
@@ -11,12 +13,16 @@ use crate::mailbox::SendGuard;
 /// One batch of packets.
 pub(crate) const ANSWER_BYTES_PER_TURN: usize = 60 << 10;
 
+/// A client whose flow control admits no byte of its answers for this long is disconnected. Otherwise
+/// it would keep its part of the memory that the answers to all clients share.
+const ANSWER_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
 impl Connection {
     pub(crate) fn has_queued_answers(&self) -> bool {
         self.writers.iter().any(|it| it.lane == Lane::Answers && it.get_queued_bytes() > 0)
     }
 
-    /// Keeps `guard` until the queued answers have left their queue.
+    /// Keeps `guard` until the queued answers have been acknowledged.
     pub(crate) fn guard_answers(&mut self, guard: SendGuard) {
         if let Some(writer) = self.writers.iter_mut().find(|it| it.lane == Lane::Answers) {
             writer.push_guard(guard);
@@ -24,10 +30,13 @@ impl Connection {
     }
 
     /// Moves up to `max_bytes` of answers into their stream, and returns their size.
-    pub(crate) fn write_answers(&mut self, max_bytes: usize) -> usize {
+    pub(crate) fn write_answers(&mut self, now: Instant, max_bytes: usize) -> usize {
         let writer = self.writers.iter_mut().find(|it| it.lane == Lane::Answers);
         let size = writer.map_or(0, |writer| writer.write_queue(&mut self.quic, max_bytes));
         self.is_sending |= size > 0;
+        let deadline = self.answer_stall_deadline.unwrap_or(now + ANSWER_STALL_TIMEOUT);
+        let deadline = if size > 0 { now + ANSWER_STALL_TIMEOUT } else { deadline };
+        self.answer_stall_deadline = self.has_queued_answers().then_some(deadline);
         size
     }
 }

@@ -42,6 +42,18 @@ pub(super) fn require_lane(message: Message, expected: Lane) -> Result<Message, 
     }
 }
 
+/// quinn shares the chunks of a stream, and drops them in order as they are acknowledged.
+struct GuardedChunk {
+    bytes: Bytes,
+    _guard: SendGuard,
+}
+
+impl AsRef<[u8]> for GuardedChunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// The outbound queue of one lane, and the stream that drains it.
 pub(super) struct StreamWriter {
     pub(super) lane: Lane,
@@ -51,10 +63,6 @@ pub(super) struct StreamWriter {
     /// The size of `encoder` and `chunks`; that of `encoder` is an estimate.
     encoder_bytes: usize,
     chunk_bytes: usize,
-    /// The total that has moved from `chunks` into a stream.
-    written_bytes: u64,
-    /// Each is dropped when `written_bytes` reaches its value.
-    guards: VecDeque<(u64, SendGuard)>,
 }
 
 impl StreamWriter {
@@ -66,8 +74,6 @@ impl StreamWriter {
             chunks: VecDeque::new(),
             encoder_bytes: 0,
             chunk_bytes: 0,
-            written_bytes: 0,
-            guards: VecDeque::new(),
         }
     }
 
@@ -85,10 +91,12 @@ impl StreamWriter {
         has_room
     }
 
-    /// Keeps `guard` until all that is queued has moved into the stream or has been discarded.
+    /// Keeps `guard` until the peer has acknowledged all that is queued, or that has been discarded.
     pub(super) fn push_guard(&mut self, guard: SendGuard) {
         self.flush_encoder();
-        self.guards.push_back((self.written_bytes + self.chunk_bytes as u64, guard));
+        if let Some(chunk) = self.chunks.back_mut() {
+            *chunk = Bytes::from_owner(GuardedChunk { bytes: mem::take(chunk), _guard: guard });
+        }
     }
 
     fn flush_encoder(&mut self) {
@@ -123,8 +131,6 @@ impl StreamWriter {
                 Err(_) => self.handle_stopped(quic, stream),
             }
         }
-        self.written_bytes += total_bytes as u64;
-        while self.guards.pop_front_if(|(end, _)| *end <= self.written_bytes).is_some() {}
         total_bytes
     }
 
@@ -147,7 +153,6 @@ impl StreamWriter {
             self.stream = None;
             // The queue may start in the middle of a message.
             self.chunks.clear();
-            self.guards.clear();
             self.chunk_bytes = 0;
         }
     }

@@ -112,6 +112,8 @@ pub(crate) struct Connection {
     is_drained: bool,
     is_replica_link: bool,
     ack_delay: AckDelay,
+    /// Present while answers wait for the client's flow control.
+    answer_stall_deadline: Option<Instant>,
 }
 
 impl Connection {
@@ -141,6 +143,7 @@ impl Connection {
             is_drained: false,
             is_replica_link: profile == Profile::Replica,
             ack_delay: AckDelay::default(),
+            answer_stall_deadline: None,
         }
     }
 
@@ -182,7 +185,7 @@ impl Connection {
     pub(crate) fn close(&mut self, now: Instant, error: &ConnectionError) {
         let (code, reason) = greeting::encode_close(error, &self.owner);
         self.quic.close(now, code, reason);
-        self.phase = Phase::Closed;
+        (self.phase, self.answer_stall_deadline) = (Phase::Closed, None);
         (self.writers, self.receiver) = Default::default();
         self.is_next_packet_urgent = true;
     }
@@ -310,7 +313,7 @@ impl Connection {
         let stalled_at = self.receiver.get_stall_deadline();
         let deadlines =
             [own_deadline, stalled_at, self.ack_delay.get_deadline(), self.quic.poll_timeout()];
-        deadlines.into_iter().flatten().min()
+        deadlines.into_iter().flatten().chain(self.answer_stall_deadline).min()
     }
 
     fn handle_events(&mut self) -> Result<(), ConnectionError> {
@@ -323,6 +326,9 @@ impl Connection {
                 Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     for writer in &mut self.writers {
                         writer.handle_stopped(&mut self.quic, id);
+                    }
+                    if !self.has_queued_answers() {
+                        self.answer_stall_deadline = None;
                     }
                 }
                 // The few streams of a connection are polled on every turn.
@@ -384,6 +390,10 @@ impl Connection {
                 }
             }
             Phase::Established { .. } => {
+                if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now) {
+                    context.counters.slow_client_count.add(1);
+                    return Err(ConnectionError::SlowReader);
+                }
                 let lost_count = self.prober.handle_received(now, &self.quic.stats());
                 if lost_count > 0 {
                     context.counters.lost_packet_count.add(lost_count);

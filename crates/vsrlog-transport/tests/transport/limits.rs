@@ -6,6 +6,7 @@ use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{ClientEvent, MessageBatch, ReplicaEvent};
 
 use crate::raw_client::*;
+use crate::relay::{Conditions, Relay};
 use crate::support::*;
 
 const MIB: usize = 1 << 20;
@@ -245,4 +246,46 @@ fn small_body_owns_an_allocation_of_its_own_size() {
         drop(body);
         assert_eq!(bytes.try_into_mut().expect("nothing shares the body").capacity(), 64);
     }
+}
+
+#[test]
+fn client_that_reads_no_answer_is_disconnected_and_its_guards_are_dropped() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let (_client, address) = cluster.connect_client(&replica, replica.get_address());
+    let guard = std::sync::Arc::new(());
+    for number in 0..20 {
+        let (answer, pending) = (create_answer(number, MIB), &mut Default::default());
+        replica.transport.queue_answer(address.connection, answer, guard.clone(), pending);
+    }
+    wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
+    assert_eq!(replica.transport.get_statistics().slow_client_count, 1);
+}
+
+#[test]
+fn answer_keeps_its_guard_until_it_is_acknowledged() {
+    let cluster = Cluster::new();
+    let replica = start_with_one_client_thread(&cluster);
+    let healthy = Conditions { delay: Default::default(), loss_probability: 0.0, bottleneck: None };
+    let relay = Relay::start(replica.get_address(), healthy);
+    let (client, address) = cluster.connect_client(&replica, relay.address);
+    let (other_client, other_address) = cluster.connect_client(&replica, replica.get_address());
+    let (guard, answer) = (std::sync::Arc::new(()), create_answer(1, 40_000));
+
+    relay.set_conditions(Conditions { loss_probability: 1.0, ..healthy });
+    let transport = &replica.transport;
+    transport.queue_answer(
+        address.connection,
+        answer.clone(),
+        guard.clone(),
+        &mut Default::default(),
+    );
+    // Connections take turns, so the first answer is in its stream when this one arrives.
+    transport.send_to_client(other_address.connection, create_answer(2, MIB));
+    other_client.receive_messages(1);
+    assert_eq!(std::sync::Arc::strong_count(&guard), 2);
+
+    relay.set_conditions(healthy);
+    assert!(client.receive_messages(1) == [answer]);
+    wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
 }

@@ -14,6 +14,7 @@
 
 mod adoption;
 mod affinity;
+mod answer_budget;
 mod apply_thread;
 mod checkpoint_threads;
 mod chunks;
