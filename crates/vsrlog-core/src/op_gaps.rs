@@ -40,6 +40,8 @@ impl OpGap {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpGaps(#[serde(deserialize_with = "deserialize_gaps")] Vec<OpGap>);
 
+pub(crate) static NO_GAPS: OpGaps = OpGaps(Vec::new());
+
 fn deserialize_gaps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<OpGap>, D::Error> {
     let gaps = Vec::<OpGap>::deserialize(deserializer)?;
     let is_ascending = gaps.iter().all(|gap| gap.restored_op < gap.next_op)

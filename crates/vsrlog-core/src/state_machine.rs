@@ -9,6 +9,7 @@ use bytes::Bytes;
 use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use crate::op_gaps::{NO_GAPS, OpGap, OpGaps};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
 
@@ -35,6 +36,7 @@ pub struct ApplyContext {
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
     pub(crate) time_steps: TimeSteps,
+    pub(crate) op_gaps: &'static OpGaps,
 }
 
 /// The cluster has activated a version of the state machine that this binary does not have.
@@ -62,7 +64,17 @@ impl ApplyContext {
             caller,
             history_budget_bytes: None,
             time_steps: TimeSteps::default(),
+            op_gaps: &NO_GAPS,
         }
+    }
+
+    /// If `op` is not of this cluster's history, returns the fields of the error
+    /// [`LostHistory`](crate::client::CallError::LostHistory). A request that deletes the data before an op
+    /// must refuse such an op, because it may be above data that the caller has not seen.
+    ///
+    /// The op after the last restored one is valid: its caller has seen nothing that was lost.
+    pub fn find_lost_history(&self, op: OpNumber) -> Option<OpGap> {
+        self.op_gaps.find_parting(op, self.op).filter(|gap| op != gap.restored_op + 1)
     }
 
     /// Returns whether the request may delete data: its caller is an operator, or release 0.1.0 wrote it.

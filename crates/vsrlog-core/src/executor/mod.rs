@@ -31,6 +31,7 @@ use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::entry::{Entry, EntryBody, EntryHeader, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::FIRST_FORMAT;
 use crate::message::RejectionReason;
+use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion, apply_request};
 use crate::types::{Checksum, ClientAddress, OpNumber, ReplicaId, SessionId};
@@ -67,6 +68,8 @@ pub struct Executor<S> {
     replica: ReplicaId,
     state_machine: S,
     state: ExecutorState,
+    /// A copy of `state.op_gaps` for [`ApplyContext`], which is `Copy` and has no lifetime.
+    context_op_gaps: &'static OpGaps,
     checkpoint: Checkpoint,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
@@ -83,6 +86,7 @@ impl<S: StateMachine> Executor<S> {
             replica,
             state_machine,
             state: ExecutorState::default(),
+            context_op_gaps: &NO_GAPS,
             checkpoint: Checkpoint::new(store),
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
@@ -306,6 +310,7 @@ impl<S: StateMachine> Executor<S> {
             format: self.state.format,
             history_budget_bytes: self.state.history_budget_bytes,
             time_steps,
+            op_gaps: self.context_op_gaps,
         })
     }
 
@@ -400,6 +405,10 @@ impl<S: StateMachine> Executor<S> {
         } else if self.state.applied.op > state.applied.op {
             let message = "a state machine cannot return to its initial state; restart the replica";
             return Err(CheckpointError::Fatal(message.to_owned()).into());
+        }
+        if *self.context_op_gaps != state.op_gaps {
+            // A cluster's gaps never change, so this leaks 16 bytes per gap, once.
+            self.context_op_gaps = Box::leak(Box::new(state.op_gaps.clone()));
         }
         self.state = state;
         Ok(())

@@ -115,10 +115,7 @@ impl LogClient {
     /// `u64::MAX` removes all records. An op of a lost history fails with [`CallError::LostHistory`],
     /// because it may be above records that its consumer has not seen.
     pub async fn trim(&self, first_op: OpNumber) -> Result<(), ClientError> {
-        if first_op != OpNumber(u64::MAX) {
-            self.client.resolve_position(first_op).await?;
-        }
-        self.submit_request(Request::Trim { first_op }).await
+        self.submit_request(Request::CheckedTrim { first_op }).await
     }
 
     /// Replaces the log's retention, and removes the records that the new one does not cover. It
@@ -179,6 +176,9 @@ fn convert_failure(reply: &[u8]) -> ClientError {
         Some((Response::Trimmed { first_op }, _)) => return CallError::Trimmed { first_op }.into(),
         Some((Response::TooLarge { size }, _)) => {
             return CallError::RequestTooLarge { size, limit: MAX_APPEND_BYTES }.into();
+        }
+        Some((Response::LostHistory { op, restored_op, next_op }, _)) => {
+            return CallError::LostHistory { op, restored_op, next_op }.into();
         }
         Some((Response::NotPermitted, _)) => {
             return CallError::NotPermitted { required: ClientRole::Operator }.into();

@@ -24,8 +24,15 @@ pub(super) const MAX_APPEND_BYTES: usize = MAX_PAYLOAD_SIZE - 32;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     Append,
-    Trim { first_op: OpNumber },
+    /// Stored logs hold it.
+    Trim {
+        first_op: OpNumber,
+    },
     SetRetention(Retention),
+    /// Like `Trim`, but refuses an op of a lost history.
+    CheckedTrim {
+        first_op: OpNumber,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +49,7 @@ pub(super) enum Response {
     Trimmed { first_op: OpNumber },
     Bounds(LogBounds),
     NotPermitted,
+    LostHistory { op: OpNumber, restored_op: OpNumber, next_op: OpNumber },
 }
 
 pub(super) fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {

@@ -166,7 +166,10 @@ impl StateMachine for PlainLog {
     fn frees_space(request: &[u8]) -> bool {
         matches!(
             decode_message(request),
-            Some((Request::Trim { .. } | Request::SetRetention(_), []))
+            Some((
+                Request::Trim { .. } | Request::CheckedTrim { .. } | Request::SetRetention(_),
+                []
+            ))
         )
     }
 
@@ -174,7 +177,13 @@ impl StateMachine for PlainLog {
         let response = match decode_message(request) {
             Some((Request::Append, records)) => self.append_records(context, records),
             Some(_) if !context.has_operator_permission() => Response::NotPermitted,
-            Some((Request::Trim { first_op }, [])) => {
+            Some((Request::CheckedTrim { first_op: op }, []))
+                if op != OpNumber(u64::MAX)
+                    && let Some(gap) = context.find_lost_history(op) =>
+            {
+                Response::LostHistory { op, restored_op: gap.restored_op, next_op: gap.next_op }
+            }
+            Some((Request::Trim { first_op } | Request::CheckedTrim { first_op }, [])) => {
                 let Summary { trimmed_op, last_op, .. } = &mut self.summary;
                 *trimmed_op = (first_op - 1).clamp(*trimmed_op, *last_op);
                 Response::Done
