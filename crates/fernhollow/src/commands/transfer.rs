@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail};
 use fernhollow::{Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
 use uuid::Uuid;
 use vsrlog::Execution;
-use vsrlog_cli::ClientArguments;
+use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
 
 use super::{parse_id, run_with_ledger};
 
@@ -65,10 +65,18 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
     let first_id = Uuid::from_u128(first_id);
     let reply = run_with_ledger(&client, async |client| {
-        client.create_transfers(&transfers).await.map_err(|error| match error.get_execution() {
-            Execution::NotExecuted => anyhow!(error),
-            _ => anyhow!("{error}; repeat the command with --id {first_id} to learn the result"),
-        })
+        let advice = format!("repeat the command with --id {first_id} to learn the result");
+        let stop_signal = watch_stop_signals()?;
+        tokio::select! {
+            biased;
+            result = client.create_transfers(&transfers) => {
+                result.map_err(|error| match error.get_execution() {
+                    Execution::NotExecuted => anyhow!(error),
+                    _ => anyhow!("{error}; {advice}"),
+                })
+            }
+            () = stop_signal => Err(anyhow!(advice).context(Interrupted)),
+        }
     })?;
 
     let outcome = if reply.results.iter().all(|result| *result == TransferResult::Ok) {

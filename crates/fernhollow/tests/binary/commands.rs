@@ -160,3 +160,36 @@ fn cluster_command_survives_a_replica_and_leaves_no_process_behind() {
     supervisor.kill_replica(0);
     wait_until("the replicas have exited", || are_ports_free(&cluster).then_some(()));
 }
+
+/// With the backup paused, the primary prepares the command's session or request and cannot commit it.
+#[test]
+fn interrupted_transfer_names_the_id_with_which_it_executes_once() {
+    let mut cluster = TestCluster::create(2);
+    cluster.edit_config(|config| {
+        let protocol = &mut config.protocol;
+        (protocol.lag_timeout_ms, protocol.handover_interval_ms) = (3_600_000, 3_600_000);
+        protocol.suspicion_timeout_ms = 30_000;
+    });
+    let processes = cluster.start_replicas();
+    let primary = cluster.wait_until_ready(&processes, 2);
+    cluster.create_initial_balance();
+    let initial_balance = cluster.get_balance("2");
+    let client = vsrlog::Wait::wait(cluster.connect_client());
+    let get_head_op =
+        || vsrlog::Wait::wait(client.get_status(vsrlog::ReplicaId(primary as u8))).unwrap().head.op;
+
+    processes.set_paused(1 - primary, true);
+    let (arguments, head_op) = ("transfer --from 1 --to 2 --amount 5", get_head_op());
+    let mut command = cluster.build_client_command(arguments);
+    let child = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    wait_until("the command has begun to submit", || (get_head_op() > head_op).then_some(()));
+    send_signal(child.id(), rustix::process::Signal::INT);
+    let output = child.wait_with_output().unwrap();
+    processes.set_paused(1 - primary, false);
+
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(130), "{error}");
+    let id = error.split_once("--id ").unwrap().1.split(' ').next().unwrap();
+    cluster.run_client(&format!("{arguments} --id {id}"));
+    assert_eq!(cluster.get_balance("2"), initial_balance + 5);
+}

@@ -167,3 +167,25 @@ fn append_and_tail_continue_across_a_failover() {
     drop(lines);
     wait_for_exit(tail);
 }
+
+/// The command is paused, so that it sees the end of its input and the signal at the same time.
+#[test]
+fn append_discards_a_partial_record_when_the_interrupt_also_ends_its_input() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    for number in 0..100 {
+        let mut child = spawn_with_pipes(&cluster, "append");
+        let line = format!("line {number}\n");
+        write!(child.stdin.as_mut().unwrap(), "{line}partial").unwrap();
+        wait_until("the line is appended", || {
+            (cluster.run_client("tail -n 1") == line).then_some(())
+        });
+        send_signal(child.id(), Signal::STOP);
+        send_signal(child.id(), Signal::INT);
+        drop(child.stdin.take());
+        send_signal(child.id(), Signal::CONT);
+        let (code, error) = wait_for_exit(child);
+        assert_eq!(code, Some(130), "{error}");
+    }
+    assert!(!cluster.run_client("tail").contains("partial"));
+}

@@ -26,6 +26,9 @@ const RECORD_OVERHEAD_BYTES: usize = 4;
 const MAX_JSON_EXPANSION: usize = 7;
 /// After Ctrl-C, the time for which the result of the batch in flight is awaited.
 const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A signal for a process group may end the producer before this process sees it. So a last record
+/// without a delimiter waits this long for the signal.
+const SIGNAL_DELIVERY_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("format").multiple(false))]
@@ -126,9 +129,13 @@ impl<'a> Appender<'a> {
             }
             self.check_size(partial.len() / expansion)?;
         }
-        if (arguments.raw || !partial.is_empty())
-            && let Some(record) = parse_record(partial)?
-        {
+        if !arguments.raw && partial.is_empty() {
+            return Ok(());
+        }
+        if timeout(SIGNAL_DELIVERY_TIMEOUT, &mut self.stop_signal).await.is_ok() {
+            return self.discard_batch(Interrupted.into());
+        }
+        if let Some(record) = parse_record(partial)? {
             self.add_record(record).await?;
         }
         Ok(())

@@ -42,34 +42,59 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         exit_when_output_closes();
     }
     arguments.client.run_with_client(async |client| {
-        let log = LogClient::new(client.clone());
-        let subscribe = |op: OpNumber| match arguments.replica {
-            Some(replica) => log.subscribe(op).with_replica(ReplicaId(replica)),
-            None => log.subscribe(op),
-        };
-        let bounds = log.get_bounds().await?;
-        let start = match (arguments.last, arguments.from) {
-            (Some(count), _) => find_last_records(client, subscribe, bounds, count).await?,
-            (None, Some(position)) => client.resolve_position(position).await?,
-            (None, None) => bounds.first_op.into(),
-        };
-        let end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
-        // From the start of the op, because the wait for a record after its last would never end.
-        let mut reader = RangeReader::new(subscribe(start.op), end_op);
-        let (mut output, mut has_warned) = (BufWriter::new(io::stdout().lock()), false);
-        loop {
-            let records = match reader.read_batch().await {
-                Ok(Some(records)) => records,
-                Ok(None) => return Ok(()),
-                Err(error) if arguments.follow && report_outage(&error) => continue,
-                Err(error) => return Err(error.into()),
-            };
-            for record in records.iter().filter(|record| record.position >= start) {
-                write_record(&mut output, record, &arguments, &mut has_warned)?;
-            }
-            output.flush()?;
-        }
+        let bounds = LogClient::new(client.clone()).get_bounds().await?;
+        print_records(client, &arguments, bounds, BufWriter::new(io::stdout().lock())).await
     })
+}
+
+/// A retention may have removed records since `bounds` were read.
+async fn print_records(
+    client: &Client,
+    arguments: &Arguments,
+    mut bounds: LogBounds,
+    mut output: impl Write,
+) -> anyhow::Result<()> {
+    let log = LogClient::new(client.clone());
+    let subscribe = |op: OpNumber| match arguments.replica {
+        Some(replica) => log.subscribe(op).with_replica(ReplicaId(replica)),
+        None => log.subscribe(op),
+    };
+    let start = match (arguments.last, arguments.from) {
+        (Some(count), _) => loop {
+            match find_last_records(client, subscribe, bounds, count).await {
+                Err(ClientError::Call(CallError::Trimmed { first_op })) => {
+                    bounds.first_op = first_op
+                }
+                result => break result?,
+            }
+        },
+        (None, Some(position)) => client.resolve_position(position).await?,
+        (None, None) => bounds.first_op.into(),
+    };
+    let end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
+    // From the start of the op, because the wait for a record after its last would never end.
+    let mut reader = RangeReader::new(subscribe(start.op), end_op);
+    let (mut may_advance_start, mut has_warned) = (arguments.from.is_none(), false);
+    loop {
+        let records = match reader.read_batch().await {
+            Ok(Some(records)) => records,
+            Ok(None) => return Ok(()),
+            // A follower must get every record that is appended after its start.
+            Err(ClientError::Call(CallError::Trimmed { first_op }))
+                if may_advance_start && (!arguments.follow || first_op <= bounds.last_op + 1) =>
+            {
+                reader = RangeReader::new(subscribe(first_op), end_op);
+                continue;
+            }
+            Err(error) if arguments.follow && report_outage(&error) => continue,
+            Err(error) => return Err(error.into()),
+        };
+        for record in records.iter().filter(|record| record.position >= start) {
+            write_record(&mut output, record, arguments, &mut has_warned)?;
+            may_advance_start = false;
+        }
+        output.flush()?;
+    }
 }
 
 /// The records of a subscription up to `end_op`, which is the op of a record or is never reached.
@@ -100,7 +125,7 @@ async fn find_last_records(
     subscribe: impl Fn(OpNumber) -> Subscription,
     bounds: LogBounds,
     count: usize,
-) -> anyhow::Result<Position> {
+) -> Result<Position, ClientError> {
     let (mut op_count, mut end_op) = (1u64, bounds.last_op + 1);
     loop {
         let first_op = (end_op - op_count).max(bounds.first_op);
@@ -156,4 +181,36 @@ fn parse_position(text: &str) -> Result<Position, &'static str> {
     position
         .map(|(op, index)| Position { op: OpNumber(op), index })
         .ok_or("expected OP or OP.INDEX")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use vsrlog::PlainLog;
+    use vsrlog::testing::TestCluster;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn trim_after_the_bounds_were_read_fails_only_an_explicit_start() {
+        let cluster = TestCluster::start(1, PlainLog::default).unwrap();
+        let client = cluster.connect_operator().await.unwrap();
+        let log = LogClient::new(client.clone());
+        let first = log.append("a").await.unwrap();
+        log.append("b").await.unwrap();
+        log.append("c").await.unwrap();
+        let bounds = log.get_bounds().await.unwrap();
+        log.trim(first.op + 1).await.unwrap();
+
+        for (line, expected) in
+            [("tail", Some("b\nc\n")), ("tail -n 3", Some("b\nc\n")), ("tail --from 1", None)]
+        {
+            let command = Arguments::augment_args(Command::new("tail"));
+            let matches = command.get_matches_from(line.split(' ').chain(["--config", "unused"]));
+            let (arguments, mut output) =
+                (Arguments::from_arg_matches(&matches).unwrap(), Vec::new());
+            let result = print_records(&client, &arguments, bounds, &mut output).await;
+            assert_eq!(result.ok().map(|()| str::from_utf8(&output).unwrap()), expected, "{line}");
+        }
+    }
 }
