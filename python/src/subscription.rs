@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fernhollow::{ExportedTransfer, Transfer};
+use fernhollow::{ExportedTransfer, Transfer, TransferExport};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
@@ -14,13 +14,58 @@ use crate::process::ProcessLocal;
 use crate::session::Session;
 
 #[pyclass(frozen, module = "vsrlog._native")]
-pub(crate) struct Subscription(ProcessLocal<Box<dyn Fn() -> Operation + Send + Sync>>);
+pub(crate) struct Subscription(ProcessLocal<Methods>);
+
+struct Methods {
+    fetch_batch: Box<dyn Fn() -> Operation + Send + Sync>,
+    find_awaited_op: Box<dyn Fn() -> Option<OpNumber> + Send + Sync>,
+}
+
+struct Source<S> {
+    stream: S,
+    /// Whether the last fetch has started and has returned no batch.
+    is_awaiting: bool,
+}
+
+impl Subscription {
+    fn new<S: Send + 'static>(
+        stream: S,
+        get_next_op: fn(&S) -> OpNumber,
+        fetch_batch: impl Fn(Arc<Mutex<Source<S>>>) -> Operation + Send + Sync + 'static,
+    ) -> Self {
+        let source = Arc::new(Mutex::new(Source { stream, is_awaiting: false }));
+        let fetched_source = Arc::clone(&source);
+        Self(ProcessLocal::new(Methods {
+            fetch_batch: Box::new(move || fetch_batch(Arc::clone(&fetched_source))),
+            find_awaited_op: Box::new(move || {
+                let source = source.try_lock().ok()?;
+                source.is_awaiting.then(|| get_next_op(&source.stream))
+            }),
+        }))
+    }
+}
 
 #[pymethods]
 impl Subscription {
     fn fetch_batch(&self) -> PyResult<Operation> {
-        Ok(self.0.get_value()?())
+        Ok((self.0.get_value()?.fetch_batch)())
     }
+
+    /// Returns the op that the last fetch had reached, if that fetch ended without a batch.
+    fn find_awaited_op(&self) -> PyResult<Option<u64>> {
+        Ok((self.0.get_value()?.find_awaited_op)().map(|op| op.0))
+    }
+}
+
+async fn fetch_from<S, T, E>(
+    source: Arc<Mutex<Source<S>>>,
+    fetch_batch: impl AsyncFnOnce(&mut S) -> Result<T, E>,
+) -> Result<T, E> {
+    let mut source = source.lock().await;
+    source.is_awaiting = true;
+    let batch = fetch_batch(&mut source.stream).await?;
+    source.is_awaiting = false;
+    Ok(batch)
 }
 
 /// Subscribes to the records of a plain log, or else to the requests of any state machine.
@@ -41,17 +86,19 @@ pub(crate) fn subscribe_to_records(
     if let Some(replica) = replica {
         subscription = subscription.with_replica(ReplicaId(replica));
     }
-    let subscription = Arc::new(Mutex::new(subscription));
-    Ok(Subscription(ProcessLocal::new(Box::new(move || {
-        let subscription = Arc::clone(&subscription);
-        let future = async move { subscription.lock().await.next_batch().await };
-        Operation::new(future, |records, py| {
-            let convert_record = |Record { position, timestamp, body, .. }| {
-                (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
-            };
-            records.into_iter().map(convert_record).collect::<Vec<_>>()
-        })
-    }))))
+    Ok(Subscription::new(
+        subscription,
+        |it| it.get_position().op,
+        |source| {
+            let future = fetch_from(source, vsrlog::Subscription::next_batch);
+            Operation::new(future, |records, py| {
+                let convert_record = |Record { position, timestamp, body, .. }| {
+                    (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
+                };
+                records.into_iter().map(convert_record).collect::<Vec<_>>()
+            })
+        },
+    ))
 }
 
 /// With `as_buffers`, a batch has one row: the position of its last transfer, and all of them as bytes.
@@ -66,11 +113,9 @@ pub(crate) fn subscribe_to_transfers(
 ) -> PyResult<Subscription> {
     let export =
         get_reader(session, replica)?.export_transfers(Position { op: OpNumber(op), index });
-    let export =
-        Arc::new(Mutex::new(if allow_incomplete { export.allow_incomplete() } else { export }));
-    Ok(Subscription(ProcessLocal::new(Box::new(move || {
-        let export = Arc::clone(&export);
-        let future = async move { export.lock().await.next_batch().await };
+    let export = if allow_incomplete { export.allow_incomplete() } else { export };
+    Ok(Subscription::new(export, TransferExport::get_next_op, move |source| {
+        let future = fetch_from(source, TransferExport::next_batch);
         if !as_buffers {
             return Operation::new(future, |transfers, _| {
                 transfers.into_iter().map(convert_transfer).collect::<Vec<_>>()
@@ -81,7 +126,7 @@ pub(crate) fn subscribe_to_transfers(
             let last = transfers[transfers.len() - 1];
             vec![(last.op.0, last.item_index, PyBytes::new(py, records.as_flattened()).unbind())]
         })
-    }))))
+    }))
 }
 
 type TransferRow = (u128, Option<u128>, Option<u128>, u64, Option<u32>, u16, Option<u16>);

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import os
 import signal
 import sys
@@ -11,6 +12,14 @@ import pytest
 from clusters import wait_until
 
 from vsrlog import CallCancelledError, Client, LogClient
+
+
+@pytest.fixture(autouse=True)
+def install_interrupt_handler():
+    """A shell starts a background job with SIGINT ignored."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
 
 
 def run_while_blocked(action):
@@ -217,3 +226,81 @@ def test_exit_ends_the_session_while_threads_and_calls_are_active(log_cluster):
     """)
     with log_cluster.connect_client(Client) as client:
         wait_until("the session ends", lambda: client.get_status(0)["commit"] > int(output))
+
+
+def call_with_interrupt(function, event_index):
+    """Raise at one of the points where CPython runs signal handlers: at the start of a function,
+    and after a call of a builtin. Return None if that point was reached."""
+    counter = itertools.count()
+
+    def raise_at_event(frame, event, _argument):
+        is_finalizer = frame.f_code.co_name == "__del__"
+        if event in ("call", "c_return") and not is_finalizer and next(counter) == event_index:
+            raise KeyboardInterrupt
+
+    try:
+        sys.setprofile(raise_at_event)
+        return function()
+    except KeyboardInterrupt:
+        return None
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize("method", ["__next__", "next_batch"])
+def test_subscription_that_is_interrupted_at_any_point_loses_nothing(log, method):
+    for event_index in itertools.count():
+        first = log.append(b"first")
+        subscription = log.subscribe(first)
+        if call_with_interrupt(getattr(subscription, method), event_index):
+            break
+        assert subscription.position == first
+        log.append(b"second")
+        assert next(subscription).body == b"first"
+    assert event_index > 5
+
+
+def test_cancelled_subscription_continues_after_its_consumed_records_are_trimmed(log_cluster):
+    async def consume_records(log):
+        subscription = log.subscribe(await log.append(b"first"))
+        await log.trim((await anext(subscription)).op + 1)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(subscription), 0.01)
+        await log.append(b"second")
+        assert (await anext(log.subscribe(subscription.position))).body == b"second"
+        assert (await anext(subscription)).body == b"second"
+
+    with log_cluster.connect_client(LogClient, operator=True) as log:
+        asyncio.run(consume_records(log.nonblocking))
+
+
+def test_child_connects_on_the_inherited_event_loop(log_cluster):
+    log_cluster.run_script("""
+        import asyncio, os
+
+        async def append_record():
+            async with await connect(vsrlog.AsyncLogClient) as log:
+                await log.append(b"record")
+
+        loop = asyncio.new_event_loop()
+        loop.run_until_complete(append_record())
+        if (child := os.fork()) == 0:
+            loop.run_until_complete(append_record())
+            os._exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+        loop.run_until_complete(append_record())
+    """)
+
+
+def test_exit_raises_no_error_in_daemon_threads(log_cluster):
+    log_cluster.run_script("""
+        import atexit, sys, threading, time
+
+        # This runs after the session has been closed.
+        atexit.register(lambda: thread.join())
+        subscription = connect(vsrlog.LogClient).subscribe(1)
+        thread = threading.Thread(target=subscription.next_batch, daemon=True)
+        thread.start()
+        while sys._current_frames()[thread.ident].f_code.co_qualname != "Call.wait":
+            time.sleep(0.001)
+    """)

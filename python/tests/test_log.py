@@ -1,6 +1,7 @@
 """Appends and subscriptions."""
 
 import asyncio
+import ctypes
 import itertools
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -133,3 +134,27 @@ def test_subscription_has_no_gap_or_duplicate_while_each_replica_is_killed(creat
     assert asyncio.run(produce_and_consume()) == bodies
     with cluster.connect_client(LogClient) as log:
         assert take_bodies(log.subscribe(1, replica=2), len(bodies)) == bodies
+
+
+def test_trim_executes_before_a_later_append(log_cluster):
+    with log_cluster.connect_client(LogClient, operator=True) as log:
+        earlier = log.append(b"earlier")
+        trim = log.nonblocking.trim(earlier.op + 1000)
+        later = log.append(b"later")
+        first_op = log.get_bounds().first_op
+        trim.wait()
+        assert first_op == log.get_bounds().first_op == earlier.op + 1
+        assert next(log.subscribe(first_op)).position == later
+
+
+def test_buffer_of_pointers_is_refused(log):
+    objects = np.array([b"a", b"b"], object)
+    structured = np.zeros(1, [("id", "u8"), ("name", "O")])
+    pointers = [
+        (it * 1)() for it in (ctypes.c_char_p, ctypes.c_wchar_p, ctypes.POINTER(ctypes.c_int))
+    ]
+    for record in (objects, structured, *pointers):
+        with pytest.raises(TypeError, match="pointers"):
+            log.append(record)
+    record = np.ones(1, [("Order", "u8"), ("Price", "c16")])
+    assert next(log.subscribe(log.append(record))).body == record.tobytes()

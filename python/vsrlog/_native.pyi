@@ -53,6 +53,7 @@ class Session:
 @final
 class Subscription:
     def fetch_batch(self) -> Operation: ...
+    def find_awaited_op(self) -> int | None: ...
 
 def connect_session(
     config_path: str | os.PathLike[str],

@@ -1,5 +1,6 @@
 """Conversion of objects with the buffer protocol."""
 
+import re
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
 
 if TYPE_CHECKING:
@@ -16,10 +17,21 @@ else:
     # `collections.abc.Buffer` needs Python 3.12.
     Buffer = Any
 
+# The syntax of a buffer's format is that of PEP 3118. ctypes adds `z` and `Z` for strings, whereas
+# `Z` before a float's code is a complex number.
+_FIELD_NAME = re.compile(r":[^:]*:")
+_POINTER_CODE = re.compile(r"[OPXz&]|Z(?![efdg])")
+
 
 def get_view(data: Any) -> memoryview:
-    """Return a view of `data`, or raise `TypeError` if it is not a buffer."""
-    return memoryview(data)
+    """Return a view of `data`, or raise `TypeError` if it is not a buffer of values."""
+    view = memoryview(data)
+    if view.format != "B" and _POINTER_CODE.search(_FIELD_NAME.sub(" ", view.format)):
+        raise TypeError(
+            f"the buffer has the format {view.format!r}, which holds pointers instead of values; "
+            "convert its items to bytes or to a fixed-size type"
+        )
+    return view
 
 
 def copy_bytes(data: Buffer) -> bytes:

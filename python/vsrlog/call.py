@@ -6,6 +6,7 @@ loop's thread, which the client's thread wakes through one pipe for each loop.
 
 import asyncio
 import itertools
+import os
 import threading
 import warnings
 from collections.abc import Callable, Coroutine, Generator
@@ -13,7 +14,7 @@ from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _native
-from .errors import CallCancelledError, Error
+from .errors import CallCancelledError, ClosedError, Error
 
 T = TypeVar("T")
 
@@ -24,9 +25,13 @@ class _Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.notifier = _native.Notifier()
         self.waiters: dict[int, asyncio.Future[None]] = {}
+        self._process_id = os.getpid()
         loop.add_reader(self.notifier.get_descriptor(), self._wake_waiters)
 
     def _wake_waiters(self) -> None:
+        # A forked child must not remove this reader: it shares the parent's epoll instance.
+        if self._process_id != os.getpid():
+            return
         for token in self.notifier.take_tokens():
             waiter = self.waiters.get(token)
             if waiter is not None and not waiter.done():
@@ -35,6 +40,22 @@ class _Dispatcher:
 
 _dispatchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
 _tokens = itertools.count()
+os.register_at_fork(after_in_child=_dispatchers.clear)
+
+exit_event = threading.Event()
+"""Set once the interpreter's exit closes sessions."""
+
+
+def require_unlocked(lock: "threading.Lock", subject: str) -> "threading.Lock":
+    """Return `lock` for a `with` statement, which no interrupt can leave with the lock held."""
+    if lock.locked():
+        raise RuntimeError(f"another thread or task is waiting for this {subject}")
+    return lock
+
+
+def _is_daemon_at_exit() -> bool:
+    """Such a thread must not print an error: CPython aborts if it holds the lock of `stderr`."""
+    return exit_event.is_set() and threading.current_thread() is not threading.main_thread()
 
 
 def _await_operation(operation: _native.Operation) -> Generator[Any, None, Any]:
@@ -48,6 +69,13 @@ def _await_operation(operation: _native.Operation) -> Generator[Any, None, Any]:
         finally:
             del dispatcher.waiters[token]
     return outcome[0]
+
+
+def _suspend_task() -> Generator[Any, None, None]:
+    """Wait until the task is cancelled. The dispatcher keeps it from being destroyed."""
+    loop = asyncio.get_running_loop()
+    waiter = _dispatchers[loop].waiters[next(_tokens)] = loop.create_future()
+    yield from waiter
 
 
 class Call(Coroutine[Any, Any, T]):
@@ -75,27 +103,31 @@ class Call(Coroutine[Any, Any, T]):
 
     def wait(self) -> T:
         """Block until the call is complete, and return its result or raise its error."""
-        self._acquire_lock()
-        try:
-            if self._operation is not None:
-                self._result = self._convert(self._operation.wait_for_result())
-        except BaseException as error:
-            self._record_error(error)
-            raise
-        finally:
-            self._release_lock()
+        with require_unlocked(self._lock, "call"):
+            try:
+                if self._operation is not None:
+                    self._result = self._convert(self._operation.wait_for_result())
+            except BaseException as error:
+                self._record_error(error)
+                if isinstance(error, ClosedError) and _is_daemon_at_exit():
+                    raise SystemExit from error
+                raise
+            finally:
+                self._operation = self._owner = None
         return self._get_outcome()
 
     def __await__(self) -> Generator[Any, None, T]:
-        self._acquire_lock()
-        try:
-            if self._operation is not None:
-                self._result = self._convert((yield from _await_operation(self._operation)))
-        except BaseException as error:
-            self._record_error(error)
-            raise
-        finally:
-            self._release_lock()
+        with require_unlocked(self._lock, "call"):
+            try:
+                if self._operation is not None:
+                    self._result = self._convert((yield from _await_operation(self._operation)))
+            except BaseException as error:
+                self._record_error(error)
+                if isinstance(error, ClosedError) and _is_daemon_at_exit():
+                    yield from _suspend_task()
+                raise
+            finally:
+                self._operation = self._owner = None
         return self._get_outcome()
 
     def send(self, value: None, /) -> Any:
@@ -114,22 +146,15 @@ class Call(Coroutine[Any, Any, T]):
         """Abandon a call that no task awaits. Its request may still execute."""
         if self._steps is not None:
             self._steps.close()
-        self._acquire_lock()
-        self._record_error(GeneratorExit())
-        self._release_lock()
+        with require_unlocked(self._lock, "call"):
+            self._record_error(GeneratorExit())
+            self._operation = self._owner = None
 
     def __del__(self) -> None:
-        if self._operation is not None:
+        # An interrupt may have ended `__init__`.
+        if getattr(self, "_operation", None) is not None:
             message = "a vsrlog call was never awaited, so its request may or may not execute"
             warnings.warn(message, RuntimeWarning, stacklevel=2)
-
-    def _acquire_lock(self) -> None:
-        if not self._lock.acquire(blocking=False):
-            raise RuntimeError("another thread or task is waiting for this call")
-
-    def _release_lock(self) -> None:
-        self._operation = self._owner = None
-        self._lock.release()
 
     def _record_error(self, error: BaseException) -> None:
         if self._operation is not None:

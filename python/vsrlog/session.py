@@ -14,7 +14,7 @@ from collections.abc import Callable
 from typing import Any, ClassVar, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from . import _native
-from .call import Call
+from .call import Call, exit_event
 from .errors import ForkError
 
 T = TypeVar("T")
@@ -30,11 +30,18 @@ def _close_session(session: _native.Session) -> None:
         session.close_session().wait_for_result()
 
 
+def _finalize_session(session: _native.Session, owner: Callable[[], object]) -> None:
+    # Only the exit finalizes an owner that is still alive.
+    if owner() is not None:
+        exit_event.set()
+    _close_session(session)
+
+
 class _SessionOwner:
     """Closes a session when nothing uses it, or at exit. Otherwise it stays until it expires."""
 
     def __init__(self, session: _native.Session) -> None:
-        weakref.finalize(self, _close_session, session)
+        weakref.finalize(self, _finalize_session, session, weakref.ref(self))
 
 
 class AsyncSession:

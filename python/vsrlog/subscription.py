@@ -2,16 +2,18 @@
 
 An exception can interrupt a fetch after the native subscription has advanced, so the position of
 record is the one kept here. After any exception, the next fetch subscribes again from it.
+
+CPython runs a signal handler at the start of a function, after a call of a builtin and in a loop.
+None of these may come between the removal of an item from the buffer and its return.
 """
 
-import contextlib
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _native
-from .call import Call
+from .call import Call, require_unlocked
 
 
 class Position(NamedTuple):
@@ -42,6 +44,11 @@ class Record(NamedTuple):
 T = TypeVar("T", bound=tuple[Any, ...])
 
 
+class _Fetch(Call[None]):
+    def __del__(self) -> None:
+        """An abandoned fetch has no effect, so it needs no warning."""
+
+
 class AsyncSubscription(Generic[T]):
     """An endless iterator for one consumer. An error or a cancellation loses nothing."""
 
@@ -56,7 +63,8 @@ class AsyncSubscription(Generic[T]):
         self._position = start if isinstance(start, tuple) else (start, 0)
         self._convert_row = convert_row
         self._owner = owner
-        self._source: _native.Subscription | None = subscribe(*self._position)
+        self._source: _native.Subscription = subscribe(*self._position)
+        self._is_fetch_incomplete = False
         self._buffer: deque[T] = deque()
         self._lock = threading.Lock()
 
@@ -80,32 +88,32 @@ class AsyncSubscription(Generic[T]):
 
     async def _fill_buffer(self) -> None:
         while not self._buffer:
-            with self._start_fetch() as call:
-                await call
+            with require_unlocked(self._lock, "subscription"):
+                await self._start_fetch()
 
-    @contextlib.contextmanager
-    def _start_fetch(self) -> Iterator[Call[None]]:
-        if not self._lock.acquire(blocking=False):
-            raise RuntimeError("another thread or task is waiting for this subscription")
-        try:
-            source, self._source = self._source, None
-            source = source or self._subscribe(*self._position)
-            yield Call(source.fetch_batch(), self._store_rows, self._owner)
-            self._source = source
-        finally:
-            self._lock.release()
+    def _start_fetch(self) -> Call[None]:
+        if self._is_fetch_incomplete:
+            # The source may have passed ops without items, and those may be deleted by now.
+            if (op := self._source.find_awaited_op()) is not None:
+                self._position = max(self._position, (op, 0))
+            self._source = self._subscribe(*self._position)
+        self._is_fetch_incomplete = True
+        return _Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
 
     def _store_rows(self, rows: list[Any]) -> None:
         self._buffer = deque(map(self._convert_row, rows))
+        self._is_fetch_incomplete = False
 
     def _take_item(self) -> T:
-        item = self._buffer.popleft()
-        self._position = (item[0], item[1] + 1)
+        item = self._buffer[0]
+        # A batch ends with the last item of an op.
+        self._position = (item[0], item[1] + 1) if len(self._buffer) > 1 else (item[0] + 1, 0)
+        del self._buffer[0]
         return item
 
     def _take_buffer(self) -> list[T]:
         items, self._buffer = list(self._buffer), deque()
-        self._position = (items[-1][0], items[-1][1] + 1)
+        self._position = (items[-1][0] + 1, 0)
         return items
 
 
@@ -135,5 +143,5 @@ class Subscription(Generic[T]):
 
     def _fill_buffer(self) -> None:
         while not self._inner._buffer:
-            with self._inner._start_fetch() as call:
-                call.wait()
+            with require_unlocked(self._inner._lock, "subscription"):
+                self._inner._start_fetch().wait()
