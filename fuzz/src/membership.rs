@@ -52,7 +52,12 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
     let epoch = Epoch(input.take_byte().into());
     let mut body = match kind {
         0 => {
-            let change = MembershipChange { epoch, members, allows_single_point_of_failure: false };
+            let change = MembershipChange {
+                epoch,
+                members,
+                allows_single_point_of_failure: false,
+                allows_history_loss: false,
+            };
             encode_command(&OperatorCommand::ChangeMembership(change)).to_vec()
         }
         1 => input.take_slice().to_vec(),

@@ -131,7 +131,12 @@ impl Cluster<'_> {
             member.role = if is_voter { MemberRole::Standby } else { MemberRole::Voter };
         }
         let epoch = status.membership.get_epoch();
-        let change = MembershipChange { epoch, members, allows_single_point_of_failure: true };
+        let change = MembershipChange {
+            epoch,
+            members,
+            allows_single_point_of_failure: true,
+            allows_history_loss: false,
+        };
         let command = match is_handover {
             true => OperatorCommand::Handover { view: status.view, successor: Some(replica) },
             false => OperatorCommand::ChangeMembership(change),

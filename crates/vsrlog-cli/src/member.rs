@@ -12,7 +12,7 @@ use vsrlog::{
 };
 
 use crate::arguments::{ClientArguments, format_command};
-use crate::output::format_list;
+use crate::output::{format_list, format_mib};
 use crate::status::list_storage_notes;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -86,6 +86,10 @@ pub struct CommonArguments {
     /// Continue although a reply then proves fewer copies of a request, or copies in fewer zones.
     #[arg(long)]
     allow_fewer_copies: bool,
+    /// Do not wait until the remaining voters have the history. Whatever only a removed member has is
+    /// lost, so pass this only if its disk is gone.
+    #[arg(long)]
+    allow_history_loss: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -106,11 +110,17 @@ pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
     };
     let config = arguments.client.config.load_config()?;
     arguments.client.run_with_config(&config.to_operator_config(), async |client| {
+        let client = &match arguments.allow_history_loss {
+            true => client.with_history_loss_allowed(),
+            false => client.clone(),
+        };
         let mut operator = Operator { client, config, arguments };
         match command {
             Command::Add { standby, location, .. } => {
                 let id = operator.add_standby(location, None).await?;
-                operator.change_voters(&Vec::from_iter((!standby).then_some(id)), &[]).await?;
+                if !standby {
+                    operator.promote_after_copy(id).await?;
+                }
             }
             Command::Replace { id, location, .. } => {
                 operator.replace_member(ReplicaId(*id), location).await?;
@@ -179,6 +189,26 @@ impl Operator<'_> {
         Ok(id)
     }
 
+    /// Promotes the standby `id`. The timeout starts again while the promotion waits for its copy of the
+    /// history and that copy advances.
+    async fn promote_after_copy(&self, id: ReplicaId) -> anyhow::Result<()> {
+        let mut last_missing_bytes = u64::MAX;
+        while let Err(error) = self.change_voters(&[id], &[]).await {
+            let refusal = error.downcast_ref().and_then(find_refusal);
+            if !matches!(refusal, Some(ChangeRefusal::VotersLackHistory { .. })) {
+                return Err(error);
+            }
+            let missing_bytes =
+                self.client.get_status(id).await?.history.unwrap_or_default().missing_bytes;
+            if missing_bytes >= std::mem::replace(&mut last_missing_bytes, missing_bytes) {
+                return Err(error);
+            }
+            let size = format_mib(missing_bytes);
+            print_line(&format!("Replica {id}: has yet to copy {size} of the history"))?;
+        }
+        Ok(())
+    }
+
     async fn replace_member(
         &mut self,
         old: ReplicaId,
@@ -203,7 +233,12 @@ impl Operator<'_> {
         let voters: Vec<_> = ids.iter().copied().filter(|&id| membership.is_voter(id)).collect();
         self.change_voters(&[], &voters).await?;
         for &id in ids {
-            self.client.remove_standby(id).await?;
+            self.client.remove_standby(id).await.map_err(|error| match find_refusal(&error) {
+                Some(ChangeRefusal::HistoryNotCopied { .. }) => {
+                    anyhow::anyhow!("{error}; if its disk is gone, pass --allow-history-loss")
+                }
+                _ => error.into(),
+            })?;
             if let Some(replica) = self.config.replicas.get_mut(id.to_index()) {
                 replica.is_removed = true;
                 self.config.save(self.arguments.client.config.get_file_path())?;
@@ -224,9 +259,7 @@ impl Operator<'_> {
         let Err(error) = self.client.change_voters(promoted, demoted, is_allowed).await else {
             return Ok(());
         };
-        let ClientError::Operator(OperatorError::ChangeRefused(refusal)) = &error else {
-            return Err(error.into());
-        };
+        let Some(refusal) = find_refusal(&error) else { return Err(error.into()) };
         match refusal {
             // The primary checks this last, so nothing else is waived.
             ChangeRefusal::LowerDurability { .. } if self.arguments.allow_fewer_copies => {
@@ -251,6 +284,13 @@ impl Operator<'_> {
         let tolerance = (membership.find_rollback_tolerance())
             .map_or(String::new(), |count| format!("; rollback tolerance {count}"));
         print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}"))
+    }
+}
+
+fn find_refusal(error: &ClientError) -> Option<&ChangeRefusal> {
+    match error {
+        ClientError::Operator(OperatorError::ChangeRefused(refusal)) => Some(refusal),
+        _ => None,
     }
 }
 

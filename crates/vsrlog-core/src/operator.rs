@@ -45,6 +45,8 @@ pub struct MembershipChange {
     /// Whether the voters may become fewer than three, or those of one zone a majority, and whether a
     /// reply may prove fewer copies or zones.
     pub allows_single_point_of_failure: bool,
+    /// Whether a member may be removed although it may have the last copy of a part of the history.
+    pub allows_history_loss: bool,
 }
 
 /// Why the primary refuses a [`MembershipChange`].
@@ -79,10 +81,15 @@ pub enum ChangeRefusal {
     #[error("a reply would prove only {actual}, instead of {expected}")]
     LowerDurability { expected: Durability, actual: Durability },
     #[error(
-        "replica {replica} has history that only {copy_count} of the remaining voters have, instead of \
-         {required_count}: wait until they have copied it"
+        "replica {replica} may have history that only {copy_count} of the remaining voters are known to \
+         have, instead of {required_count}: keep it running until they have copied it"
     )]
     HistoryNotCopied { replica: ReplicaId, copy_count: usize, required_count: usize },
+    #[error(
+        "only {copy_count} of the new voters are known to have the whole history, instead of \
+         {required_count}: wait until they have copied it"
+    )]
+    VotersLackHistory { copy_count: usize, required_count: usize },
 }
 
 /// The result of an accepted [`OperatorCommand`].

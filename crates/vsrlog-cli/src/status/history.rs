@@ -1,11 +1,26 @@
 //! What `status` says about the history and the archive.
 
-use vsrlog::HistoryStatus;
+use vsrlog::{HistoryStatus, ReplicaStatus};
 
 use crate::output::format_mib;
 
+/// Lists the histories of the replicas with the newest checkpoint. The others may not know all segments.
+fn list_newest_histories<'a>(statuses: &[&'a ReplicaStatus]) -> Vec<&'a HistoryStatus> {
+    let histories =
+        statuses.iter().filter_map(|it| Some((it.checkpoint.head.op, it.history.as_ref()?)));
+    let newest_op = histories.clone().map(|(op, _)| op).max();
+    histories.filter(|&(op, _)| Some(op) == newest_op).map(|(_, history)| history).collect()
+}
+
+/// Returns how many voters can stop so that another one still has the history, which requests may read.
+/// Returns `None` before its first segment.
+pub(super) fn count_spare_copies(statuses: &[&ReplicaStatus]) -> Option<usize> {
+    list_newest_histories(statuses).iter().map(|it| it.voter_copy_count.saturating_sub(1)).max()
+}
+
 /// Returns one line about the cluster's history, or nothing before its first segment.
-pub(super) fn format_summary(histories: &[&HistoryStatus], replica_count: usize) -> String {
+pub(super) fn format_summary(statuses: &[&ReplicaStatus], replica_count: usize) -> String {
+    let histories = list_newest_histories(statuses);
     let Some(latest) = histories.iter().max_by_key(|it| (it.total_bytes, it.archived_bytes)) else {
         return String::new();
     };

@@ -76,6 +76,8 @@ impl ClusterStatus {
         let ready: Vec<_> = ready.map(|status| (status.id, &status.linked_replicas[..])).collect();
         let stoppable_voter_count =
             membership.as_ref().map_or(0, |membership| count_stoppable_voters(membership, &ready));
+        let stoppable_voter_count = history::count_spare_copies(&statuses)
+            .map_or(stoppable_voter_count, |count| count.min(stoppable_voter_count));
         let replicas = results.into_iter().map(|(id, result)| {
             let member = membership.as_ref().and_then(|it| it.find_member(id));
             let configured = config.replicas.get(id.to_index()).cloned().unwrap_or_default();
@@ -139,8 +141,8 @@ impl ClusterStatus {
                 notes += &format!("replica {id}: {note}\n");
             }
         }
-        let histories: Vec<_> = self.iter_statuses().flat_map(|it| &it.history).collect();
-        notes += &history::format_summary(&histories, self.replicas.len());
+        notes +=
+            &history::format_summary(&Vec::from_iter(self.iter_statuses()), self.replicas.len());
         notes += &disk::format_summary(self.iter_statuses());
         if self.is_serving {
             notes += &match self.stoppable_voter_count {

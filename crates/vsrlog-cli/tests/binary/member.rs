@@ -6,6 +6,7 @@ use vsrlog::Config;
 use vsrlog::testing::find_free_address;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
+use crate::archive_fixture::BUDGET_MIB;
 use crate::fixture::*;
 use crate::log_fixture::terminate_replica;
 
@@ -98,4 +99,39 @@ fn standby_is_added_promoted_and_removed_and_unsafe_changes_are_refused() {
     let output = cluster.run_client("member remove 0 --allow-fewer-copies");
     assert!(output.ends_with("voters 1, 2, 3; standbys none\n"), "{output}");
     cluster.append_record("after");
+}
+
+#[test]
+fn voters_without_the_whole_history_allow_no_stop_and_no_removal() {
+    let archive = tempfile::tempdir().unwrap();
+    let mut cluster = TestCluster::create_with_archive(3, archive.path().to_str().unwrap());
+    let processes = cluster.start_replicas();
+    cluster.append_history("a", 2 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+    wait_until("a voter is stoppable", || {
+        (cluster.get_status()["stoppable_voter_count"] == 1).then_some(())
+    });
+    drop(add_replica(&mut cluster, "member add --standby --zone 0", 3));
+    drop(processes);
+
+    // Without the archive, only the stopped standby may have the evicted segments.
+    cluster.edit_config(|config| {
+        config.archive = None;
+        config.replicas.truncate(3);
+    });
+    let _processes = cluster.start_replicas();
+    wait_until("the voters report the missing history", || {
+        let histories = cluster.list_history_statuses();
+        histories[..3].iter().all(|it| it["missing_bytes"].as_u64() > Some(0)).then_some(())
+    });
+
+    assert_eq!(cluster.get_status()["stoppable_voter_count"], 0);
+    wait_until("the primary answers before the timeout", || {
+        let output = cluster.build_command("member remove 3 --timeout-ms 1000").output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("pass --allow-history-loss").then_some(())
+    });
+    assert!(
+        cluster.run_client("member remove 3 --allow-history-loss").ends_with("standbys none\n")
+    );
 }

@@ -223,21 +223,18 @@ impl HistoryWorker {
         if !step.command.may_scrub || !step.command.is_primary {
             return Ok(StepOutcome::Idle);
         }
-        let (number, end) = {
-            let holdings = &self.store.lock_state().holdings;
-            let archive = &holdings.archive;
-            (archive.next_scrubbed_number.max(holdings.start.number), archive.archived_end.number)
-        };
-        let next_number = if number < end { number + 1 } else { 0 };
+        let mut number = None;
         self.update_state(step, |state| {
-            let archive = &mut state.holdings.archive;
-            archive.next_scrubbed_number = next_number;
+            let (start, archive) = (state.holdings.start, &mut state.holdings.archive);
+            let numbers = start.number..archive.archived_end.number;
+            number = archive.scrub_cursor.take_next_number([numbers]);
             // A lagging replica may have uploaded a deleted segment, and never delete it itself.
-            if next_number.is_multiple_of(DELETION_REPEAT_COUNT) {
+            if number.is_none_or(|it| (it + 1).is_multiple_of(DELETION_REPEAT_COUNT)) {
                 archive.deleted_end = 0;
             }
         })?;
-        let entry = if number < end { step.history.find_segment(number)? } else { None };
+        let Some(number) = number else { return Ok(StepOutcome::Scrubbed(None)) };
+        let entry = step.history.find_segment(number)?;
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
         let whole = Piece::cover_segment(id);
         if !whole.matches_bytes(&self.read_object(step, id, &whole)?) {

@@ -41,7 +41,7 @@ pub(super) struct Holdings {
     pub(super) lost: RangeSet<u64>,
     /// No segment below this number has a file.
     pub(super) unlinked_end: u64,
-    pub(super) next_scrubbed_number: u64,
+    pub(super) scrub_cursor: ScrubCursor,
     pub(super) archive: ArchiveHoldings,
 }
 
@@ -57,7 +57,27 @@ pub(super) struct ArchiveHoldings {
     pub(super) evicted_end: Position,
     /// This replica has deleted the objects below this number.
     pub(super) deleted_end: u64,
-    pub(super) next_scrubbed_number: u64,
+    pub(super) scrub_cursor: ScrubCursor,
+}
+
+/// The progress of a scrubber: one more than the number of the segment that it has read last, or zero
+/// between passes. A pass runs from the newest segment to the oldest, so it ends however fast the history
+/// grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ScrubCursor(u64);
+
+impl ScrubCursor {
+    /// Returns the next number of the pass within `ranges`, or `None` at the end of the pass.
+    pub(super) fn take_next_number(
+        &mut self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Option<u64> {
+        let end = self.0.checked_sub(1).unwrap_or(u64::MAX);
+        let number =
+            ranges.into_iter().filter_map(|it| (it.start..it.end.min(end)).next_back()).max();
+        self.0 = number.map_or(0, |number| number + 1);
+        number
+    }
 }
 
 impl Holdings {
@@ -72,8 +92,27 @@ impl Holdings {
         self.local.get(&start).map_or(start, |range| range.end)
     }
 
+    /// Returns a hash of the numbers of the lost segments that are not evicted, or zero if there are none.
+    pub(super) fn compute_lost_hash(&self) -> [u8; 3] {
+        let (kept, mut hasher) = (self.get_kept_start().number..u64::MAX, blake3::Hasher::new());
+        for range in self.lost.overlapping(&kept) {
+            hasher.update(
+                [range.start.max(kept.start), range.end].map(u64::to_le_bytes).as_flattened(),
+            );
+        }
+        if hasher.count() == 0 {
+            return [0; 3];
+        }
+        let [first, second, third, ..] = *hasher.finalize().as_bytes();
+        [first.max(1), second, third]
+    }
+
+    pub(super) fn iter_local_numbers(&self) -> impl Iterator<Item = Range<u64>> {
+        self.local.iter().map(|range| range.start.number..range.end.number)
+    }
+
     pub(super) fn is_local(&self, number: u64) -> bool {
-        self.local.iter().any(|range| (range.start.number..range.end.number).contains(&number))
+        self.iter_local_numbers().any(|range| range.contains(&number))
     }
 
     pub(super) fn insert_local(&mut self, range: Range<Position>) {

@@ -8,12 +8,16 @@ use super::segment::SegmentId;
 use super::store::SharedState;
 use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
 
+/// Each step checks that this many files exist.
+const PROBED_FILE_COUNT: usize = 4;
+
 impl HistoryWorker {
-    pub(super) const LOCAL_TASKS: [Task; 9] = [
+    pub(super) const LOCAL_TASKS: [Task; 10] = [
         Self::adopt_root,
         Self::apply_deletion,
         Self::divide_budget,
         Self::evict_segments,
+        Self::detect_missing_files,
         Self::delete_file,
         Self::copy_newest_segment,
         Self::repair_segment,
@@ -127,6 +131,26 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
+    /// Finds deleted files long before the scrubber does. They are rarely deleted alone, so a missing one
+    /// does not count towards [`PROBED_FILE_COUNT`].
+    fn detect_missing_files(&mut self, _: &mut Step<'_>) -> TaskResult {
+        let ranges = Vec::from_iter(self.store.lock_state().holdings.iter_local_numbers());
+        let next_number = self.next_probed_number;
+        let later = ranges.iter().flat_map(|range| range.start.max(next_number)..range.end);
+        let earlier = ranges.iter().flat_map(|range| range.start..range.end.min(next_number));
+        let mut remaining_count = PROBED_FILE_COUNT;
+        for number in later.chain(earlier).take(MAX_PROBED_COUNT) {
+            self.next_probed_number = number + 1;
+            // An error does not show that the file is missing. The next read reports it, if it lasts.
+            match self.store.files.get_size(number) {
+                Ok(0) => self.store.lock_state().record_damaged_file(number),
+                _ if remaining_count > 1 => remaining_count -= 1,
+                _ => break,
+            }
+        }
+        Ok(StepOutcome::Idle)
+    }
+
     fn delete_file(&mut self, step: &mut Step<'_>) -> TaskResult {
         let numbers = {
             let SharedState { holdings, verified_end, budget_start, .. } =
@@ -174,13 +198,22 @@ impl HistoryWorker {
     }
 
     /// Returns the highest number below `end` whose segment the replica should hold and does not.
+    ///
+    /// The budget exempts only archived segments. The others are taken from a peer or from an existing file.
+    /// Without either, they are in an archive that has yet to be read back, and could fill the disk.
     fn find_missing_number(&self, step: &Step<'_>) -> impl Fn(u64) -> Option<u64> + use<> {
         let (holdings, root_end) = (&self.store.lock_state().holdings, step.command.root.get_end());
-        let start = self.plan.as_ref().map_or(root_end, |&(_, start)| start.max(holdings.start));
+        let budget_start = self.plan.as_ref().map_or(root_end, |&(_, start)| start);
+        let start = budget_start.min(holdings.archive.archived_end).max(holdings.start);
         let gaps: Vec<_> = holdings.local.gaps(&(start..root_end)).collect();
+        let first_fetched_number =
+            budget_start.number.min(step.command.first_peer_number.unwrap_or(u64::MAX));
+        let files = Arc::clone(&self.store.files);
         move |end| {
             let gap = gaps.iter().rfind(|gap| gap.start.number < end)?;
-            Some(gap.end.number.min(end) - 1)
+            let number = gap.end.number.min(end) - 1;
+            let has_file = || files.get_size(number).is_ok_and(|size| size > 0);
+            (number >= first_fetched_number || has_file()).then_some(number)
         }
     }
 
@@ -243,11 +276,8 @@ impl HistoryWorker {
         }
         let number = {
             let holdings = &mut self.store.lock_state().holdings;
-            let next_number = holdings.next_scrubbed_number;
-            let range = holdings.local.iter().find(|range| range.end.number > next_number);
-            let number = range.map(|range| range.start.number.max(next_number));
-            holdings.next_scrubbed_number = number.map_or(0, |number| number + 1);
-            number
+            let ranges = Vec::from_iter(holdings.iter_local_numbers());
+            holdings.scrub_cursor.take_next_number(ranges)
         };
         let Some(number) = number else { return Ok(StepOutcome::Scrubbed(None)) };
         let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };

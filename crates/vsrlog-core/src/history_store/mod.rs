@@ -24,6 +24,7 @@ mod restored;
 mod segment;
 mod segment_table;
 mod store;
+mod summary;
 mod transfer;
 mod verification;
 mod worker;
@@ -35,11 +36,10 @@ pub(crate) use node_cache::NodeCache;
 pub use reader::{History, HistoryChunk};
 pub use segment::{Lineage, SegmentId};
 pub use store::{HOLDINGS_FILE_NUMBER, PaceFn, SegmentFiles, TieredStore};
+pub use summary::{HistorySummary, PackedHistorySummary};
 pub use transfer::SegmentSources;
 pub(crate) use transfer::SegmentTransfer;
 pub use verification::HistoryVerification;
 pub(crate) use worker::StepOutcome;
-pub use worker::{
-    HistoryCommand, HistoryEvent, HistoryLane, HistoryStatus, HistorySummary, HistoryWorker,
-};
+pub use worker::{HistoryCommand, HistoryEvent, HistoryLane, HistoryStatus, HistoryWorker};
 pub(crate) use writer::HistoryWriter;

@@ -101,6 +101,11 @@ impl SharedState {
     pub(super) fn record_loss(&mut self, number: u64) {
         self.holdings.insert_lost(number);
         self.record_damaged_object(number);
+        self.record_damaged_file(number);
+    }
+
+    /// Records that the file of segment `number` needs repair, if the replica counts it as held.
+    pub(super) fn record_damaged_file(&mut self, number: u64) {
         if self.holdings.is_local(number) {
             record_damage(&mut self.damaged, number);
         }

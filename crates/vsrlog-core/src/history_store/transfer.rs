@@ -16,7 +16,7 @@ use super::index::HistoryRoot;
 use super::reader::History;
 use super::segment::{Lineage, SegmentId};
 use super::store::TieredStore;
-use super::worker::HistorySummary;
+use super::summary::HistorySummary;
 use crate::checkpoint::{CheckpointError, ChunkId};
 use crate::quorum::Membership;
 use crate::types::ReplicaId;
@@ -99,15 +99,14 @@ impl SegmentTransfer {
     }
 
     fn find_first_required_number(&self, sources: &SegmentSources) -> Result<u64, CheckpointError> {
-        let get_dropped_end = |it: &HistorySummary| it.evicted_end.max(it.deleted_end);
         let mut summaries = sources.summaries.clone();
-        summaries.sort_by_key(|(_, summary)| Reverse(get_dropped_end(summary)));
+        summaries.sort_by_key(|(_, summary)| Reverse(summary.get_dropped_end()));
         let (mut dropped_end, mut complete_ends) = (0, Vec::new());
         for (replica, summary) in summaries {
             let is_prefix = self.check_lineage(summary.lineage, dropped_end)?;
             // A peer that is ahead cannot be checked, and nobody may have what it has dropped.
             if is_prefix != Some(false) {
-                dropped_end = dropped_end.max(get_dropped_end(&summary));
+                dropped_end = dropped_end.max(summary.get_dropped_end());
             }
             if is_prefix == Some(true) {
                 complete_ends

@@ -24,7 +24,7 @@ impl TieredStore {
     /// Returns the numbers of the segments of `history` whose files should be complete. It reads none.
     pub fn list_held_numbers(&self, history: &History) -> Vec<u64> {
         let holdings = self.get_saved_holdings();
-        let local = holdings.local.iter().flat_map(|range| range.start.number..range.end.number);
+        let local = holdings.iter_local_numbers().flatten();
         let known_count = holdings.last_segment.map_or(0, |id| id.number + 1);
         local.chain(known_count..history.root.count_segments()).collect()
     }

@@ -13,16 +13,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::archive::ArchiveError;
 use super::holdings::Position;
 use super::index::HistoryRoot;
 use super::node_cache::NodeCache;
 use super::reader::History;
-use super::segment::{Lineage, SegmentId};
+use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
 use super::store::{PaceFn, TieredStore};
+use super::summary::HistorySummary;
 use crate::checkpoint::{CheckpointError, ChunkId};
 
 /// A failed task is attempted again after this many steps, or when no other task has work.
@@ -57,26 +57,6 @@ impl HistoryLane {
     }
 }
 
-/// What a replica tells its peers about its history, in numbers of segments.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
-)]
-#[repr(C)]
-pub struct HistorySummary {
-    /// The history to which the numbers refer.
-    pub lineage: Lineage,
-    /// The segments below are deleted.
-    pub deleted_end: u64,
-    /// The sender relies on the archive for the segments below.
-    pub evicted_end: u64,
-    /// The segments below are deleted, evicted, or on the sender's disk.
-    pub complete_end: u64,
-    /// The segments below have been read back from the archive.
-    pub archived_end: u64,
-    /// Identifies that archive and those segments.
-    pub archive_tag: u64,
-}
-
 /// The state of a replica's history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
@@ -99,8 +79,11 @@ pub struct HistoryStatus {
     pub damaged_object_count: usize,
     /// The error of its last request to the archive, if that failed.
     pub archive_error: Option<String>,
-    /// The number of replicas, among this one and those linked to it, that lack no segment.
+    /// The number of replicas, among this one and those linked to it, that lack no segment of the newest
+    /// checkpoint. A segment that a replica can compute from its log counts as held.
     pub copy_count: usize,
+    /// The same for voters only, and without regard to lost blocks, which no replica has.
+    pub voter_copy_count: usize,
 }
 
 /// Asks a [`HistoryWorker`] for one step, which one [`HistoryEvent`] answers.
@@ -116,6 +99,8 @@ pub struct HistoryCommand {
     pub(crate) archive_hint: HistorySummary,
     /// A replication quorum has deleted the segments below this number.
     pub(crate) deleted_end: u64,
+    /// The lowest number of a segment that a linked peer reports on its disk.
+    pub(crate) first_peer_number: Option<u64>,
     pub(crate) is_disk_full: bool,
     pub(crate) may_scrub: bool,
     /// Whether no peer has supplied the pieces that the previous step lacked.
@@ -200,6 +185,8 @@ pub struct HistoryWorker {
     pub(super) incomplete_segment: Option<SegmentEntry>,
     /// The root for which the budget was last divided, and the first position that the replica copies.
     pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
+    /// The segment whose file is the next to be checked for existence.
+    pub(super) next_probed_number: u64,
 }
 
 impl HistoryWorker {
@@ -217,6 +204,7 @@ impl HistoryWorker {
             failed_numbers: BTreeMap::new(),
             incomplete_segment: None,
             plan: None,
+            next_probed_number: 0,
         }
     }
 
@@ -341,13 +329,21 @@ impl HistoryWorker {
         let count_bytes =
             |range: Range<Position>| range.end.offset.saturating_sub(range.start.offset);
         let kept_range = holdings.get_kept_start()..root.get_end();
+        let complete_end = holdings.get_complete_end().number;
+        let last_damaged_object =
+            state.damaged_in_archive.range(..archive.evicted_end.number).next_back();
         let summary = HistorySummary {
             lineage: root.last_segment.map(SegmentId::get_lineage).unwrap_or_default(),
             deleted_end: holdings.start.number,
             evicted_end: archive.evicted_end.number,
-            complete_end: holdings.get_complete_end().number,
+            complete_end,
             archived_end: archive.archived_end.number,
             archive_tag: archive.tag,
+            lost_hash: holdings.compute_lost_hash(),
+            damaged_object_end: last_damaged_object.map_or(0, |number| number + 1),
+            is_complete: complete_end >= root.count_segments()
+                && state.damaged.iter().all(|number| holdings.lost.contains(number)),
+            can_compute_segments: false,
         };
         let status = HistoryStatus {
             total_bytes: count_bytes(holdings.start..root.get_end()),

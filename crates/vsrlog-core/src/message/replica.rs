@@ -6,7 +6,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use super::{Request, define_wire_struct};
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
-use crate::history_store::HistorySummary;
+use crate::history_store::PackedHistorySummary;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{
     BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber,
@@ -195,7 +195,7 @@ define_wire_struct! {
         /// The manifest of the checkpoint that the sender is fetching, or zero.
         pinned_manifest: ChunkId,
         /// Which segments of the history the sender holds.
-        history: HistorySummary,
+        history: PackedHistorySummary,
         /// The size of the entries between two checkpoints that the sender's disk has room for, or zero if it
         /// is full.
         max_checkpoint_interval_bytes: u64,

@@ -51,7 +51,7 @@ impl Replica {
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: self.state_transfer.get_pinned_manifest(),
-            history: self.history.summary,
+            history: self.describe_history().into(),
             lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),
             unanimous_op: self.determinism.get_unanimous_op(),

@@ -1,4 +1,4 @@
-//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s, and counts the copies of the history.
+//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +11,6 @@ use crate::checkpoint::ChunkId;
 use crate::history_store::{HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
 use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
 use crate::message::Role;
-use crate::operator::ChangeRefusal;
-use crate::quorum::Membership;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The pause of a lane without work, and after an error, in suspicion timeouts.
@@ -52,6 +50,10 @@ pub(super) struct HistoryUpkeep {
 impl HistoryUpkeep {
     pub(super) fn iter_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
         self.lanes.iter_mut().map(|lane| &mut lane.fetcher).chain([&mut self.demanded])
+    }
+
+    pub(super) fn has_segments(&self) -> bool {
+        self.root.count_segments() > 0
     }
 
     pub(super) fn begin_restore(&mut self) {
@@ -131,7 +133,7 @@ impl Replica {
                 self.history.demanded = fetcher;
             }
         }
-        if self.history.root.count_segments() > 0 {
+        if self.history.has_segments() {
             let has_archive = self.history.status.archived_bytes.is_some();
             let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
             lanes.iter().for_each(|&lane| self.advance_lane(lane));
@@ -203,6 +205,10 @@ impl Replica {
             archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
             deleted_end: (self.membership)
                 .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+            first_peer_number: (self.iter_peer_histories())
+                .filter(|(_, it)| it.complete_end > it.get_dropped_end())
+                .map(|(_, it)| it.get_dropped_end())
+                .min(),
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
             has_fetch_failed,
@@ -214,8 +220,8 @@ impl Replica {
         self.actions.push_back(Action::History(command));
     }
 
-    fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
-        self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history))
+    pub(super) fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
+        self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history.into()))
     }
 
     /// Updates `lineages` with those of the peers whose checkpoints are not beyond the pinned one at `op`.
@@ -226,7 +232,7 @@ impl Replica {
         lineages: &mut BTreeMap<ReplicaId, Lineage>,
     ) {
         let peers = self.peers.iter_linked().filter(|(_, it)| it.checkpoint.head.op <= op);
-        lineages.extend(peers.map(|(replica, heartbeat)| (replica, heartbeat.history.lineage)));
+        lineages.extend(peers.map(|(id, it)| (id, HistorySummary::from(it.history).lineage)));
     }
 
     pub(super) fn list_segment_sources(
@@ -244,64 +250,29 @@ impl Replica {
         }
     }
 
-    /// Returns whether this replica may lack a segment that it has not left to the archive.
-    pub(super) fn lacks_history(&self) -> bool {
-        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
-            self.history.status;
+    /// Returns whether the last report of the local lane may describe another state than the saved one.
+    pub(super) fn is_history_unknown(&self) -> bool {
         self.history.is_outdated
             || self.checkpoints.is_installing()
             || self.state_transfer.is_active()
             || !self.log.is_complete()
+    }
+
+    /// Returns whether this replica may lack a segment that it has not left to the archive.
+    pub(super) fn lacks_history(&self) -> bool {
+        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
+            self.history.status;
+        self.is_history_unknown()
             || missing_bytes > 0
             || damaged_segment_count > 0
             || lost_segment_count > 0
     }
 
-    /// Iterates over the linked replicas, this one included, that hold a prefix of a history. Yields their
-    /// summaries, and whether they lack any segment.
-    fn iter_history_holders(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary, bool)> {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.history, it.lacks_history));
-        (peers.chain([(self.id, self.history.summary, self.lacks_history())]))
-            .filter(|(_, summary, _)| summary.complete_end > 0)
-    }
-
-    /// Refuses to remove a holder of the history while too few of the `next` voters hold as much.
-    ///
-    /// A replica that lacks one segment may have the last copies of all the others. No voter may be able
-    /// to get that segment, so it suffices that their prefixes are as long.
-    pub(super) fn check_history_copies(&self, next: &Membership) -> Result<(), ChangeRefusal> {
-        let required_count = next.get_replication_quorum();
-        let removed = self.iter_history_holders().filter(|&(id, ..)| !next.contains(id));
-        // The removal of a replica whose history differs from the primary's loses no copy.
-        let own = self.history.summary.lineage;
-        for (replica, held, is_incomplete) in
-            removed.filter(|(_, it, _)| !it.lineage.conflicts_with(own))
-        {
-            let copies = self.iter_history_holders().filter(|&(_, summary, lacks_history)| {
-                !summary.lineage.conflicts_with(held.lineage)
-                    && (!lacks_history
-                        || is_incomplete && summary.complete_end >= held.complete_end)
-            });
-            let copy_count = next.count_voters(copies.map(|(id, ..)| id));
-            if copy_count < required_count {
-                return Err(ChangeRefusal::HistoryNotCopied {
-                    replica,
-                    copy_count,
-                    required_count,
-                });
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn get_history_status(&self) -> Option<HistoryStatus> {
-        (self.history.root.count_segments() > 0).then(|| HistoryStatus {
-            copy_count: self
-                .iter_history_holders()
-                .filter(|&(_, summary, lacks_history)| {
-                    !lacks_history && !summary.lineage.conflicts_with(self.history.summary.lineage)
-                })
-                .count(),
+        let holders = self.history.has_segments().then(|| self.find_history_holders(None))?;
+        Some(HistoryStatus {
+            copy_count: self.count_lossless_copies(holders),
+            voter_copy_count: self.membership.count_voters(holders.iter()),
             archive_error: self.history.archive_error.clone(),
             ..self.history.status
         })

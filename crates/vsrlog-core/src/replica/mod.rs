@@ -53,6 +53,7 @@ mod forwarding;
 mod handover;
 mod health;
 mod heartbeat;
+mod history_copies;
 mod history_upkeep;
 mod idle;
 mod local_reads;

@@ -167,6 +167,12 @@ impl Peers {
         self.heard.iter().filter_map(|replica| Some((replica, self.find_heartbeat(replica)?)))
     }
 
+    /// Iterates over the last heartbeat of each member that this boot has heard, whatever its age.
+    pub(super) fn iter_last_heartbeats(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        let peers = self.peers.iter().zip(0..);
+        peers.filter_map(|(peer, id)| Some((ReplicaId(id), &peer.as_ref()?.heartbeat)))
+    }
+
     /// Iterates over the last heartbeats that are younger than `max_age`.
     pub(super) fn iter_recent(
         &self,

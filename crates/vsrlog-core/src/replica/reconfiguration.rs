@@ -39,9 +39,13 @@ impl Replica {
     pub(super) fn request_membership_change(&mut self, change: MembershipChange) -> OperatorResult {
         self.check_can_change(change.epoch)?;
         let version = self.membership.get_version();
-        let next =
-            self.check_change(change.members, version, change.allows_single_point_of_failure)?;
-        self.queue_membership(next);
+        let check = |is_waived| self.check_change(change.members.clone(), version, is_waived);
+        let result = check(change.allows_single_point_of_failure);
+        // `LowerDurability` comes last, so that a caller who accepts it waives nothing else.
+        if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
+            self.check_history_copies(&check(true)?, &change)?;
+        }
+        self.queue_membership(result?);
         Ok(OperatorReply::ChangeMembership)
     }
 
@@ -144,7 +148,6 @@ impl Replica {
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
             }
         }
-        self.check_history_copies(&next)?;
         if !allows_single_point_of_failure {
             check_fault_tolerance(current, &next)?;
             check_durability(current, &next)?;
@@ -252,12 +255,12 @@ impl Replica {
         )
     }
 
-    /// A standby that is down does not hold the version back. It stops when it returns.
+    /// A silent member holds the version back, because it may be running the old binary.
     fn propose_version(&self) -> Option<Membership> {
         let members = self.membership.get_members();
         let find_version = |member: &Member| match self.peers.find_heartbeat(member.id) {
             Some(heartbeat) => heartbeat.supported_version,
-            None if member.id == self.id || member.role == MemberRole::Standby => u32::MAX,
+            None if member.id == self.id => u32::MAX,
             None => 0,
         };
         let version =

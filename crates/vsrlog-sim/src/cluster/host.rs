@@ -13,7 +13,7 @@ use std::time::Duration;
 use vsrlog_core::DeferredRead;
 use vsrlog_core::checkpoint::{CheckpointError, CheckpointerEvent, ChunkEvent};
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
-use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
+use vsrlog_core::history_store::{HistoryCommand, HistoryEvent, HistorySummary};
 use vsrlog_core::message::{Message, Payload};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{
@@ -410,7 +410,8 @@ impl Cluster {
                 if let Payload::Heartbeat(heartbeat) = &message.payload
                     && message.sender == replica
                 {
-                    self.get_process(replica).tiers.evicted_end = heartbeat.history.evicted_end;
+                    self.get_process(replica).tiers.evicted_end =
+                        HistorySummary::from(heartbeat.history).evicted_end;
                 }
                 self.send_message(replica, next_hop, message);
             }

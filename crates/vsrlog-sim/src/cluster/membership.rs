@@ -27,7 +27,12 @@ impl Cluster {
         };
         let members = voters.iter().chain(standbys).map(create_member).collect();
         let epoch = self.get_membership().get_epoch();
-        MembershipChange { epoch, members, allows_single_point_of_failure: true }
+        MembershipChange {
+            epoch,
+            members,
+            allows_single_point_of_failure: true,
+            allows_history_loss: false,
+        }
     }
 
     /// Sends `change` from `client` to `replica`, once.

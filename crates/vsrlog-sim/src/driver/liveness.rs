@@ -287,8 +287,10 @@ impl Driver {
         demoted.for_each(|member| member.role = MemberRole::Voter);
         let is_promotion_due = Membership::from_members(membership.get_epoch(), members)
             .is_ok_and(|it| it.get_voters() != membership.get_voters());
-        let is_activation_due = (group.iter())
-            .all(|&id| self.cluster.get_status(id).supported_version > membership.get_version());
+        let is_activation_due = membership.iter_replicas().all(|id| {
+            group.contains(&id)
+                && self.cluster.get_status(id).supported_version > membership.get_version()
+        });
         self.require_condition(group, deadline, "a promotion or a new version", |cluster| {
             let is_full = |&id| cluster.get_status(id).wait_reason == Some(WaitReason::LogSpace);
             !is_promotion_due && !is_activation_due || group.iter().any(is_full)

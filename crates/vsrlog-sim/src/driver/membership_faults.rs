@@ -34,6 +34,7 @@ impl Driver {
             epoch: membership.get_epoch(),
             members,
             allows_single_point_of_failure,
+            allows_history_loss: false,
         };
         self.cluster.request_membership_change(ClientId(0), receiver, change);
     }

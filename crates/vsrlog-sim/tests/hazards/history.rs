@@ -12,14 +12,14 @@ use crate::script::*;
 
 const BUDGET_BYTES: u64 = 32 << 10;
 
-fn create_options(has_archive: bool) -> ClusterOptions {
+pub(crate) fn create_options(has_archive: bool) -> ClusterOptions {
     let history = Some(HistoryOptions { has_archive, ..Default::default() });
     let mut options = ClusterOptions { history, ..Default::default() }.with_checkpoints();
     options.protocol.history_budget_bytes = has_archive.then_some(BUDGET_BYTES);
     options
 }
 
-fn commit_checkpoints(
+pub(crate) fn commit_checkpoints(
     cluster: &mut Cluster,
     client: ClientId,
     replicas: &[ReplicaId],
@@ -28,7 +28,7 @@ fn commit_checkpoints(
     (0..count).for_each(|_| _ = cluster.commit_checkpoint(client, replicas));
 }
 
-fn start_with_history(options: ClusterOptions) -> (Cluster, ClientId) {
+pub(crate) fn start_with_history(options: ClusterOptions) -> (Cluster, ClientId) {
     let replicas: Vec<_> = (0..options.zones.len() as u8).map(ReplicaId).collect();
     let (mut cluster, client) = start_with_options(options);
     commit_checkpoints(&mut cluster, client, &replicas, 30);
@@ -36,22 +36,22 @@ fn start_with_history(options: ClusterOptions) -> (Cluster, ClientId) {
     (cluster, client)
 }
 
-fn get_history(cluster: &Cluster, replica: ReplicaId) -> HistoryStatus {
+pub(crate) fn get_history(cluster: &Cluster, replica: ReplicaId) -> HistoryStatus {
     cluster.get_status(replica).history.clone().unwrap_or_default()
 }
 
-fn count_stored_segments(cluster: &Cluster, replica: ReplicaId) -> usize {
+pub(crate) fn count_stored_segments(cluster: &Cluster, replica: ReplicaId) -> usize {
     cluster.select_stored_segments(replica, &cluster.list_segments(replica)).len()
 }
 
-fn replace_replica(cluster: &mut Cluster, replica: ReplicaId) {
+pub(crate) fn replace_replica(cluster: &mut Cluster, replica: ReplicaId) {
     cluster.erase_disk(replica);
     cluster.restart_replica(replica);
     cluster.wait_for_convergence();
 }
 
 #[track_caller]
-fn assert_history_is_readable(cluster: &mut Cluster, replica: ReplicaId) {
+pub(crate) fn assert_history_is_readable(cluster: &mut Cluster, replica: ReplicaId) {
     for _ in 0..200 {
         if cluster.read_whole_history(replica) {
             return;
@@ -148,7 +148,7 @@ fn segment_that_is_lost_everywhere_blocks_neither_commits_nor_the_copy_of_the_ot
     assert_eq!(get_history(&cluster, F).copy_count, 0);
 }
 
-fn has_only_lost_segments(cluster: &Cluster, replica: ReplicaId, count: u64) -> bool {
+pub(crate) fn has_only_lost_segments(cluster: &Cluster, replica: ReplicaId, count: u64) -> bool {
     let history = get_history(cluster, replica);
     (history.lost_segment_count, history.missing_bytes) == (count, 0)
 }
@@ -158,7 +158,7 @@ fn find_record_segment(cluster: &Cluster) -> SegmentId {
     *cluster.list_segments(A)[10..].iter().find(|id| id.get_object_size() > 8 << 10).unwrap()
 }
 
-fn lose_block(cluster: &mut Cluster, replicas: &[ReplicaId]) -> SegmentId {
+pub(crate) fn lose_block(cluster: &mut Cluster, replicas: &[ReplicaId]) -> SegmentId {
     let id = find_record_segment(cluster);
     for &replica in replicas {
         cluster

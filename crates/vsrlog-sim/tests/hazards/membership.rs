@@ -428,10 +428,11 @@ fn voter_that_only_the_primary_does_not_hear_is_not_demoted() {
 }
 
 #[test]
-fn version_is_activated_after_the_last_voter_has_it_and_then_stops_old_binaries() {
+fn version_is_activated_after_the_last_member_has_it_and_then_stops_old_binaries() {
     let (mut cluster, client) = start_with_standbys();
+    // The silent standby alone holds the version back in the last iteration.
     cluster.crash_replica(F);
-    for replica in [A, B, D, E, C] {
+    for replica in [A, B, D, E, C, F] {
         cluster.run_for_timeouts(4);
         assert_eq!(cluster.get_membership().get_version(), 1);
         cluster.set_binary_version(replica, 2);
@@ -442,6 +443,8 @@ fn version_is_activated_after_the_last_voter_has_it_and_then_stops_old_binaries(
     cluster.wait_until(|cluster| cluster.get_membership().get_version() == 2);
     cluster.wait_for_convergence();
 
+    cluster.erase_disk(F);
+    cluster.set_binary_version(F, 1);
     cluster.restart_replica(F);
     cluster.wait_until(|cluster| !cluster.is_running(F));
     assert!(matches!(cluster.find_fatal_error(F), Some(FatalError::UnsupportedVersion(_))));

@@ -102,7 +102,12 @@ impl Connector {
         self.process.check_process(Execution::NotExecuted)?;
         let driver = Driver::start(self, self.select_runtime()?)?;
         let owner = DriverOwner { driver, max_request_bytes: self.max_request_bytes };
-        Ok(Client { owner: Arc::new(owner), timeout: self.options.timeout, state_machine: None })
+        Ok(Client {
+            owner: Arc::new(owner),
+            timeout: self.options.timeout,
+            state_machine: None,
+            allows_history_loss: false,
+        })
     }
 
     pub(crate) fn get_identity(&self) -> ClientIdentity {

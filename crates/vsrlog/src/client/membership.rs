@@ -24,6 +24,12 @@ impl Client {
         Ok(self.find_current_status().await?.membership)
     }
 
+    /// Returns a clone whose membership changes do not wait for copies of the history. Whatever only a
+    /// removed member has is lost, so this is for a member whose disk is gone.
+    pub fn with_history_loss_allowed(&self) -> Self {
+        Self { allows_history_loss: true, ..self.clone() }
+    }
+
     /// Adds a standby, which copies the state once it is started with an empty data directory.
     /// Without an `address`, every replica and client must have one in its configuration.
     pub async fn add_standby(
@@ -50,8 +56,9 @@ impl Client {
     ///
     /// It is refused if a promoted replica has not synced the log, or if the
     /// old or the new voters lack a live quorum. Unless it `allows_single_point_of_failure`, it is also
-    /// refused if the voters would become fewer than three, or those of one zone a majority, or if a
-    /// reply would prove fewer copies or zones.
+    /// refused if the voters would become fewer than three, or those of one zone a majority, if a
+    /// reply would prove fewer copies or zones, or if fewer than a replication quorum of the new voters
+    /// have copied the history by the timeout.
     pub async fn change_voters(
         &self,
         promoted: &[ReplicaId],
@@ -70,7 +77,8 @@ impl Client {
     }
 
     /// Removes the standby `id`, if it is a member. It stops when it learns that. A voter must first
-    /// be [made a standby](Client::change_voters).
+    /// be [made a standby](Client::change_voters). It is refused unless a replication quorum of the voters
+    /// has copied the history by the timeout.
     pub async fn remove_standby(&self, id: ReplicaId) -> Result<Membership, ClientError> {
         self.change_members(false, |members| {
             members.retain(|member| member.id != id);
@@ -125,7 +133,12 @@ impl Client {
             let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
             edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
             let is_changed = members != membership.get_members();
-            let change = MembershipChange { epoch, members, allows_single_point_of_failure };
+            let change = MembershipChange {
+                epoch,
+                members,
+                allows_single_point_of_failure,
+                allows_history_loss: self.allows_history_loss,
+            };
             Ok(is_changed.then_some(OperatorCommand::ChangeMembership(change)))
         })
         .await
@@ -171,6 +184,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | NotReady { .. }
                             | NoLiveQuorum { .. }
                             | HistoryNotCopied { .. }
+                            | ChangeRefusal::VotersLackHistory { .. }
                     )
             )
     )

@@ -1,0 +1,106 @@
+//! Counts the proven copies of the history, for membership changes and for the status.
+//!
+//! Only a current report proves a copy, and only a report proves its absence. A replica that is silent, or
+//! has not read its holdings yet, counts as no copy and may have the last one.
+
+use super::Replica;
+use crate::history_store::HistorySummary;
+use crate::operator::{ChangeRefusal, MembershipChange};
+use crate::quorum::Membership;
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+
+impl Replica {
+    /// Returns the summary for this replica's heartbeat.
+    pub(super) fn describe_history(&self) -> HistorySummary {
+        let summary = self.history.summary;
+        // Unless the history is unknown, this boot has itself written the segments after `summary`.
+        let is_complete = summary.is_complete || summary.lineage.segment_count == 0;
+        let damaged_op = self.log.find_damage_after(self.log.get_checkpoint().head.op);
+        HistorySummary {
+            is_complete: is_complete && !self.is_history_unknown(),
+            can_compute_segments: damaged_op.is_none() && !self.disk_space.is_full(),
+            ..summary
+        }
+    }
+
+    /// Returns the replicas, among this one and the linked ones, that have every segment of the newest
+    /// known checkpoint: in a file, in the archive after a read-back, or as the entries that compute it.
+    ///
+    /// A replica may lack lost blocks, unless the member `removed` may have them.
+    pub(super) fn find_history_holders(&self, removed: Option<ReplicaId>) -> ReplicaSet {
+        let own_heartbeat = self.describe_self();
+        let reports = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .map(|(id, heartbeat)| (id, heartbeat, HistorySummary::from(heartbeat.history)));
+        let newest_op = (self.peers.iter_last_heartbeats().map(|(_, it)| it.checkpoint.head.op))
+            .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
+        let removed_summary = removed.map(|removed| {
+            let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
+            // The default summary reports no loss and no eviction, so it rules out no copy.
+            heartbeat.map(|(_, it)| HistorySummary::from(it.history)).unwrap_or_default()
+        });
+        // All replicas share the archive, so the damage that one has found applies to each.
+        let damaged_object_end =
+            reports.clone().map(|(.., it)| it.damaged_object_end).fold(0, u64::max);
+        let holders = reports.filter(|(_, heartbeat, summary)| {
+            summary.is_complete
+                && (heartbeat.checkpoint.head.op == newest_op
+                    || summary.can_compute_segments && heartbeat.processed_op >= newest_op)
+                && !summary.lineage.conflicts_with(self.history.summary.lineage)
+                && removed_summary.is_none_or(|removed| {
+                    damaged_object_end <= removed.get_dropped_end()
+                        && [[0; 3], removed.lost_hash].contains(&summary.lost_hash)
+                })
+        });
+        holders.map(|(id, ..)| id).collect()
+    }
+
+    /// Returns the number of `holders` that know of no lost segment.
+    pub(super) fn count_lossless_copies(&self, holders: ReplicaSet) -> usize {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history));
+        (peers.chain([(self.id, self.lacks_history())]))
+            .filter(|&(id, lacks_history)| holders.contains(id) && !lacks_history)
+            .count()
+    }
+
+    fn may_have_history(&self) -> bool {
+        let mut summaries =
+            self.peers.iter_last_heartbeats().map(|(_, it)| HistorySummary::from(it.history));
+        self.is_history_unknown()
+            || self.history.has_segments()
+            || summaries.any(|it| it.lineage.segment_count > 0)
+    }
+
+    /// Refuses to remove a member or to change the voters, unless a replication quorum of the `next`
+    /// voters holds the history or `change` waives that.
+    pub(super) fn check_history_copies(
+        &self,
+        next: &Membership,
+        change: &MembershipChange,
+    ) -> Result<(), ChangeRefusal> {
+        if change.allows_history_loss || !self.may_have_history() {
+            return Ok(());
+        }
+        let required_count = next.get_replication_quorum();
+        let find_shortage = |removed| {
+            let copy_count = next.count_voters(self.find_history_holders(removed).iter());
+            (copy_count < required_count).then_some(copy_count)
+        };
+        for replica in self.membership.iter_replicas().filter(|&id| !next.contains(id)) {
+            if let Some(copy_count) = find_shortage(Some(replica)) {
+                return Err(ChangeRefusal::HistoryNotCopied {
+                    replica,
+                    copy_count,
+                    required_count,
+                });
+            }
+        }
+        // This drops no copy, but requests would depend on the few replicas that have one.
+        if next.get_voters() != self.membership.get_voters()
+            && !change.allows_single_point_of_failure
+            && let Some(copy_count) = find_shortage(None)
+        {
+            return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! Which replicas count as copies of the history, and the membership changes that depend on them.
+
+use std::time::Duration;
+
+use vsrlog_core::operator::MembershipChange;
+use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
+use vsrlog_storage::format_history_file_name;
+
+use crate::history::*;
+use crate::script::*;
+
+/// Repeats `change` as the operator's command does, and returns whether it has committed.
+fn try_change(cluster: &mut Cluster, change: MembershipChange) -> bool {
+    for _ in 0..16 {
+        if let Some(primary) = cluster.find_primary() {
+            cluster.request_membership_change(ClientId(0), primary, change.clone());
+        }
+        cluster.run_for_timeouts(1);
+    }
+    cluster.get_membership().get_epoch() > change.epoch
+}
+
+/// A is the only voter, and the standby B does not copy the history.
+fn start_with_incomplete_standby() -> Cluster {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    let (mut cluster, _) = start_with_history(options);
+    cluster.stall_stage(B, Stage::History);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_for_convergence();
+    cluster
+}
+
+/// Makes A a standby with the only copy, and returns its removal.
+fn start_with_last_copy_on_standby() -> (Cluster, MembershipChange) {
+    let mut cluster = start_with_incomplete_standby();
+    cluster.commit_membership(&[B], &[A]);
+    cluster.wait_for_convergence();
+    let removal = cluster.create_change(&[B], &[]);
+    (cluster, removal)
+}
+
+fn create_three_voter_options() -> ClusterOptions {
+    ClusterOptions { zones: vec![0, 1, 2], spare_zones: vec![1], ..create_options(false) }
+}
+
+#[test]
+fn silent_member_with_the_last_copy_is_removed_only_if_the_loss_is_allowed() {
+    let (mut cluster, removal) = start_with_last_copy_on_standby();
+    cluster.isolate_replicas(&[A]);
+    assert!(!try_change(&mut cluster, removal.clone()));
+
+    // This boot of the primary has never heard A.
+    cluster.crash_replica(A);
+    cluster.restart_replica(B);
+    assert!(!try_change(&mut cluster, removal.clone()));
+
+    assert!(try_change(&mut cluster, MembershipChange { allows_history_loss: true, ..removal }));
+}
+
+#[test]
+fn restarted_member_is_not_removed_before_it_reports_its_holdings() {
+    let (mut cluster, removal) = start_with_last_copy_on_standby();
+    cluster.stall_stage(A, Stage::History);
+    cluster.restart_replica(A);
+    assert!(!try_change(&mut cluster, removal));
+
+    cluster.resume_stage(B, Stage::History);
+    cluster.commit_membership(&[B], &[]);
+    assert_eq!(count_stored_segments(&cluster, B), cluster.list_segments(B).len());
+}
+
+#[test]
+fn dead_member_is_replaced_before_its_successor_has_copied_the_history() {
+    let (mut cluster, _) = start_with_history(create_three_voter_options());
+    cluster.crash_replica(B);
+    cluster.stall_stage(D, Stage::History);
+    cluster.commit_membership(&[A, B, C], &[D]);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, C, D]));
+    for standbys in [&[B][..], &[]] {
+        let mut change = cluster.create_change(&[A, C, D], standbys);
+        change.allows_single_point_of_failure = false;
+        assert!(try_change(&mut cluster, change));
+    }
+}
+
+#[test]
+fn promotion_waits_until_a_quorum_of_the_new_voters_has_the_history() {
+    let mut cluster = start_with_incomplete_standby();
+    let mut promotion = cluster.create_change(&[A, B], &[]);
+    promotion.allows_single_point_of_failure = false;
+    assert!(!try_change(&mut cluster, promotion.clone()));
+
+    cluster.resume_stage(B, Stage::History);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    assert_eq!(get_history(&cluster, A).voter_copy_count, 1);
+    assert!(try_change(&mut cluster, promotion));
+    assert_eq!(get_history(&cluster, A).voter_copy_count, 2);
+}
+
+#[test]
+fn linked_replica_with_an_old_checkpoint_and_log_is_no_copy() {
+    let (mut cluster, client) = start_with_history(create_three_voter_options());
+    cluster.stall_stage(D, Stage::History);
+    cluster.commit_membership(&[A, B, C], &[D]);
+    cluster.wait_for_convergence();
+    cluster.commit_membership(&[A, C, D], &[B]);
+    cluster.wait_for_convergence();
+    cluster.stall_stage(C, Stage::Write);
+    commit_checkpoints(&mut cluster, client, &[A, B, D], 5);
+    cluster.run_for_timeouts(4);
+
+    assert!(cluster.get_status(A).linked_replicas.contains(&C));
+    assert_eq!(get_history(&cluster, A).copy_count, 2);
+    let removal = cluster.create_change(&[A, C, D], &[]);
+    assert!(!try_change(&mut cluster, removal));
+}
+
+#[test]
+fn stopped_member_that_may_have_a_lost_block_is_not_removed() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    cluster.commit_membership(&ALL[..5], &[F]);
+    cluster.crash_replica(F);
+    lose_block(&mut cluster, &ALL[..5]);
+    assert!(!cluster.read_whole_history(A));
+    let is_lost = |it: &Cluster| ALL[..5].iter().all(|&id| has_only_lost_segments(it, id, 1));
+    assert!(cluster.run_until(Duration::from_secs(20), is_lost));
+
+    let removal = cluster.create_change(&ALL[..5], &[]);
+    assert!(!try_change(&mut cluster, removal));
+
+    cluster.restart_replica(F);
+    cluster.commit_membership(&ALL[..5], &[]);
+    assert_history_is_readable(&mut cluster, A);
+}
+
+#[test]
+fn replaced_disks_copy_unarchived_history_beyond_the_budget() {
+    let (mut cluster, client) = start_with_options(create_options(true));
+    cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
+    commit_checkpoints(&mut cluster, client, &ALL, 30);
+    let segment_count = cluster.list_segments(A).len();
+    for replica in [A, C, E, B, D, F] {
+        replace_replica(&mut cluster, replica);
+        cluster.wait_until(|cluster| get_history(cluster, replica).copy_count == 6);
+        assert_eq!(count_stored_segments(&cluster, replica), segment_count);
+    }
+}
+
+#[test]
+fn deleted_files_are_restored_without_a_reader_or_the_scrubber() {
+    let mut options = create_options(false);
+    options.protocol.scrub_interval_ms = 3_600_000;
+    let (mut cluster, _) = start_with_history(options);
+    let segments = cluster.list_segments(B);
+    for id in &segments {
+        cluster.get_disk(B).remove_file(&format_history_file_name(id.number));
+    }
+
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 5);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 6);
+    assert_eq!(count_stored_segments(&cluster, B), segments.len());
+}
+
+#[test]
+fn scrubbers_return_to_old_segments_while_the_history_outgrows_them() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..create_options(true) };
+    options.protocol.history_budget_bytes = None;
+    (options.protocol.scrub_interval_ms, options.protocol.scrub_bytes_per_s) = (1, 64 << 10);
+    let (mut cluster, client) = start_with_options(options);
+    let grow_history = |cluster: &mut Cluster| {
+        commit_checkpoints(cluster, client, &[A, B, C], 1);
+        cluster.run_for(Duration::from_millis(50));
+    };
+    (0..10).for_each(|_| grow_history(&mut cluster));
+    let oldest = cluster.list_segments(B)[0];
+    assert!(cluster.corrupt_segment(B, oldest.number));
+    cluster.corrupt_object(oldest, 0);
+
+    let is_repaired = (0..200).any(|_| {
+        grow_history(&mut cluster);
+        cluster.select_stored_segments(B, &[oldest]) == [oldest]
+            && cluster.list_objects().contains(&(oldest, true))
+    });
+    assert!(is_repaired);
+}
