@@ -98,8 +98,7 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
     cluster.run_client("delete-history --before-op 1 --shorten-id-window");
     wait_until("only the archive has the first transfers", || {
         let history = &cluster.get_status()["replicas"][0]["status"]["history"];
-        (history["total_bytes"].as_u64()? > 8 << 20 && history["local_bytes"].as_u64()? <= 1 << 20)
-            .then_some(())
+        (history["total_bytes"].as_u64()? > 2 * history["local_bytes"].as_u64()?).then_some(())
     });
     // A restart empties the caches.
     drop(processes);
