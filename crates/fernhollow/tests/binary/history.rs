@@ -90,6 +90,7 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
         let transfers: Vec<_> = (0..8_000).map(build_transfer).collect();
         ops.push(ledger.create_transfers(&transfers).await.unwrap().op);
     }
+    cluster.wait_for_checkpoint(ops[2].0);
     drop((ledger, processes));
 
     // The ids leave the window, and a checkpoint releases their records.
@@ -98,7 +99,9 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
     cluster.run_client("delete-history --before-op 1 --shorten-id-window");
     wait_until("only the archive has the first transfers", || {
         let history = &cluster.get_status()["replicas"][0]["status"]["history"];
-        (history["total_bytes"].as_u64()? > 2 * history["local_bytes"].as_u64()?).then_some(())
+        let resident_bytes =
+            history["local_bytes"].as_u64()? + history["missing_bytes"].as_u64()?;
+        (resident_bytes < history["total_bytes"].as_u64()?).then_some(())
     });
     // A restart empties the caches.
     drop(processes);
