@@ -11,7 +11,7 @@ use vsrlog::backup::{
     BackupOptions, BackupVerification, Repository, create_backup, prune_backups,
     restore_backup_with_archive,
 };
-use vsrlog::{Client, Config, OpNumber, Role, View};
+use vsrlog::{Client, Config, OpNumber, ReplicaStatus, Role, Standing, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
@@ -61,7 +61,7 @@ pub struct CreateArguments {
     /// Do not ask the cluster what is committed. The backup then lacks the last requests.
     #[arg(long)]
     offline: bool,
-    /// Also read the backup's copy of the whole history, and replace what is missing or damaged.
+    /// Also read all backups, replace what is missing or damaged, and fail if damage remains.
     #[arg(long)]
     repair: bool,
     /// How long to wait for the cluster's answer.
@@ -163,26 +163,51 @@ async fn fetch_commit(
         {
             target.take_if(|(view, _)| *view != primary.view);
             let (view, op) = *target.get_or_insert((primary.view, primary.head.op));
-            if primary.commit >= op {
+            if primary.commit >= op && is_view_confirmed(primary, &status) {
                 return Ok((view, op));
             }
         }
         if start_time.elapsed() >= timeout {
-            bail!("cannot learn what is committed, so --offline is needed: {}", status.explanation);
+            let reason = match status.is_serving {
+                true => "no quorum confirms the primary's view and log",
+                false => &status.explanation,
+            };
+            bail!("cannot learn what is committed, so --offline is needed: {reason}");
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
+/// Returns whether a replication quorum of verified replicas is still in the view and the epoch of
+/// `primary`. As for a linearizable read, no later view had then committed anything before they were asked.
+fn is_view_confirmed(primary: &ReplicaStatus, status: &ClusterStatus) -> bool {
+    let membership = &primary.membership;
+    let confirming = status.iter_statuses().filter(|it| {
+        (it.view, it.membership.get_epoch(), it.standing)
+            == (primary.view, membership.get_epoch(), Standing::Verified)
+    });
+    primary.standing == Standing::Verified
+        && membership.compute_weight(confirming.map(|it| it.id))
+            >= membership.get_replication_quorum()
+}
+
 fn run_verify(repository: &Repository) -> anyhow::Result<String> {
-    let BackupVerification { file_count, damaged_paths, gaps, .. } = repository.verify_files()?;
+    let BackupVerification { file_count, damaged_paths, unchecked_paths, gaps, .. } =
+        repository.verify_files()?;
     std::io::stdout().write_all(format_gaps(&gaps).as_bytes())?;
+    for path in &unchecked_paths {
+        writeln!(
+            std::io::stdout(),
+            "Not checked, because it has no checksum until the next backup: {}",
+            path.display()
+        )?;
+    }
     for path in &damaged_paths {
         writeln!(std::io::stdout(), "{}", path.display())?;
     }
     ensure!(
         damaged_paths.is_empty(),
-        "{} of {file_count} files are missing or damaged; run `backup create --repair`, and prune the backups that stay damaged",
+        "{} of {file_count} files are missing or damaged; run `backup create --repair`",
         damaged_paths.len()
     );
     Ok(format!("{file_count} files are intact\n"))

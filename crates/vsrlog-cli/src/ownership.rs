@@ -10,14 +10,13 @@ use vsrlog::storage::read_state_machine_name;
 use crate::{OperatorCommand, backup};
 
 /// Fails if `command` names data of another state machine than `expected`. Data without a name passes,
-/// and so does data that cannot be read, which the command itself reports.
+/// and so does a data directory that cannot be read, which the command itself reports.
 pub(crate) fn check_command(command: &OperatorCommand, expected: &str) -> anyhow::Result<()> {
     let check_directory =
         |path: &Path| check_name(path, read_state_machine_name(path).ok(), expected);
     let check_repository = |arguments: &backup::RepositoryArguments| {
-        let name =
-            Repository::open(&arguments.location).and_then(|it| it.read_state_machine_name());
-        check_name(&arguments.location, name.ok(), expected)
+        let name = Repository::open(&arguments.location)?.read_state_machine_name()?;
+        check_name(&arguments.location, Some(name), expected)
     };
     match command {
         OperatorCommand::Inspect(arguments) => check_directory(&arguments.directory.find_path()?),

@@ -4,6 +4,7 @@ mod archive;
 mod archive_fixture;
 mod archive_status;
 mod backup;
+mod backup_faults;
 mod backup_history;
 mod backup_store;
 mod blocked_output;

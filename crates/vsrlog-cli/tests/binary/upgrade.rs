@@ -10,7 +10,7 @@ use crate::backup_store::build_url_command;
 use crate::fixture::{TestCluster, expect_success};
 use crate::store_fixture::TestStore;
 
-const FIXTURE_PATH: &str =
+pub(crate) const FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/plain-log-format-1.tar.gz");
 
 #[test]

@@ -11,10 +11,28 @@ use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
 
-/// Starts the file. The checksum of the content and the content follow.
-const FORMAT_LINE: &str = "vsrlog backup 2\n";
-/// The same layout, as release 0.1.0 wrote it. That release cannot use later entries and checkpoints.
-const FIRST_FORMAT_LINE: &str = "vsrlog backup 1\n";
+use super::contents::ChunkGenerations;
+
+/// Starts the file. The checksum of this line and the content, and then the content, follow.
+const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 3\n";
+/// These formats end after `log_pieces`, and their checksum covers only the content.
+const OLD_FORMAT_LINES: [&[u8; 16]; 2] = [b"vsrlog backup 1\n", b"vsrlog backup 2\n"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum DecodeError {
+    #[error("its checksum does not match; `backup create --repair` starts a new catalog")]
+    Damaged,
+    #[error("its format is unknown, expected version 1 to 3")]
+    UnknownFormat,
+}
+
+/// What a restore needs besides the state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ClusterMetadata {
+    /// The text of `cluster.toml`.
+    pub(super) config: String,
+    pub(super) state_machine: String,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -23,6 +41,11 @@ pub(super) struct Catalog {
     pub(super) checkpoints: Vec<CheckpointDescriptor>,
     /// In ascending order, without overlap.
     pub(super) log_pieces: Vec<LogPiece>,
+    /// Raised by each save. It is 0 in the old formats.
+    pub(super) sequence_number: u64,
+    /// The old formats have it only in separate files, without a checksum.
+    pub(super) metadata: Option<ClusterMetadata>,
+    pub(super) chunk_generations: ChunkGenerations,
 }
 
 /// Consecutive committed entries, stored like a chunk.
@@ -56,19 +79,27 @@ impl RestoreRange {
 impl Catalog {
     pub(super) fn encode(&self) -> Vec<u8> {
         let content = postcard::to_stdvec(self).expect("every list has a known length");
-        [FORMAT_LINE.as_bytes(), &Checksum::compute(&content).0, &content].concat()
+        let checksum = Checksum::compute(&[FORMAT_LINE, &content[..]].concat());
+        [&FORMAT_LINE[..], &checksum.0, &content].concat()
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, String> {
-        let bytes = (bytes.strip_prefix(FORMAT_LINE.as_bytes()))
-            .or_else(|| bytes.strip_prefix(FIRST_FORMAT_LINE.as_bytes()))
-            .ok_or_else(|| format!("it does not start with {FORMAT_LINE:?}"))?;
-        match bytes.split_first_chunk() {
-            Some((checksum, content)) if *checksum == Checksum::compute(content).0 => {
-                postcard::from_bytes(content).map_err(|error| error.to_string())
-            }
-            _ => Err("its checksum does not match".to_owned()),
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (line, bytes) = bytes.split_first_chunk().ok_or(DecodeError::Damaged)?;
+        let (checksum, content) = bytes.split_first_chunk().ok_or(DecodeError::Damaged)?;
+        let is_old = OLD_FORMAT_LINES.contains(&line);
+        let covered_line = if is_old { &[] } else { &line[..] };
+        if *checksum != Checksum::compute(&[covered_line, content].concat()).0 {
+            return Err(DecodeError::Damaged);
         }
+        let catalog =
+            if is_old {
+                postcard::from_bytes(content).ok().map(|(cluster_id, checkpoints, log_pieces)| {
+                    Self { cluster_id, checkpoints, log_pieces, ..Self::default() }
+                })
+            } else {
+                postcard::from_bytes(content).ok().filter(|_| line == FORMAT_LINE)
+            };
+        catalog.ok_or(DecodeError::UnknownFormat)
     }
 
     /// Returns the last entry that can be restored, unless the catalog is empty.
@@ -134,6 +165,7 @@ mod tests {
             cluster_id: 7.into(),
             checkpoints: checkpoint_ops.iter().map(to_checkpoint).collect(),
             log_pieces: pieces.iter().map(to_piece).collect(),
+            ..Catalog::default()
         }
     }
 

@@ -1,9 +1,13 @@
 //! The immutable objects of a repository. `chunks/` has one per chunk or piece of log, named by its BLAKE3
-//! hash. `history/` has one per segment of the history, as an archive does.
+//! hash and its [generation](ChunkGenerations).
+//! `history/` has one per segment of the history, as an archive does.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
 use vsrlog_core::history_store::SegmentId;
 
@@ -13,45 +17,102 @@ use crate::objects::{ObjectError, ObjectStorage, SegmentObjects};
 pub(super) const CHUNK_PREFIX: &str = "chunks";
 const HISTORY_PREFIX: &str = "history";
 
+/// Keeps a backup from using a name that a prune has deleted, because that deletion may take effect at
+/// any later time. Each prune starts a generation, and deletes only objects of earlier ones. Segments
+/// need none: a deleted one is in no later checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkGenerations {
+    /// The generation of new objects.
+    current: u64,
+    /// The generation of each chunk in use, once `current` is above 0.
+    by_chunk: BTreeMap<ChunkId, u64>,
+}
+
+impl ChunkGenerations {
+    /// Forgets all chunks but `retained`, and returns the new generation.
+    pub(super) fn start_generation(&mut self, retained: &BTreeSet<ChunkId>) -> u64 {
+        let ids = retained.iter().filter(|&&id| SegmentId::from_chunk_id(id).is_none());
+        self.by_chunk = ids.map(|&id| (id, self.get_generation(id))).collect();
+        self.current += 1;
+        self.current
+    }
+
+    /// Assigns the current generation to a chunk that is not in use.
+    fn add_chunk(&mut self, id: ChunkId) {
+        if self.current > 0 && SegmentId::from_chunk_id(id).is_none() {
+            self.by_chunk.entry(id).or_insert(self.current);
+        }
+    }
+
+    fn get_generation(&self, id: ChunkId) -> u64 {
+        self.by_chunk.get(&id).copied().unwrap_or(0)
+    }
+}
+
+/// Returns the generation in the name of a chunk's object.
+pub(super) fn parse_generation(name: &str) -> u64 {
+    name.rsplit_once('-').and_then(|(_, suffix)| suffix.parse().ok()).unwrap_or(0)
+}
+
+pub(super) fn format_hash(id: ChunkId) -> String {
+    id.hash.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 /// A [`ChunkId`] may name a chunk or a segment.
 #[derive(Clone)]
 pub(super) struct Contents {
     storage: Arc<ObjectStorage>,
     pub(super) segments: SegmentObjects,
+    generations: Arc<Mutex<ChunkGenerations>>,
 }
 
 impl Contents {
-    pub(super) fn new(storage: &Arc<ObjectStorage>) -> Self {
+    pub(super) fn new(storage: &Arc<ObjectStorage>, generations: ChunkGenerations) -> Self {
         Self {
             storage: Arc::clone(storage),
             segments: SegmentObjects::new(storage, HISTORY_PREFIX),
+            generations: Arc::new(Mutex::new(generations)),
         }
+    }
+
+    pub(super) fn lock_generations(&self) -> MutexGuard<'_, ChunkGenerations> {
+        self.generations.lock().expect("no holder panics")
+    }
+
+    pub(super) fn get_path(&self, id: ChunkId) -> PathBuf {
+        self.storage.get_location().join_name(&self.get_name(id))
     }
 
     pub(super) fn get_name(&self, id: ChunkId) -> String {
         if let Some(id) = SegmentId::from_chunk_id(id) {
             return self.segments.get_name(id);
         }
-        let hash: String = id.hash.iter().map(|byte| format!("{byte:02x}")).collect();
-        format!("{CHUNK_PREFIX}/{}/{hash}", &hash[..2])
+        let hash = format_hash(id);
+        match self.lock_generations().get_generation(id) {
+            0 => format!("{CHUNK_PREFIX}/{}/{hash}", &hash[..2]),
+            generation => format!("{CHUNK_PREFIX}/{}/{hash}-{generation}", &hash[..2]),
+        }
     }
 
-    /// Returns whether the object exists with the right size.
-    pub(super) fn has_object(&self, id: ChunkId) -> Result<bool, ObjectError> {
+    /// Marks `id` as in use, and returns whether its object already exists with the right size.
+    pub(super) fn reuse_object(&self, id: ChunkId) -> Result<bool, ObjectError> {
+        self.lock_generations().add_chunk(id);
         let size = SegmentId::from_chunk_id(id).map_or(id.size, SegmentId::get_object_size);
         Ok(self.storage.read_size(&self.get_name(id))? == Some(size))
     }
 
     /// Returns `None` if the object is missing or damaged.
     pub(super) fn read_content(&self, id: ChunkId) -> Result<Option<Bytes>, ObjectError> {
-        if let Some(id) = SegmentId::from_chunk_id(id) {
-            return self.segments.read_content(id);
-        }
-        let bytes = self.storage.read_object(&self.get_name(id))?;
-        Ok(bytes.filter(|bytes| ChunkId::compute(bytes) == id))
+        let result = match SegmentId::from_chunk_id(id) {
+            Some(id) => self.segments.read_content(id),
+            None => (self.storage.read_object(&self.get_name(id)))
+                .map(|bytes| bytes.filter(|bytes| ChunkId::compute(bytes) == id)),
+        };
+        result.or_else(|error| if error.is_media_error() { Ok(None) } else { Err(error) })
     }
 
     pub(super) fn write_content(&self, id: ChunkId, content: Bytes) -> Result<(), ObjectError> {
+        self.lock_generations().add_chunk(id);
         let object = SegmentId::from_chunk_id(id).map(|id| id.encode_object(&content).into());
         self.storage.write_object(&self.get_name(id), object.unwrap_or(content))
     }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId};
-use vsrlog_core::entry::LogHead;
+use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use vsrlog_core::entry::{Entry, LogHead};
 use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
@@ -22,7 +22,6 @@ use zerocopy::IntoBytes;
 
 use super::catalog::LogPiece;
 use super::parallel::run_in_parallel;
-use super::repository::STATE_MACHINE_OBJECT_NAME;
 use super::sources::{iter_segments_after, open_checkpoint, read_directories};
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
@@ -43,8 +42,8 @@ pub struct BackupOptions {
     /// The `view` and `commit` of any replica's status. The backup then includes that op. Otherwise it
     /// ends at the last op that the directory records as committed, which leaves out the last requests.
     pub commit: Option<(View, OpNumber)>,
-    /// Whether to read the repository's copy of the checkpoint and of the whole history, and to replace
-    /// what is missing or damaged. Otherwise the cost follows only what is new.
+    /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
+    /// then fails if any damage remains. Otherwise the cost follows only what is new.
     pub repairs: bool,
 }
 
@@ -86,13 +85,13 @@ pub fn create_backup(
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
     let stored_config =
         identity.map_or(config.clone(), |it| config.with_stored_values(&it.membership));
-    let repository = Repository::open_for_backup(location.as_ref(), &stored_config)?;
-    if !state_machine.is_empty() {
-        repository
-            .storage
-            .write_object(STATE_MACHINE_OBJECT_NAME, state_machine.to_text().into())?;
-    }
-    let previous = repository.catalog.checkpoints.last().filter(|_| !options.repairs);
+    let repository = Repository::open_for_backup(
+        location.as_ref(),
+        &stored_config,
+        state_machine,
+        options.repairs,
+    )?;
+    let previous = repository.catalog.checkpoints.last();
     let last_segment = repository.find_last_segment(&previous.copied().unwrap_or_default())?;
     let (summary, progress) = (BackupSummary::default(), Progress::new());
     let mut backup = Backup { source, repository, last_segment, summary, progress };
@@ -107,7 +106,7 @@ pub fn create_backup(
     }
 }
 
-struct Source<'a> {
+pub(super) struct Source<'a> {
     config: &'a Config,
     data_directory: &'a Path,
     options: &'a BackupOptions,
@@ -121,7 +120,7 @@ impl Source<'_> {
         Ok(limit_read_rate(Arc::new(disk), self.options.rate_mib_s.get().into()))
     }
 
-    fn read_metadata(&self) -> Result<DirectoryMetadata, BackupError> {
+    pub(super) fn read_metadata(&self) -> Result<DirectoryMetadata, BackupError> {
         let to_error = create_storage_error(self.data_directory);
         let metadata = DirectoryMetadata::read_from(self.open_disk()?).map_err(to_error)?;
         let identity =
@@ -130,12 +129,19 @@ impl Source<'_> {
         Ok(metadata)
     }
 
+    pub(super) fn open_chunks(
+        &self,
+        metadata: &DirectoryMetadata,
+    ) -> Result<Arc<dyn ChunkStore>, CheckpointError> {
+        read_directories([metadata], self.archive.clone())
+    }
+
     fn report_unavailable(&self, reason: impl ToString) -> BackupError {
         let data_directory = self.data_directory.to_owned();
         BackupError::SourceUnavailable { data_directory, reason: reason.to_string() }
     }
 
-    fn convert_error(&self, error: StorageError) -> BackupError {
+    pub(super) fn convert_error(&self, error: StorageError) -> BackupError {
         match error {
             StorageError::DamagedEntries(_) => self.report_unavailable(error),
             _ => create_storage_error(self.data_directory)(error),
@@ -150,7 +156,7 @@ impl Source<'_> {
     }
 
     /// Returns the log and its last op that is known to be committed.
-    fn open_log(&self) -> Result<(LogIterator, OpNumber), BackupError> {
+    pub(super) fn open_log(&self) -> Result<(LogIterator, OpNumber), BackupError> {
         let log = LogIterator::open_live(self.open_disk()?).map_err(|e| self.convert_error(e))?;
         let (head, recorded_commit) = (log.get_stored_state().head, log.get_stored_state().commit);
         let (view, commit) = self.options.commit.unwrap_or_default();
@@ -165,9 +171,9 @@ impl Source<'_> {
     }
 }
 
-struct Backup<'a> {
-    source: Source<'a>,
-    repository: Repository,
+pub(super) struct Backup<'a> {
+    pub(super) source: Source<'a>,
+    pub(super) repository: Repository,
     /// The repository has the history up to this segment.
     last_segment: Option<SegmentId>,
     summary: BackupSummary,
@@ -178,7 +184,7 @@ impl Backup<'_> {
     fn run_attempt(&mut self) -> Result<(), BackupError> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         let checkpoint = self.copy_checkpoint()?;
-        let (log, commit) = self.source.open_log()?;
+        let (mut log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
         let previous_head = catalog.find_head();
@@ -193,12 +199,16 @@ impl Backup<'_> {
                 "its log starts after op {trimmed_op}, and its checkpoint was at op {op}"
             )));
         };
-        catalog.log_pieces.extend(self.copy_log(log, parent, commit)?);
-        self.summary.head = catalog.find_head().unwrap_or_default();
-        self.summary.copied_bytes = self.progress.get_copied_bytes();
+        catalog.log_pieces.extend(self.copy_log(&mut log, parent, commit)?);
         self.repository.catalog = catalog;
+        self.repository.save_catalog()?;
+        if self.source.options.repairs {
+            self.repair_contents()?;
+        }
+        self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
+        self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
-        self.repository.save_catalog()
+        Ok(())
     }
 
     fn copy_checkpoint(&mut self) -> Result<CheckpointDescriptor, BackupError> {
@@ -209,7 +219,7 @@ impl Backup<'_> {
             return Ok(descriptor);
         }
         let to_error = |error| self.source.convert_chunk_error(error);
-        let store = read_directories([&metadata], self.source.archive.clone())?;
+        let store = self.source.open_chunks(&metadata)?;
         let checkpoint = open_checkpoint(Arc::clone(&store), &descriptor).map_err(to_error)?;
         let (history, contents) = (checkpoint.get_history(), &self.repository.contents);
         // The chunks come first, because the next checkpoint frees them.
@@ -220,11 +230,7 @@ impl Backup<'_> {
         let ids = chunks.into_iter().map(Ok).chain(segments).map(|id| id.map_err(to_error));
         let previous_bytes = self.progress.get_copied_bytes();
         run_in_parallel(ids, |id| {
-            let is_stored = match self.source.options.repairs {
-                true => contents.read_content(id)?.is_some(),
-                false => contents.has_object(id)?,
-            };
-            if is_stored {
+            if contents.reuse_object(id)? {
                 Ok(())
             } else {
                 self.write_content(id, store.read_chunk(id).map_err(to_error)?)
@@ -237,9 +243,9 @@ impl Backup<'_> {
     }
 
     /// Copies the entries after `parent`, up to `commit`.
-    fn copy_log(
+    pub(super) fn copy_log(
         &self,
-        mut log: LogIterator,
+        log: &mut LogIterator,
         parent: LogHead,
         commit: OpNumber,
     ) -> Result<Vec<LogPiece>, BackupError> {
@@ -257,8 +263,7 @@ impl Backup<'_> {
                     return Err(BackupError::BrokenChain(header.op));
                 }
                 head = header.to_head();
-                bytes.extend_from_slice(header.as_bytes());
-                bytes.extend_from_slice(entry.get_body());
+                encode_entry(&entry, &mut bytes);
             }
             Ok((!bytes.is_empty()).then(|| {
                 let id = ChunkId::compute(&bytes);
@@ -271,9 +276,15 @@ impl Backup<'_> {
         Ok(pieces)
     }
 
-    fn write_content(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
+    pub(super) fn write_content(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
         self.repository.contents.write_content(id, bytes)?;
         self.progress.record_bytes(id.size);
         Ok(())
     }
+}
+
+/// Appends `entry` to the `bytes` of a piece of log.
+pub(super) fn encode_entry(entry: &Entry, bytes: &mut Vec<u8>) {
+    bytes.extend_from_slice(entry.get_header().as_bytes());
+    bytes.extend_from_slice(entry.get_body());
 }

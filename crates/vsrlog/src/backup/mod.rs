@@ -9,10 +9,12 @@
 //! All functions block. `docs/operations.md` describes the commands that call them.
 
 mod catalog;
+mod catalog_copies;
 mod contents;
 mod copy;
 mod parallel;
 mod prune;
+mod repair;
 mod repository;
 mod restore;
 mod sources;
@@ -68,6 +70,18 @@ pub enum BackupError {
     Locked(PathBuf),
     #[error("backup catalog {} is invalid: {reason}", path.display())]
     InvalidCatalog { path: PathBuf, reason: String },
+    #[error("backup catalog {} differs from the version that this process read; try again", .0.display())]
+    CatalogConflict(PathBuf),
+    #[error(
+        "{file_count} missing or damaged files, such as {}, have no copy in this replica; repair from \
+         another replica, or prune the backups that need them",
+        path.display()
+    )]
+    RepairIncomplete { file_count: usize, path: PathBuf },
+    #[error(
+        "nothing was pruned, because a backup to keep is damaged: {0}; run `backup create --repair`"
+    )]
+    PruneRefused(Box<Self>),
     #[error("{} belongs to cluster {stored}, expected cluster {expected}", path.display())]
     WrongCluster { path: PathBuf, stored: ClusterId, expected: ClusterId },
     #[error("cannot back up {}: {reason}; try again, or use another replica", data_directory.display())]

@@ -1,52 +1,48 @@
 //! Deletes old backups.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
-use super::contents::CHUNK_PREFIX;
+use super::catalog::LogPiece;
+use super::contents::{CHUNK_PREFIX, parse_generation};
+use super::copy::encode_entry;
 use super::parallel::run_in_parallel;
-use super::sources::{find_segment_numbers, iter_segments_after};
+use super::verify::ContentCheck;
 use super::{BackupError, Repository};
 
 /// Keeps the last `checkpoint_count` checkpoints of the repository at `location`, their history and the
 /// log after them, and deletes all other data. Returns what remains.
+///
+/// It first reads all that it keeps. If any of that is damaged, it fails and deletes nothing, because the
+/// older backups may be the only usable ones.
 pub fn prune_backups(
     location: impl AsRef<Path>,
     checkpoint_count: NonZeroUsize,
 ) -> Result<Repository, BackupError> {
-    let Repository { storage, catalog, .. } = Repository::open(location)?;
-    let mut repository = Repository::open_locked(storage, catalog.cluster_id)?;
-    let oldest = repository.catalog.checkpoints.first().copied().unwrap_or_default();
+    let mut repository = Repository::open_locked(location.as_ref())?;
     repository.catalog.keep_checkpoints(checkpoint_count.get());
-    let Repository { storage, catalog, contents, .. } = &repository;
-
-    // If an object of the remaining backups is missing, the older ones may be the only usable ones. That
-    // does not apply to the segments that they all have.
-    let check_object = |id: ChunkId| {
-        contents.has_object(id)?.then_some(()).ok_or(CheckpointError::Unavailable(id).into())
-    };
-    let mut checked_segment = repository.find_last_segment(&oldest)?;
-    let mut retained: BTreeSet<_> = catalog.log_pieces.iter().map(|piece| piece.id).collect();
-    let mut first_segment_number = u64::MAX;
-    for descriptor in &catalog.checkpoints {
-        let checkpoint = repository.open_checkpoint(descriptor)?;
-        retained.extend(checkpoint.get_manifest().iter_chunks());
-        let history = checkpoint.get_history();
-        run_in_parallel(iter_segments_after(&history, checked_segment)?, check_object)?;
-        checked_segment = history.get_last_segment();
-        first_segment_number = first_segment_number.min(find_segment_numbers(&history)?.start);
+    let ContentCheck { ids: mut retained, damaged, first_segment_number, .. } =
+        repository.check_contents()?;
+    if let Some(&id) = damaged.first() {
+        return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }
-    run_in_parallel(retained.iter().copied().map(Ok::<_, BackupError>), check_object)?;
+    if let Some(piece) = trim_first_piece(&repository)? {
+        retained.remove(&repository.catalog.log_pieces[0].id);
+        retained.insert(piece.id);
+        repository.catalog.log_pieces[0] = piece;
+    }
+    let generation = repository.contents.lock_generations().start_generation(&retained);
     repository.save_catalog()?;
 
+    let Repository { storage, contents, .. } = &repository;
     let retained: HashSet<_> = retained.into_iter().map(|id| contents.get_name(id)).collect();
     let prefixes = storage.list_children(CHUNK_PREFIX)?;
     run_in_parallel(prefixes.into_iter().map(Ok::<_, BackupError>), |prefix| {
         let mut names = storage.list_children(&prefix)?;
-        names.retain(|name| !retained.contains(name));
+        names.retain(|name| !retained.contains(name) && parse_generation(name) < generation);
         if !names.is_empty() {
             repository.confirm_lock()?;
         }
@@ -54,4 +50,23 @@ pub fn prune_backups(
     })?;
     contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())?;
     Ok(Repository { lock: None, ..repository })
+}
+
+/// If the first piece of log has entries up to the first checkpoint, which may hold deleted history,
+/// writes and returns a replacement without them.
+fn trim_first_piece(repository: &Repository) -> Result<Option<LogPiece>, BackupError> {
+    let Repository { catalog, contents, .. } = repository;
+    let first_op = catalog.checkpoints[0].head.op + 1;
+    let Some(piece) = catalog.log_pieces.first().filter(|piece| piece.first_op < first_op) else {
+        return Ok(None);
+    };
+    let entries = repository.read_entries(piece, first_op..=piece.head.op)?;
+    let mut bytes = Vec::new();
+    for entry in entries.ok_or(BackupError::BrokenChain(first_op))?.iter() {
+        encode_entry(entry, &mut bytes);
+    }
+    let id = ChunkId::compute(&bytes);
+    contents.write_content(id, bytes.into())?;
+    contents.read_content(id)?.ok_or(CheckpointError::Unavailable(id))?;
+    Ok(Some(LogPiece { first_op, head: piece.head, id }))
 }

@@ -1,5 +1,5 @@
-//! The objects of a repository: `catalog`, a copy of `cluster.toml`, the state machine's name, and
-//! the [contents](super::contents).
+//! The objects of a repository: the [catalog](super::catalog_copies), copies of `cluster.toml` and of the
+//! state machine's name, and the [contents](super::contents).
 //!
 //! Every object is written atomically, and the catalog last. An interrupted backup therefore leaves only
 //! complete objects, which the next one reuses. Nothing needs direct I/O, so any file system will do.
@@ -9,24 +9,28 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
+use vsrlog_core::entry::EntryRange;
 use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
-use super::catalog::{Catalog, RestoreRange};
-use super::contents::Contents;
+use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
+use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
+use super::contents::{CHUNK_PREFIX, Contents};
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
 use crate::{CONFIG_FILE_NAME, Config, ConfigError};
 
-const CATALOG_NAME: &str = "catalog";
 pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
+/// The keys of `[protocol]` that only release 0.1.0 had.
+const REMOVED_PROTOCOL_KEYS: [&str; 2] = ["relays_in_zones", "light_load_ops_per_s"];
 
 /// The backups of one cluster.
 pub struct Repository {
     pub(super) storage: Arc<ObjectStorage>,
     pub(super) catalog: Catalog,
+    pub(super) catalog_copies: CatalogCopies,
     pub(super) contents: Contents,
     /// Held by a writer. A reader needs none, so that it works without the right to write.
     pub(super) lock: Option<WriterLock>,
@@ -39,12 +43,10 @@ impl Repository {
         let storage = open_storage(location.as_ref())?;
         let is_missing =
             matches!(storage.get_location(), Location::Directory(path) if !path.exists());
-        match if is_missing { None } else { read_catalog(&storage)? } {
-            Some(catalog) if !catalog.checkpoints.is_empty() => {
-                Ok(Self::new(storage, catalog, None))
-            }
-            _ => Err(BackupError::NoBackup(storage.get_location().to_path())),
+        if is_missing {
+            return Err(BackupError::NoBackup(storage.get_location().to_path()));
         }
+        Self::read_from(storage, None)
     }
 
     /// Returns the id of the cluster that was backed up.
@@ -54,15 +56,14 @@ impl Repository {
 
     /// Reads that cluster's configuration, as of the last backup.
     pub fn load_config(&self) -> Result<Config, BackupError> {
-        let bytes = self.storage.read_object(CONFIG_FILE_NAME)?;
-        let config = bytes.ok_or_else(|| "it is missing".to_owned());
-        let path = self.storage.get_location().join_name(CONFIG_FILE_NAME);
-        (config.and_then(|bytes| Config::parse(&bytes, &self.get_config_directory())))
-            .map_err(|message| ConfigError::InvalidFile { path, message }.into())
+        read_config(&self.storage, self.catalog.metadata.as_ref())
     }
 
     /// Reads the name of that cluster's state machine, which is empty if it had none.
     pub fn read_state_machine_name(&self) -> Result<StateMachineName, BackupError> {
+        if let Some(metadata) = &self.catalog.metadata {
+            return Ok(StateMachineName::new(&metadata.state_machine));
+        }
         let bytes = self.storage.read_object(STATE_MACHINE_OBJECT_NAME)?.unwrap_or_default();
         Ok(StateMachineName::new(&String::from_utf8_lossy(&bytes)))
     }
@@ -105,36 +106,87 @@ impl Repository {
         Ok(result?)
     }
 
-    /// Creates or opens the repository of `config`, and excludes other writers.
-    pub(super) fn open_for_backup(location: &Path, config: &Config) -> Result<Self, BackupError> {
+    /// Creates or opens the repository of `config`, and excludes other writers. With `repairs`, a
+    /// repository without an intact catalog gets an empty one.
+    pub(super) fn open_for_backup(
+        location: &Path,
+        config: &Config,
+        mut state_machine: StateMachineName,
+        repairs: bool,
+    ) -> Result<Self, BackupError> {
         let storage = open_storage(location)?;
         storage.create_directory()?;
+        let (path, names) = (storage.get_location().to_path(), storage.list_children("")?);
+        let has_name = |name: &str| names.iter().any(|it| it == name);
         // A name with a leading dot is the temporary file of an interrupted write.
-        let is_foreign = |name: &String| {
-            !(name == WriterLock::NAME || name == "lost+found" || name.starts_with(".catalog"))
-        };
+        let is_empty = names.iter().all(|name| {
+            name == WriterLock::NAME || name == "lost+found" || name.starts_with(".catalog")
+        });
         // The catalog is written first, so a repository that another process is creating has one.
-        if storage.list_children("")?.iter().any(is_foreign) && read_catalog(&storage)?.is_none() {
-            return Err(BackupError::ForeignDirectory(storage.get_location().to_path()));
+        let is_repository = CATALOG_NAMES.into_iter().any(has_name)
+            || [CHUNK_PREFIX, CONFIG_FILE_NAME, STATE_MACHINE_OBJECT_NAME]
+                .into_iter()
+                .all(has_name);
+        if !is_empty && !is_repository {
+            return Err(BackupError::ForeignDirectory(path));
         }
-        let repository = Self::open_locked(storage, config.cluster_id)?;
+        let lock = acquire_lock(&storage)?;
+        let copies = CatalogCopies::read_from(&storage)?;
+        let empty_catalog = Catalog { cluster_id: config.cluster_id, ..Catalog::default() };
+        let catalog = match copies.find_latest(&storage) {
+            Ok(Some(catalog)) => catalog,
+            Ok(None) if is_empty => empty_catalog,
+            Ok(None) | Err(BackupError::InvalidCatalog { .. }) if repairs => {
+                check_cluster(&path, read_config(&storage, None)?.cluster_id, config.cluster_id)?;
+                copies.preserve_damaged(&storage)?;
+                empty_catalog
+            }
+            Ok(None) => {
+                let reason = "it is missing; `backup create --repair` starts a new catalog".into();
+                return Err(BackupError::InvalidCatalog {
+                    path: path.join(CATALOG_NAMES[0]),
+                    reason,
+                });
+            }
+            Err(error) => return Err(error),
+        };
+        check_cluster(&path, catalog.cluster_id, config.cluster_id)?;
+        let mut repository = Self::new(Arc::clone(&storage), catalog, copies, Some(lock));
+        if state_machine.is_empty() {
+            state_machine = repository.read_state_machine_name()?;
+        }
+        let metadata = ClusterMetadata {
+            config: config.encode_file(&get_config_directory(&storage))?,
+            state_machine: state_machine.to_text(),
+        };
+        repository.catalog.metadata = Some(metadata.clone());
+        // This also fails the condition of each catalog write that an earlier writer has yet to make.
         repository.save_catalog()?;
-        let text = config.encode_file(&repository.get_config_directory())?;
-        repository.storage.write_object(CONFIG_FILE_NAME, text.into())?;
+        storage.write_object(CONFIG_FILE_NAME, metadata.config.into())?;
+        storage.write_object(STATE_MACHINE_OBJECT_NAME, metadata.state_machine.into())?;
         Ok(repository)
     }
 
-    pub(super) fn open_locked(
-        storage: Arc<ObjectStorage>,
-        cluster_id: ClusterId,
-    ) -> Result<Self, BackupError> {
-        let path = storage.get_location().to_path();
-        let lock =
-            WriterLock::acquire(&storage)?.ok_or_else(|| BackupError::Locked(path.clone()))?;
-        let catalog =
-            read_catalog(&storage)?.unwrap_or(Catalog { cluster_id, ..Catalog::default() });
-        check_cluster(&path, catalog.cluster_id, cluster_id)?;
-        Ok(Self::new(storage, catalog, Some(lock)))
+    /// Opens a repository that holds a backup, and excludes other writers.
+    pub(super) fn open_locked(location: &Path) -> Result<Self, BackupError> {
+        let Self { storage, .. } = Self::open(location)?;
+        let lock = acquire_lock(&storage)?;
+        Self::read_from(storage, Some(lock))
+    }
+
+    /// Reads those entries of `piece` that are in `ops`. If there are none, it reads nothing.
+    pub(super) fn read_entries(
+        &self,
+        piece: &LogPiece,
+        ops: RangeInclusive<OpNumber>,
+    ) -> Result<Option<EntryRange>, BackupError> {
+        let (first_op, last_op) = (piece.first_op.max(*ops.start()), piece.head.op.min(*ops.end()));
+        if first_op > last_op {
+            return Ok(None);
+        }
+        let entries = EntryRange::decode(self.contents.to_reader().read_chunk(piece.id)?);
+        let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
+        Ok(entries.slice_ops(first_op, last_op))
     }
 
     pub(super) fn open_checkpoint(
@@ -155,9 +207,10 @@ impl Repository {
         }
     }
 
-    pub(super) fn save_catalog(&self) -> Result<(), BackupError> {
+    pub(super) fn save_catalog(&mut self) -> Result<(), BackupError> {
         self.confirm_lock()?;
-        Ok(self.storage.write_object(CATALOG_NAME, self.catalog.encode().into())?)
+        self.catalog.chunk_generations = self.contents.lock_generations().clone();
+        self.catalog_copies.save_catalog(&self.storage, &mut self.catalog)
     }
 
     /// Fails if another writer has taken over while this process was paused or cut off.
@@ -168,16 +221,35 @@ impl Repository {
             .ok_or_else(|| BackupError::Locked(self.storage.get_location().to_path()))
     }
 
-    fn new(storage: Arc<ObjectStorage>, catalog: Catalog, lock: Option<WriterLock>) -> Self {
-        Self { contents: Contents::new(&storage), storage, catalog, lock }
+    fn read_from(
+        storage: Arc<ObjectStorage>,
+        lock: Option<WriterLock>,
+    ) -> Result<Self, BackupError> {
+        let copies = CatalogCopies::read_from(&storage)?;
+        match copies.find_latest(&storage)? {
+            Some(catalog) if !catalog.checkpoints.is_empty() => {
+                Ok(Self::new(storage, catalog, copies, lock))
+            }
+            _ => Err(BackupError::NoBackup(storage.get_location().to_path())),
+        }
     }
 
-    /// Returns the directory to which the paths of the stored configuration are relative.
-    fn get_config_directory(&self) -> PathBuf {
-        match self.storage.get_location() {
-            Location::Directory(path) => std::path::absolute(path).unwrap_or_default(),
-            Location::Bucket(_) => "/".into(),
-        }
+    fn new(
+        storage: Arc<ObjectStorage>,
+        catalog: Catalog,
+        catalog_copies: CatalogCopies,
+        lock: Option<WriterLock>,
+    ) -> Self {
+        let contents = Contents::new(&storage, catalog.chunk_generations.clone());
+        Self { storage, catalog, catalog_copies, contents, lock }
+    }
+}
+
+/// Returns the directory to which the paths of the stored configuration are relative.
+fn get_config_directory(storage: &ObjectStorage) -> PathBuf {
+    match storage.get_location() {
+        Location::Directory(path) => std::path::absolute(path).unwrap_or_default(),
+        Location::Bucket(_) => "/".into(),
     }
 }
 
@@ -186,8 +258,33 @@ fn open_storage(location: &Path) -> Result<Arc<ObjectStorage>, BackupError> {
     Ok(Arc::new(ObjectStorage::open(&location)?))
 }
 
-fn read_catalog(storage: &ObjectStorage) -> Result<Option<Catalog>, BackupError> {
-    let Some(bytes) = storage.read_object(CATALOG_NAME)? else { return Ok(None) };
-    let path = storage.get_location().join_name(CATALOG_NAME);
-    Catalog::decode(&bytes).map(Some).map_err(|reason| BackupError::InvalidCatalog { path, reason })
+fn acquire_lock(storage: &Arc<ObjectStorage>) -> Result<WriterLock, BackupError> {
+    WriterLock::acquire(storage)?
+        .ok_or_else(|| BackupError::Locked(storage.get_location().to_path()))
+}
+
+/// Parses the configuration in `metadata`, or else the one in the file.
+fn read_config(
+    storage: &ObjectStorage,
+    metadata: Option<&ClusterMetadata>,
+) -> Result<Config, BackupError> {
+    let bytes = match metadata {
+        Some(metadata) => Some(metadata.config.clone().into()),
+        None => storage.read_object(CONFIG_FILE_NAME)?,
+    };
+    let parse_config = || {
+        let bytes = bytes.ok_or_else(|| "it is missing".to_owned())?;
+        let bytes = delete_removed_keys(&bytes).map_or(bytes, Into::into);
+        Config::parse(&bytes, &get_config_directory(storage))
+    };
+    let path = storage.get_location().join_name(CONFIG_FILE_NAME);
+    parse_config().map_err(|message| ConfigError::InvalidFile { path, message }.into())
+}
+
+/// Returns the configuration `bytes` without [`REMOVED_PROTOCOL_KEYS`], if it has a `[protocol]`.
+fn delete_removed_keys(bytes: &[u8]) -> Option<String> {
+    let mut table: toml::Table = toml::from_str(str::from_utf8(bytes).ok()?).ok()?;
+    let protocol = table.get_mut("protocol")?.as_table_mut()?;
+    protocol.retain(|key, _| !REMOVED_PROTOCOL_KEYS.contains(&key));
+    toml::to_string(&table).ok()
 }

@@ -56,12 +56,8 @@ pub fn restore_backup_with_archive(
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
     let result = use_last_intact(repository, &usable, |&checkpoint| {
         let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
-        let log = pieces.take_while(|piece| piece.first_op <= op).map(|piece| {
-            let entries = EntryRange::decode(chunks.read_chunk(piece.id)?);
-            let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
-            Ok(entries.slice_ops(checkpoint.head.op + 1, op))
-        });
-        let log = log.filter_map(Result::transpose);
+        let ops = checkpoint.head.op + 1..=op;
+        let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
         let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op: op };
         state.create_cluster(&previous, directory.as_ref(), locations)
     });

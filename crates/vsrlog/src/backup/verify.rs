@@ -10,19 +10,33 @@ use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::OpNumber;
 
 use super::parallel::run_in_parallel;
+use super::repository::STATE_MACHINE_OBJECT_NAME;
 use super::sources::{find_segment_numbers, iter_segments_after};
 use super::{BackupError, Repository};
+use crate::CONFIG_FILE_NAME;
 
 /// What [`Repository::verify_files`] found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct BackupVerification {
-    /// The number of files or objects that were checked.
+    /// The number of files or objects that were checked. Intact metadata files are not counted.
     pub file_count: usize,
     /// Those that are missing or damaged.
     pub damaged_paths: Vec<PathBuf>,
+    /// The files that have no checksum, because an earlier release made the last backup.
+    pub unchecked_paths: Vec<PathBuf>,
     /// The [gaps](Repository::list_gaps), including the ops whose restore needs a damaged file.
     pub gaps: Vec<RangeInclusive<OpNumber>>,
+}
+
+/// The result of reading every chunk, piece of log and segment that a catalog needs.
+pub(super) struct ContentCheck {
+    /// All of them, unless a damaged one hides others.
+    pub(super) ids: BTreeSet<ChunkId>,
+    pub(super) damaged: BTreeSet<ChunkId>,
+    /// No checkpoint whose manifest and index were read needs an earlier segment.
+    pub(super) first_segment_number: u64,
+    intact_checkpoints: Vec<CheckpointDescriptor>,
 }
 
 /// The objects that a checkpoint needs.
@@ -36,16 +50,54 @@ impl Repository {
     pub fn verify_files(&self) -> Result<BackupVerification, BackupError> {
         // Without it, nothing can be restored.
         self.load_config()?;
+        let ContentCheck { ids, damaged, intact_checkpoints, .. } = self.check_contents()?;
+        let mut intact = self.catalog.clone();
+        intact.log_pieces.retain(|piece| !damaged.contains(&piece.id));
+        intact.checkpoints = intact_checkpoints;
+
+        let get_path = |name| self.storage.get_location().join_name(name);
+        let (mut damaged_names, mut unchecked_paths) =
+            (self.catalog_copies.list_damaged_names(), Vec::new());
+        let metadata = self.catalog.metadata.as_ref();
+        for (name, expected) in [
+            (CONFIG_FILE_NAME, metadata.map(|it| &it.config)),
+            (STATE_MACHINE_OBJECT_NAME, metadata.map(|it| &it.state_machine)),
+        ] {
+            match expected {
+                None => unchecked_paths.push(get_path(name)),
+                Some(text) if self.has_text(name, text)? => {}
+                Some(_) => damaged_names.push(name),
+            }
+        }
+        let content_paths = damaged.iter().map(|&id| self.contents.get_path(id));
+        Ok(BackupVerification {
+            file_count: ids.len() + damaged_names.len(),
+            damaged_paths: damaged_names.into_iter().map(get_path).chain(content_paths).collect(),
+            unchecked_paths,
+            gaps: self.list_gaps_of(&intact),
+        })
+    }
+
+    fn has_text(&self, name: &str, expected: &str) -> Result<bool, BackupError> {
+        match self.storage.read_object(name) {
+            Err(error) if error.is_media_error() => Ok(false),
+            bytes => Ok(bytes?.is_some_and(|bytes| bytes == expected)),
+        }
+    }
+
+    pub(super) fn check_contents(&self) -> Result<ContentCheck, BackupError> {
+        let mut damaged = BTreeSet::new();
         let mut ids: BTreeSet<_> = self.catalog.log_pieces.iter().map(|piece| piece.id).collect();
         let (mut last_segment, mut listed) = (None, Vec::new());
         for descriptor in &self.catalog.checkpoints {
             match self.list_needs(descriptor, &mut last_segment, &mut ids) {
-                // A damaged manifest or index hides what it lists.
-                Err(CheckpointError::Unavailable(id)) => ids.extend([id]),
+                // A damaged manifest or index hides what it lists, even if a second read of it succeeds.
+                Err(CheckpointError::Unavailable(id)) => damaged.extend([id]),
                 needs => listed.push((*descriptor, needs?)),
             }
         }
-        let damaged = Mutex::new(BTreeSet::new());
+        ids.extend(&damaged);
+        let damaged = Mutex::new(damaged);
         run_in_parallel(ids.iter().map(Ok::<_, BackupError>), |&id| {
             if self.contents.read_content(id)?.is_none() {
                 damaged.lock().expect("no holder panics").insert(id);
@@ -59,15 +111,11 @@ impl Repository {
             !needs.chunks.iter().any(|id| damaged.contains(id))
                 && !segments.any(|id| needs.segment_numbers.contains(&id.number))
         };
-        let mut intact = self.catalog.clone();
-        intact.log_pieces.retain(|piece| !damaged.contains(&piece.id));
-        intact.checkpoints = listed.iter().filter(|it| is_intact(&it.1)).map(|it| it.0).collect();
-        let get_path = |&id| self.storage.get_location().join_name(&self.contents.get_name(id));
-        Ok(BackupVerification {
-            file_count: ids.len(),
-            damaged_paths: damaged.iter().map(get_path).collect(),
-            gaps: self.list_gaps_of(&intact),
-        })
+        let intact_checkpoints =
+            listed.iter().filter(|it| is_intact(&it.1)).map(|it| it.0).collect();
+        let first_segment_number =
+            listed.iter().map(|it| it.1.segment_numbers.start).min().unwrap_or(0);
+        Ok(ContentCheck { ids, damaged, first_segment_number, intact_checkpoints })
     }
 
     /// Also adds the objects to `ids`, which has the segments up to `last_segment`.

@@ -10,9 +10,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
-use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::UpdateVersion;
 
-use super::{Location, ObjectError, ObjectStorage, TIMEOUT, allow_missing};
+use super::{Location, ObjectError, ObjectStorage};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -49,8 +49,8 @@ impl WriterLock {
         Ok(Some(Self::Lease { lease, renewal: Some((stop_sender, thread.map_err(to_error)?)) }))
     }
 
-    /// Returns whether the lock is still held, and will be for [`EXPIRY`]. Call it before each change
-    /// that could harm another writer.
+    /// Returns whether the lock is still held. A lease can expire before the caller's next change takes
+    /// effect, so that change must be harmless to a later writer.
     pub(crate) fn confirm_ownership(&self) -> Result<bool, ObjectError> {
         match self {
             Self::File(_) => Ok(true),
@@ -97,41 +97,30 @@ impl Lease {
                 return Ok(None);
             }
         }
-        let mode = current.map_or(PutMode::Create, |(version, _)| PutMode::Update(version));
-        Ok(lease.write_version(mode)?.then_some(lease))
+        Ok(lease.write_version(current.map(|(version, _)| version))?.then_some(lease))
     }
 
     /// The version is read first, because a renewal whose answer was lost may have changed it.
     fn renew(&self) -> Result<bool, ObjectError> {
         let _guard = self.renewal_mutex.lock().unwrap_or_else(PoisonError::into_inner);
         match self.read_version()? {
-            Some((version, true)) => self.write_version(PutMode::Update(version)),
+            Some((version, true)) => self.write_version(Some(version)),
             _ => Ok(false),
         }
     }
 
     /// Returns the current version, and whether this holder wrote it.
     fn read_version(&self) -> Result<Option<(UpdateVersion, bool)>, ObjectError> {
-        let holder_id = self.holder_id.clone();
-        self.storage.run_call("lock", WriterLock::NAME, TIMEOUT, |store, path| async move {
-            let Some(object) = allow_missing(store.get(&path).await)? else { return Ok(None) };
-            let (e_tag, version) = (object.meta.e_tag.clone(), object.meta.version.clone());
-            let is_own = object.bytes().await?.starts_with(holder_id.as_bytes());
-            Ok(Some((UpdateVersion { e_tag, version }, is_own)))
-        })
+        let object = self.storage.read_versioned(WriterLock::NAME)?;
+        Ok(object.map(|(bytes, version)| (version, bytes.starts_with(self.holder_id.as_bytes()))))
     }
 
     /// Returns whether this holder has the lease afterwards.
-    fn write_version(&self, mode: PutMode) -> Result<bool, ObjectError> {
+    fn write_version(&self, expected: Option<UpdateVersion>) -> Result<bool, ObjectError> {
         // An entity tag is a hash of the content, so each version needs its own.
         let content = format!("{} {:016x}\n", self.holder_id, rand::random::<u64>());
         let is_written =
-            self.storage.run_call("lock", WriterLock::NAME, TIMEOUT, |store, path| async move {
-                match store.put_opts(&path, content.into(), mode.into()).await {
-                    Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
-                    result => result.map(|_| true),
-                }
-            })?;
+            self.storage.write_if_unchanged(WriterLock::NAME, content.into(), expected)?;
         // The retry of a write that succeeded fails its condition.
         Ok(is_written || self.read_version()?.is_some_and(|(_, is_own)| is_own))
     }

@@ -5,6 +5,7 @@
 //! the file system hangs, and nothing ever waits for those threads.
 
 mod cloud;
+mod conditional;
 mod location;
 mod lock;
 mod segments;
@@ -23,6 +24,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rustix::io::Errno;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use vsrlog_transport::ThreadClass;
@@ -49,6 +51,14 @@ pub struct ObjectError {
     operation: &'static str,
     path: PathBuf,
     reason: String,
+    is_media_error: bool,
+}
+
+impl ObjectError {
+    /// Returns whether the file system reported damage, such as a bad sector.
+    pub(crate) fn is_media_error(&self) -> bool {
+        self.is_media_error
+    }
 }
 
 pub(crate) struct ObjectStorage {
@@ -84,7 +94,12 @@ impl Backend {
 impl ObjectStorage {
     /// Neither sends a request nor accesses the directory.
     pub(crate) fn open(location: &Location) -> Result<Self, ObjectError> {
-        let to_error = |reason| ObjectError { operation: "open", path: location.to_path(), reason };
+        let to_error = |reason| ObjectError {
+            operation: "open",
+            path: location.to_path(),
+            reason,
+            is_media_error: false,
+        };
         let backend = match location {
             Location::Directory(path) => Backend::Directory(path.clone()),
             Location::Bucket(url) => {
@@ -218,12 +233,16 @@ impl ObjectStorage {
         if matches!(self.backend, Backend::Bucket(_)) {
             task.abort();
         }
+        let is_media_error = matches!(&result, Some(Err(error)) if has_media_error(error));
         let result = match result {
             Some(result) => result.map_err(|error| describe_error(&error)),
             None if self.lock_running().is_none() => Err("the call was cancelled".to_owned()),
             None => Err(format!("no answer within {} s", timeout.as_secs())),
         };
-        result.map_err(|reason| self.create_error(operation, name, reason))
+        result.map_err(|reason| ObjectError {
+            is_media_error,
+            ..self.create_error(operation, name, reason)
+        })
     }
 
     fn create_error(
@@ -232,7 +251,12 @@ impl ObjectStorage {
         name: &str,
         cause: impl ToString,
     ) -> ObjectError {
-        ObjectError { operation, path: self.location.join_name(name), reason: cause.to_string() }
+        ObjectError {
+            operation,
+            path: self.location.join_name(name),
+            reason: cause.to_string(),
+            is_media_error: false,
+        }
     }
 }
 
@@ -247,6 +271,13 @@ fn allow_missing<T>(result: object_store::Result<T>) -> object_store::Result<Opt
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// ext4 and XFS report a wrong checksum as `EBADMSG`.
+fn has_media_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |error| error.source())
+        .filter_map(|error| Errno::from_io_error(error.downcast_ref()?))
+        .any(|code| [Errno::IO, Errno::BADMSG].contains(&code))
 }
 
 /// Returns one line that includes the root cause, which the message of an HTTP error leaves out.

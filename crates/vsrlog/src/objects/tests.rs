@@ -82,3 +82,13 @@ async fn storage_can_be_used_and_dropped_inside_an_async_runtime() {
     let directory = tempfile::tempdir().unwrap();
     assert_eq!(open_directory(directory.path()).read_size("a").unwrap(), None);
 }
+
+impl ObjectStorage {
+    /// Returns an empty bucket that has conditional writes.
+    pub(crate) fn create_in_memory() -> Self {
+        let mut storage = open_directory("");
+        storage.location = Location::Bucket("s3://memory".parse().unwrap());
+        storage.backend = Backend::Bucket(Arc::new(object_store::memory::InMemory::new()));
+        storage
+    }
+}

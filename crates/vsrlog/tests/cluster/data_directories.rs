@@ -163,8 +163,7 @@ async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_i
         let (backup, target) = (directory.path().join("backup"), directory.path().join("new"));
         let source = cluster.get_data_directory(FIRST);
         create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
-        // Release 0.1.0 wrote no name.
-        fs::remove_file(backup.join("state-machine")).unwrap();
+        convert_to_first_format(&backup);
         let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
         let repository = Repository::open(backup).unwrap();
         let (config, _) = restore_backup(&repository, None, target, &locations).unwrap();
@@ -251,4 +250,16 @@ async fn clone_of_a_running_replica_stops_and_the_original_keeps_its_connections
     }
     commit_requests(&client, 3, 3).await;
     assert_count(&cluster, &client, 6).await;
+}
+
+/// Makes the backup in `directory` one of release 0.1.0, which wrote no name of the state machine. The
+/// later fields of the catalog are then ignored.
+fn convert_to_first_format(directory: &std::path::Path) {
+    let (line, bytes) = (b"vsrlog backup 1\n", fs::read(directory.join("catalog")).unwrap());
+    let content = &bytes[line.len() + size_of::<vsrlog::Checksum>()..];
+    let checksum = vsrlog::Checksum::compute(content);
+    fs::write(directory.join("catalog"), [&line[..], &checksum.0, content].concat()).unwrap();
+    for name in ["catalog-copy", "state-machine"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
 }

@@ -1,0 +1,265 @@
+//! Backups under damage, delayed requests, a second writer and a lost quorum.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::backup::read_new_cluster;
+use crate::backup_store::build_url_command;
+use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
+use crate::store_fixture::{TestStore, run_on_each_store};
+use crate::upgrade::FIXTURE_PATH;
+
+/// A running cluster of one replica, and the location of its backups.
+struct BackupFixture<'a> {
+    processes: ReplicaProcesses,
+    cluster: TestCluster,
+    store: &'a TestStore,
+}
+
+impl<'a> BackupFixture<'a> {
+    fn start_cluster(store: &'a TestStore) -> Self {
+        Self::start_with(TestCluster::create(1), store)
+    }
+
+    fn start_with(cluster: TestCluster, store: &'a TestStore) -> Self {
+        Self { processes: cluster.start_replicas(), cluster, store }
+    }
+
+    fn build_create(&self) -> Command {
+        self.cluster.build_backup_command(0, self.store.url.as_ref())
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        build_url_command(arguments, &self.store.url)
+    }
+
+    fn back_up_record(&self, record: &str) -> u64 {
+        let op = self.cluster.append_record(record);
+        expect_success(&mut self.build_create());
+        op
+    }
+
+    /// Trims the records before `op`, and returns the op of the checkpoint that this starts.
+    fn trim_records(&self, op: u64) -> u64 {
+        let get_op = || {
+            self.cluster.get_status()["replicas"][0]["status"]["checkpoint"]["head"]["op"].as_u64()
+        };
+        let previous_op = wait_until("the replica answers", get_op);
+        self.cluster.run_client(&format!("trim --before-op {op}"));
+        wait_until("there is a new checkpoint", || get_op().filter(|&op| op > previous_op))
+    }
+
+    fn find_chunk(&self, text: &str) -> Option<String> {
+        self.store.list_objects("chunks").into_keys().find(|name| {
+            self.store
+                .read_object(name)
+                .unwrap()
+                .windows(text.len())
+                .any(|it| it == text.as_bytes())
+        })
+    }
+
+    fn restore_records(&self, options: &str) -> String {
+        read_new_cluster(1, &mut self.build_command(&format!("restore{options}")))
+    }
+
+    #[track_caller]
+    fn expect_repair(&self) {
+        expect_error(&mut self.build_command("backup verify"), "--repair");
+        expect_success(self.build_create().arg("--repair"));
+        expect_success(&mut self.build_command("backup verify"));
+    }
+}
+
+#[test]
+fn repair_replaces_a_piece_of_log() {
+    run_on_each_store(|store| {
+        let fixture = BackupFixture::start_cluster(store);
+        fixture.back_up_record("first");
+        fixture.back_up_record("second");
+        store.flip_bit(&fixture.find_chunk("first").unwrap());
+        store.delete_object(&fixture.find_chunk("second").unwrap());
+        fixture.expect_repair();
+        assert_eq!(fixture.restore_records(""), "first\nsecond\n");
+    });
+}
+
+#[test]
+fn repair_fails_if_damage_remains() {
+    let (store, mut cluster) = (TestStore::create_in_directory(), TestCluster::create(1));
+    cluster.trim_log_early();
+    let fixture = BackupFixture::start_with(cluster, &store);
+    let op = fixture.back_up_record("first");
+    store.flip_bit(&fixture.find_chunk("first").unwrap());
+    wait_until("the log is trimmed", || {
+        fixture.cluster.append_lines("b", 2_000);
+        let trimmed_op =
+            fixture.cluster.get_status()["replicas"][0]["status"]["trimmed_op"].as_u64();
+        (trimmed_op > Some(op + 10)).then_some(())
+    });
+    expect_error(fixture.build_create().arg("--repair"), "have no copy in this replica");
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    expect_success(&mut fixture.build_command("backup verify"));
+}
+
+#[test]
+fn checkpoint_is_restored_without_the_piece_that_spans_it() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    let op = fixture.trim_records(1);
+    fixture.back_up_record("second");
+    store.flip_bit(&fixture.find_chunk("second").unwrap());
+    assert_eq!(fixture.restore_records(&format!(" --to-op {op}")), "first\n");
+}
+
+#[test]
+fn prune_deletes_nothing_if_a_kept_object_is_damaged() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    fixture.back_up_record("second");
+    let objects = store.list_objects("");
+    assert!(!store.list_objects("history").is_empty());
+    for name in store.list_objects("history").keys().chain([&fixture.find_chunk("second").unwrap()])
+    {
+        store.flip_bit(name);
+        expect_error(&mut fixture.build_command("backup prune --keep 1"), "damaged");
+        assert_eq!(store.list_objects(""), objects);
+        store.flip_bit(name);
+    }
+}
+
+#[test]
+fn prune_removes_trimmed_records() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    fixture.trim_records(fixture.cluster.append_record("SECRET") + 1);
+    fixture.back_up_record("second");
+    assert!(fixture.find_chunk("SECRET").is_some());
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    assert_eq!(fixture.find_chunk("SECRET"), None);
+    assert_eq!(fixture.restore_records(""), "second\n");
+}
+
+#[test]
+fn delayed_deletions_of_a_prune_spare_a_later_backup() {
+    run_on_each_store(|store| {
+        let fixture = BackupFixture::start_cluster(store);
+        fixture.back_up_record("first");
+        // With the previous catalog, the next backup looks interrupted, and its chunks are unused.
+        let names = store.list_objects("").into_keys().filter(|name| name.starts_with("catalog"));
+        let catalogs: Vec<_> =
+            names.map(|name| (store.read_object(&name).unwrap(), name)).collect();
+        fixture.trim_records(1);
+        fixture.back_up_record("second");
+        catalogs.iter().for_each(|(bytes, name)| store.write_object(name, bytes));
+        let mut deleted = store.list_objects("chunks");
+        expect_success(&mut fixture.build_command("backup prune --keep 1"));
+        deleted.retain(|name, _| store.read_object(name).is_none());
+        assert!(!deleted.is_empty());
+        expect_success(&mut fixture.build_create());
+        deleted.keys().for_each(|name| assert_eq!(store.read_object(name), None, "{name}"));
+        expect_success(&mut fixture.build_command("backup prune --keep 1"));
+        assert_eq!(fixture.restore_records(""), "first\nsecond\n");
+    });
+}
+
+#[test]
+fn damaged_or_missing_metadata_is_found_avoided_and_repaired() {
+    run_on_each_store(|store| {
+        let fixture = BackupFixture::start_cluster(store);
+        let options = format!(" --to-op {}", fixture.back_up_record("first"));
+        fixture.trim_records(1);
+        fixture.back_up_record("second");
+        for name in ["state-machine", "cluster.toml", "catalog", "catalog-copy"] {
+            for damage_object in [TestStore::flip_bit, TestStore::delete_object] {
+                damage_object(store, name);
+                assert_eq!(fixture.restore_records(&options), "first\n", "{name}");
+                fixture.expect_repair();
+            }
+        }
+    });
+}
+
+#[test]
+fn only_a_repair_by_the_same_cluster_replaces_a_lost_catalog() {
+    run_on_each_store(|store| {
+        let (fixture, other) = (BackupFixture::start_cluster(store), TestCluster::create(1));
+        fixture.back_up_record("first");
+        for damage_object in [TestStore::flip_bit, TestStore::delete_object] {
+            let names = store.list_objects("").into_keys().filter(|it| it.starts_with("catalog"));
+            names.for_each(|name| damage_object(store, &name));
+            let objects = store.list_objects("");
+            expect_error(&mut fixture.build_create(), "catalog");
+            expect_error(&mut fixture.build_command("backup prune --keep 1"), "");
+            let mut command = other.build_backup_command(0, store.url.as_ref());
+            expect_error(command.args(["--offline", "--repair"]), "belongs to cluster");
+            assert_eq!(store.list_objects(""), objects);
+            expect_success(fixture.build_create().arg("--repair"));
+            assert_eq!(fixture.restore_records(""), "first\n");
+        }
+    });
+}
+
+#[test]
+fn backup_fails_unless_a_quorum_confirms_the_primary() {
+    let (store, mut cluster) = (TestStore::create_in_directory(), TestCluster::create(3));
+    cluster.edit_config(|config| config.protocol.suspicion_timeout_ms = 10_000);
+    let BackupFixture { processes, cluster, .. } = &BackupFixture::start_with(cluster, &store);
+    let primary = cluster.wait_until_ready(processes, 3);
+    for replica in (0..3).filter(|&replica| replica != primary) {
+        processes.set_paused(replica, true);
+    }
+    let mut command =
+        cluster.build_command(&format!("backup create --replica {primary} --timeout-ms 0"));
+    expect_error(command.arg(&store.url), "cannot learn what is committed");
+}
+
+#[test]
+fn unreadable_file_is_found_avoided_and_repaired() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    let expected = format!("first\n{}second\n", fixture.cluster.append_lines("a", 10_000));
+    fixture.trim_records(1);
+    fixture.back_up_record("second");
+    let directory = tempfile::tempdir().unwrap();
+    let library_path = directory.path().join("failing_read.so");
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/failing_read.c");
+    expect_success(
+        Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path),
+    );
+    let url = store.join_url(store.list_objects("history").first_key_value().unwrap().0);
+    let inode = fs::metadata(url.strip_prefix("file://").unwrap()).unwrap().ino();
+    let inject_error = |mut command: Command| {
+        command.env("LD_PRELOAD", &library_path).env("UNREADABLE_INODE", inode.to_string());
+        command
+    };
+    expect_error(&mut inject_error(fixture.build_command("backup verify")), "1 of ");
+    assert!(read_new_cluster(1, &mut inject_error(fixture.build_command("restore"))) == expected);
+    expect_success(inject_error(fixture.build_create()).arg("--repair"));
+    expect_success(&mut inject_error(fixture.build_command("backup verify")));
+}
+
+#[test]
+fn backup_of_the_first_release_may_have_removed_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(directory.path()));
+    let (path, url) =
+        (directory.path().join("b/cluster.toml"), format!("{}/b", directory.path().display()));
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text + "[protocol]\nrelays_in_zones = true\nlight_load_ops_per_s = 1\n")
+        .unwrap();
+    let report = expect_success(&mut build_url_command("backup verify", &url));
+    assert!(report.contains("Not checked"), "{report}");
+    assert_eq!(read_new_cluster(1, &mut build_url_command("restore", &url)).lines().count(), 4_010);
+}

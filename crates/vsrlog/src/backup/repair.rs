@@ -1,0 +1,76 @@
+//! Replaces the damaged objects of a repository with what a replica and the archive still have.
+
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
+
+use super::BackupError;
+use super::catalog::LogPiece;
+use super::copy::Backup;
+use super::parallel::run_in_parallel;
+
+impl Backup<'_> {
+    /// Repairs all that it can, and fails if any damage remains.
+    pub(super) fn repair_contents(&mut self) -> Result<(), BackupError> {
+        let mut attempted = std::collections::BTreeSet::new();
+        // A repaired manifest or index can reveal further damage.
+        loop {
+            let damaged = self.repository.check_contents()?.damaged;
+            let Some(&first_id) = damaged.first() else { return Ok(()) };
+            let ids: Vec<_> = damaged.iter().copied().filter(|&id| attempted.insert(id)).collect();
+            if ids.is_empty() {
+                let path = self.repository.contents.get_path(first_id);
+                return Err(BackupError::RepairIncomplete { file_count: damaged.len(), path });
+            }
+            let store = self.source.open_chunks(&self.source.read_metadata()?)?;
+            let mut chunk_ids = Vec::new();
+            for id in ids {
+                match self.repository.catalog.log_pieces.iter().position(|it| it.id == id) {
+                    Some(index) => self.repair_piece(index)?,
+                    None => chunk_ids.push(Ok::<ChunkId, BackupError>(id)),
+                }
+            }
+            self.repository.save_catalog()?;
+            run_in_parallel(chunk_ids.into_iter(), |id| match store.read_chunk(id) {
+                Err(CheckpointError::Unavailable(_)) => Ok(()),
+                content => self.write_content(id, content?),
+            })?;
+        }
+    }
+
+    /// Copies the piece at `index` again. If the replica has trimmed its first entries, copies the part
+    /// that follows a checkpoint, and leaves the earlier ops in the damaged object.
+    fn repair_piece(&mut self, index: usize) -> Result<(), BackupError> {
+        let catalog = &self.repository.catalog;
+        let (piece, (mut log, commit)) = (catalog.log_pieces[index], self.source.open_log()?);
+        let state = log.get_stored_state();
+        let (trimmed_op, has_piece) = (
+            state.trimmed_op,
+            commit >= piece.head.op
+                || (state.head.view >= piece.head.view && state.head.op >= piece.head.op),
+        );
+        if !has_piece {
+            return Ok(());
+        }
+        let (mut pieces, mut parent) = (Vec::new(), piece.head);
+        if piece.first_op > trimmed_op {
+            log.seek_to_op(piece.first_op);
+            let Some(entry) = log.next() else { return Ok(()) };
+            let entry = entry.map_err(|error| self.source.convert_error(error))?;
+            (parent.op, parent.checksum) = (piece.first_op - 1, entry.get_header().parent_checksum);
+        } else {
+            let mut heads = catalog.checkpoints.iter().map(|checkpoint| checkpoint.head);
+            let Some(head) = heads.find(|it| (trimmed_op..piece.head.op).contains(&it.op)) else {
+                return Ok(());
+            };
+            pieces.push(LogPiece { head, ..piece });
+            parent = head;
+        }
+        pieces.extend(self.copy_log(&mut log, parent, piece.head.op)?);
+        if pieces.last().map(|last| last.head) != Some(piece.head) {
+            return Err(BackupError::BrokenChain(piece.head.op));
+        }
+        let catalog = &mut self.repository.catalog;
+        catalog.log_pieces.splice(index..=index, pieces);
+        catalog.keep_checkpoints(catalog.checkpoints.len());
+        Ok(())
+    }
+}
