@@ -58,7 +58,7 @@ pub struct CreateArguments {
     /// The rate at which the data directory is read.
     #[arg(long, value_name = "MIB_S", default_value_t = BackupOptions::default().rate_mib_s)]
     rate_mib_s: NonZeroU32,
-    /// Do not ask the cluster what is committed. The backup then lacks the last requests.
+    /// Do not ask the cluster what is committed, and copy the replica's whole log.
     #[arg(long)]
     offline: bool,
     /// Also read all backups, replace what is missing or damaged, and fail if damage remains.

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
+use vsrlog::LogClient;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::backup::read_new_cluster;
@@ -262,4 +263,28 @@ fn backup_of_the_first_release_may_have_removed_keys() {
     let report = expect_success(&mut build_url_command("backup verify", &url));
     assert!(report.contains("Not checked"), "{report}");
     assert_eq!(read_new_cluster(1, &mut build_url_command("restore", &url)).lines().count(), 4_010);
+}
+
+#[test]
+fn offline_backups_have_the_last_acknowledged_request() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_with(TestCluster::create(3), &store);
+    let BackupFixture { processes, cluster, .. } = &fixture;
+    cluster.append_record("first");
+    crate::log_fixture::terminate_replica(processes, 2);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        // The session stays open, so no later entry records the commit.
+        let client = LogClient::new(cluster.connect_client().await);
+        client.append("second").await.unwrap();
+        (0..2).for_each(|replica| processes.kill_replica(replica));
+        (0..2).for_each(|replica| processes.reap_replica(replica));
+    });
+    for replica in 0..3 {
+        expect_success(cluster.build_backup_command(replica, store.url.as_ref()).arg("--offline"));
+    }
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    assert_eq!(fixture.restore_records(""), "first\nsecond\n");
+    (0..3).for_each(|replica| processes.start_replica(replica).unwrap());
+    fixture.back_up_record("third");
+    assert_eq!(fixture.restore_records(""), "first\nsecond\nthird\n");
 }

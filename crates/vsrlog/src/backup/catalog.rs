@@ -46,9 +46,12 @@ pub(super) struct Catalog {
     /// The old formats have it only in separate files, without a checksum.
     pub(super) metadata: Option<ClusterMetadata>,
     pub(super) chunk_generations: ChunkGenerations,
+    /// The pieces from this op on hold a log's suffix that was not known to be committed. It may have
+    /// been acknowledged, or a later view may replace it.
+    pub(super) first_unconfirmed_op: Option<OpNumber>,
 }
 
-/// Consecutive committed entries, stored like a chunk.
+/// Consecutive entries, stored like a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LogPiece {
     pub(super) first_op: OpNumber,
@@ -127,6 +130,12 @@ impl Catalog {
     /// Returns the pieces that have any op after `op`.
     pub(super) fn get_pieces_after(&self, op: OpNumber) -> &[LogPiece] {
         &self.log_pieces[self.log_pieces.partition_point(|piece| piece.head.op <= op)..]
+    }
+
+    /// Removes and returns the pieces that are not known to be committed.
+    pub(super) fn take_unconfirmed_pieces(&mut self) -> Vec<LogPiece> {
+        let Some(op) = self.first_unconfirmed_op.take() else { return Vec::new() };
+        self.log_pieces.split_off(self.log_pieces.partition_point(|piece| piece.first_op < op))
     }
 
     /// Keeps the last `count` checkpoints and the log after them.

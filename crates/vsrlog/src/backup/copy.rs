@@ -40,7 +40,7 @@ pub struct BackupOptions {
     /// The rate at which the data directory is read. Default: 128.
     pub rate_mib_s: NonZeroU32,
     /// The `view` and `commit` of any replica's status. The backup then includes that op. Otherwise it
-    /// ends at the last op that the directory records as committed, which leaves out the last requests.
+    /// includes the whole log, and a restore gives new ops to the entries not recorded as committed.
     pub commit: Option<(View, OpNumber)>,
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
     /// then fails if any damage remains. Otherwise the cost follows only what is new.
@@ -187,6 +187,7 @@ impl Backup<'_> {
         let (mut log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
+        let previous_suffix = catalog.take_unconfirmed_pieces();
         let previous_head = catalog.find_head();
         if catalog.checkpoints.last().is_none_or(|last| last.head.op < checkpoint.head.op) {
             catalog.checkpoints.push(checkpoint);
@@ -200,6 +201,10 @@ impl Backup<'_> {
             )));
         };
         catalog.log_pieces.extend(self.copy_log(&mut log, parent, commit)?);
+        let suffix =
+            self.select_suffix(&mut log, catalog.find_head().unwrap_or_default(), previous_suffix)?;
+        catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
+        catalog.log_pieces.extend(suffix);
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;
         if self.source.options.repairs {
@@ -209,6 +214,37 @@ impl Backup<'_> {
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
         Ok(())
+    }
+
+    /// Returns the unconfirmed pieces to keep after `committed`: those of an earlier backup, `previous`,
+    /// or a copy of the rest of `log`. As in a view change, the higher viewstamp wins.
+    fn select_suffix(
+        &self,
+        log: &mut LogIterator,
+        committed: LogHead,
+        mut previous: Vec<LogPiece>,
+    ) -> Result<Vec<LogPiece>, BackupError> {
+        let head = log.get_stored_state().head;
+        previous.retain(|piece| piece.head.op > committed.op);
+        let previous_head = previous.last().map_or(committed, |piece| piece.head);
+        if self.source.options.commit.is_none()
+            && head.op > committed.op
+            && head.get_viewstamp() >= previous_head.get_viewstamp().max(committed.get_viewstamp())
+        {
+            return self.copy_log(log, committed, head.op);
+        }
+        if previous_head.get_viewstamp() <= committed.get_viewstamp() {
+            return Ok(Vec::new());
+        }
+        let first_op = committed.op + 1;
+        if self.repository.catalog.first_unconfirmed_op != Some(first_op) {
+            let entries = self.repository.read_entries(&previous[0], first_op..=first_op)?;
+            if entries.is_none_or(|it| it[0].get_header().parent_checksum != committed.checksum) {
+                return Ok(Vec::new());
+            }
+            previous[0].first_op = first_op;
+        }
+        Ok(previous)
     }
 
     fn copy_checkpoint(&mut self) -> Result<CheckpointDescriptor, BackupError> {

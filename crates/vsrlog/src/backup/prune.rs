@@ -1,6 +1,6 @@
 //! Deletes old backups.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::num::NonZeroUsize;
 use std::path::Path;
 
@@ -25,7 +25,7 @@ pub fn prune_backups(
     let mut repository = Repository::open_locked(location.as_ref())?;
     repository.catalog.keep_checkpoints(checkpoint_count.get());
     let ContentCheck { ids: mut retained, damaged, first_segment_number, .. } =
-        repository.check_contents()?;
+        repository.check_contents(&BTreeSet::new())?;
     if let Some(&id) = damaged.first() {
         return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }

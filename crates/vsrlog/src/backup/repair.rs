@@ -1,19 +1,24 @@
 //! Replaces the damaged objects of a repository with what a replica and the archive still have.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
 use super::BackupError;
 use super::catalog::LogPiece;
 use super::copy::Backup;
 use super::parallel::run_in_parallel;
+use super::verify::ContentCheck;
 
 impl Backup<'_> {
     /// Repairs all that it can, and fails if any damage remains.
     pub(super) fn repair_contents(&mut self) -> Result<(), BackupError> {
-        let mut attempted = std::collections::BTreeSet::new();
+        let (mut attempted, mut intact) = (BTreeSet::new(), BTreeSet::new());
         // A repaired manifest or index can reveal further damage.
         loop {
-            let damaged = self.repository.check_contents()?.damaged;
+            let ContentCheck { ids, damaged, .. } = self.repository.check_contents(&intact)?;
+            intact.extend(ids.difference(&damaged));
             let Some(&first_id) = damaged.first() else { return Ok(()) };
             let ids: Vec<_> = damaged.iter().copied().filter(|&id| attempted.insert(id)).collect();
             if ids.is_empty() {
@@ -24,53 +29,58 @@ impl Backup<'_> {
             let mut chunk_ids = Vec::new();
             for id in ids {
                 match self.repository.catalog.log_pieces.iter().position(|it| it.id == id) {
-                    Some(index) => self.repair_piece(index)?,
+                    Some(index) => intact.extend(self.repair_piece(index)?),
                     None => chunk_ids.push(Ok::<ChunkId, BackupError>(id)),
                 }
             }
             self.repository.save_catalog()?;
+            let intact = Mutex::new(&mut intact);
             run_in_parallel(chunk_ids.into_iter(), |id| match store.read_chunk(id) {
                 Err(CheckpointError::Unavailable(_)) => Ok(()),
-                content => self.write_content(id, content?),
+                content => {
+                    self.write_content(id, content?)?;
+                    intact.lock().expect("no holder panics").insert(id);
+                    Ok(())
+                }
             })?;
         }
     }
 
     /// Copies the piece at `index` again. If the replica has trimmed its first entries, copies the part
     /// that follows a checkpoint, and leaves the earlier ops in the damaged object.
-    fn repair_piece(&mut self, index: usize) -> Result<(), BackupError> {
+    /// Returns the objects that it wrote.
+    fn repair_piece(&mut self, index: usize) -> Result<Vec<ChunkId>, BackupError> {
         let catalog = &self.repository.catalog;
         let (piece, (mut log, commit)) = (catalog.log_pieces[index], self.source.open_log()?);
         let state = log.get_stored_state();
-        let (trimmed_op, has_piece) = (
-            state.trimmed_op,
-            commit >= piece.head.op
-                || (state.head.view >= piece.head.view && state.head.op >= piece.head.op),
-        );
+        let trimmed_op = state.trimmed_op;
+        let has_piece = commit >= piece.head.op
+            || (state.head.view >= piece.head.view && state.head.op >= piece.head.op);
         if !has_piece {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (mut pieces, mut parent) = (Vec::new(), piece.head);
         if piece.first_op > trimmed_op {
             log.seek_to_op(piece.first_op);
-            let Some(entry) = log.next() else { return Ok(()) };
+            let Some(entry) = log.next() else { return Ok(Vec::new()) };
             let entry = entry.map_err(|error| self.source.convert_error(error))?;
             (parent.op, parent.checksum) = (piece.first_op - 1, entry.get_header().parent_checksum);
         } else {
             let mut heads = catalog.checkpoints.iter().map(|checkpoint| checkpoint.head);
             let Some(head) = heads.find(|it| (trimmed_op..piece.head.op).contains(&it.op)) else {
-                return Ok(());
+                return Ok(Vec::new());
             };
             pieces.push(LogPiece { head, ..piece });
             parent = head;
         }
-        pieces.extend(self.copy_log(&mut log, parent, piece.head.op)?);
+        let copied = self.copy_log(&mut log, parent, piece.head.op)?;
+        pieces.extend(&copied);
         if pieces.last().map(|last| last.head) != Some(piece.head) {
             return Err(BackupError::BrokenChain(piece.head.op));
         }
         let catalog = &mut self.repository.catalog;
         catalog.log_pieces.splice(index..=index, pieces);
         catalog.keep_checkpoints(catalog.checkpoints.len());
-        Ok(())
+        Ok(copied.iter().map(|piece| piece.id).collect())
     }
 }

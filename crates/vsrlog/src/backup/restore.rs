@@ -52,13 +52,14 @@ pub fn restore_backup_with_archive(
     let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
+    let common_op = repository.catalog.first_unconfirmed_op.map_or(op, |first| op.min(first - 1));
     let mut usable = ranges.clone();
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
     let result = use_last_intact(repository, &usable, |&checkpoint| {
         let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
         let ops = checkpoint.head.op + 1..=op;
         let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
-        let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op: op };
+        let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
         state.create_cluster(&previous, directory.as_ref(), locations)
     });
     let (config, head) =

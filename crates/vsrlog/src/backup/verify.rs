@@ -50,7 +50,8 @@ impl Repository {
     pub fn verify_files(&self) -> Result<BackupVerification, BackupError> {
         // Without it, nothing can be restored.
         self.load_config()?;
-        let ContentCheck { ids, damaged, intact_checkpoints, .. } = self.check_contents()?;
+        let ContentCheck { ids, damaged, intact_checkpoints, .. } =
+            self.check_contents(&BTreeSet::new())?;
         let mut intact = self.catalog.clone();
         intact.log_pieces.retain(|piece| !damaged.contains(&piece.id));
         intact.checkpoints = intact_checkpoints;
@@ -85,7 +86,11 @@ impl Repository {
         }
     }
 
-    pub(super) fn check_contents(&self) -> Result<ContentCheck, BackupError> {
+    /// Reads every object that the catalog needs, except those that the caller knows to be `intact`.
+    pub(super) fn check_contents(
+        &self,
+        intact: &BTreeSet<ChunkId>,
+    ) -> Result<ContentCheck, BackupError> {
         let mut damaged = BTreeSet::new();
         let mut ids: BTreeSet<_> = self.catalog.log_pieces.iter().map(|piece| piece.id).collect();
         let (mut last_segment, mut listed) = (None, Vec::new());
@@ -98,7 +103,7 @@ impl Repository {
         }
         ids.extend(&damaged);
         let damaged = Mutex::new(damaged);
-        run_in_parallel(ids.iter().map(Ok::<_, BackupError>), |&id| {
+        run_in_parallel(ids.difference(intact).map(Ok::<_, BackupError>), |&id| {
             if self.contents.read_content(id)?.is_none() {
                 damaged.lock().expect("no holder panics").insert(id);
             }
