@@ -154,7 +154,7 @@ pub trait StateMachine {
         match data {
             StoredData::Checkpoint(checkpoint) => self.restore(checkpoint),
             StoredData::Request(request) => {
-                self.get_request_validator().map_or(Ok(()), |validate| {
+                self.get_replay_validator().map_or(Ok(()), |validate| {
                     validate(request, self.get_version()).map_err(CheckpointError::Fatal)
                 })
             }
@@ -179,6 +179,12 @@ pub trait StateMachine {
     /// Every replica calls it before each `apply` of a nonempty request, and stops if that is refused.
     fn get_request_validator(&self) -> Option<RequestValidator> {
         None
+    }
+
+    /// Returns the validator for requests that are in the log. Override it to accept there what an earlier
+    /// release admitted, and [`StateMachine::get_request_validator`] now refuses from clients.
+    fn get_replay_validator(&self) -> Option<RequestValidator> {
+        self.get_request_validator()
     }
 
     /// Returns whether `request` can free disk space, such as a deletion of history. While disks are full,

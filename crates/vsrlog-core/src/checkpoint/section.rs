@@ -13,7 +13,7 @@ use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
 use super::writer::CheckpointWriter;
 use crate::format::FIRST_FORMAT;
-use crate::value::{check_equivalence, decode_postcard, decode_state, encode_value};
+use crate::value::{decode_postcard, decode_state, encode_value, verify_state};
 
 const FIRST_KEY: u128 = 1 << 32;
 
@@ -53,7 +53,7 @@ fn encode_verified<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>
     let bytes = encode_value(value, Vec::new()).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
-    decode_state(&bytes).and_then(|restored| check_equivalence(value, &restored)).map_err(|error| {
+    verify_state(value, &bytes).map_err(|error| {
         CheckpointError::Fatal(format!(
             "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
              the log is complete, so correct the type and start again"

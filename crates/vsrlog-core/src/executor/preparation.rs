@@ -95,7 +95,7 @@ impl<S: StateMachine> Executor<S> {
     }
 
     fn validate_body(&self, request: &[u8], version: u32) -> Result<(), String> {
-        let validator = self.state_machine.get_request_validator();
+        let validator = self.state_machine.get_replay_validator();
         validate_request(validator.filter(|_| !request.is_empty()), request, version)
     }
 }

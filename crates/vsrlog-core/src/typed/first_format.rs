@@ -28,11 +28,35 @@ pub(super) fn encode_output(output: impl Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::typed::process_input;
+    use crate::state_machine::{ApplyContext, StateMachine};
+    use crate::typed::{TypedStateMachine, decode_output};
+
+    #[derive(Clone, Serialize, serde::Deserialize)]
+    struct Increment;
+
+    impl TypedStateMachine for Increment {
+        const NAME: &'static str = "test";
+
+        type Request = u32;
+        type Reply = (u32, char);
+        type Query = u32;
+        type Answer = ();
+
+        fn apply_request(&mut self, _: &ApplyContext, number: u32) -> (u32, char) {
+            (number + 1, 'a')
+        }
+
+        fn answer_query(&self, _: u32) {}
+    }
 
     #[test]
-    fn old_request_gets_its_old_reply() {
+    fn old_request_gets_its_old_reply_and_is_accepted_only_from_the_log() {
         let request = [&[7][..], &compute_shape_checksum(&7_u32).unwrap()].concat();
-        assert_eq!(process_input(&request, |number: u32| (number + 1, 'a')), [0, 8, 1, b'a']);
+        let context = ApplyContext::new(Default::default(), Default::default());
+        assert_eq!(Increment.apply(&context, &request), [0, 8, 1, b'a']);
+        assert_eq!(Increment.get_replay_validator().unwrap()(&request, 1), Ok(()));
+        assert!(Increment.get_request_validator().unwrap()(&request, 1).is_err());
+        let error = decode_output::<()>(&Increment.read(&request)).unwrap_err();
+        assert!(error.message.contains("the replica cannot decode"), "{error}");
     }
 }

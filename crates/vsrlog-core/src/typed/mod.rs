@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
-use crate::value::{decode_reply, decode_value, encode_message};
+use crate::value::{decode_untrusted, decode_value, encode_message};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
 const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
@@ -98,11 +98,11 @@ pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8
 }
 
 /// Decodes the reply to a request or a query.
-pub fn decode_output<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
+pub fn decode_output<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
     let describe_cause =
         |cause| format!("the client cannot decode a {}: {cause}", type_name::<T>());
     let (message, execution) = match postcard::take_from_bytes::<Outcome<()>>(bytes) {
-        Ok((Outcome::Encoded, bytes)) => match decode_reply(bytes) {
+        Ok((Outcome::Encoded, bytes)) => match decode_value(bytes) {
             Ok(value) => return Ok(value),
             Err(error) => (describe_cause(error.to_string()), Execution::Executed),
         },
@@ -113,20 +113,38 @@ pub fn decode_output<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingErr
     Err(EncodingError { message, execution })
 }
 
-/// Decodes a request or a query, for example one from a subscription.
+/// Decodes a committed request, for example one from a subscription. It accepts what any release has
+/// admitted, without limits on memory, so do not pass it bytes from an untrusted source.
 pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
     let result = match bytes.strip_suffix(INPUT_SUFFIX) {
         Some(bytes) => decode_value(bytes).map_err(|error| error.to_string()),
         None => first_format::decode_input(bytes),
     };
-    result.map_err(|cause| EncodingError {
-        message: format!("the bytes are not a {}: {cause}", type_name::<T>()),
-        execution: Execution::NotExecuted,
-    })
+    result.map_err(create_input_error::<T>)
 }
 
-fn validate_request<S: TypedStateMachine>(request: &[u8], active: u32) -> Result<(), String> {
-    let request = decode_input(request).map_err(|error| error.message)?;
+/// Decodes a request or a query as a client has sent it. The encoding of release 0.1.0 is refused,
+/// because its decoder bounds neither the depth nor the number of elements.
+fn decode_new_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
+    let result = match bytes.strip_suffix(INPUT_SUFFIX) {
+        Some(bytes) => decode_untrusted(bytes).map_err(|error| error.to_string()),
+        None => Err("they lack the suffix that `encode_input` appends".to_owned()),
+    };
+    result.map_err(create_input_error::<T>)
+}
+
+fn create_input_error<T>(cause: String) -> EncodingError {
+    EncodingError {
+        message: format!("the bytes are not a {}: {cause}", type_name::<T>()),
+        execution: Execution::NotExecuted,
+    }
+}
+
+fn validate_request<S: TypedStateMachine>(
+    request: Result<S::Request, EncodingError>,
+    active: u32,
+) -> Result<(), String> {
+    let request = request.map_err(|error| error.message)?;
     match S::get_request_version(&request) {
         required if required <= active => Ok(()),
         required => Err(format!("it requires version {required}, and version {active} is active")),
@@ -135,11 +153,12 @@ fn validate_request<S: TypedStateMachine>(request: &[u8], active: u32) -> Result
 
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
-fn process_input<I: Serialize + DeserializeOwned, O: Serialize + DeserializeOwned>(
+fn process_input<I, O: Serialize + DeserializeOwned>(
     bytes: &[u8],
+    decode: fn(&[u8]) -> Result<I, EncodingError>,
     process: impl FnOnce(I) -> O,
 ) -> Vec<u8> {
-    let Ok(input) = decode_input(bytes) else {
+    let Ok(input) = decode(bytes) else {
         let message =
             "the replica cannot decode the call as its Request or Query type in the active version";
         return Outcome::InvalidInput(message.to_owned()).encode();
@@ -167,15 +186,19 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
-        Some(validate_request::<S>)
+        Some(|request, version| validate_request::<S>(decode_new_input(request), version))
+    }
+
+    fn get_replay_validator(&self) -> Option<RequestValidator> {
+        Some(|request, version| validate_request::<S>(decode_input(request), version))
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        process_input(request, |request| self.apply_request(context, request))
+        process_input(request, decode_input, |request| self.apply_request(context, request))
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
-        process_input(query, |query| self.answer_query(query))
+        process_input(query, decode_new_input, |query| self.answer_query(query))
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {

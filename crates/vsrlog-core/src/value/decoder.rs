@@ -1,33 +1,86 @@
 //! Reads a value, and refuses every conversion that would drop or reinterpret stored data.
 
-use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer, SeqDeserializer};
+use serde::de::value::{BorrowedStrDeserializer, SeqDeserializer};
 use serde::de::{self, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor};
-use serde::forward_to_deserialize_any;
+use serde::{Deserialize, forward_to_deserialize_any};
 
+use super::document::Position;
 use super::tuple::TupleVisitor;
-use super::{NEW_NAME, ValueError, tag};
+use super::{Limits, NEW_NAME, ValueError, find_name, tag};
 
 type Name = &'static str;
 type Result<T> = std::result::Result<T, ValueError>;
 
+/// How a type has read its value. Offsets are in ascending order.
+#[derive(Default)]
+pub(super) struct DecodingTrace {
+    matched_offsets: Vec<usize>,
+    ignored_offsets: Vec<usize>,
+}
+
+impl DecodingTrace {
+    /// Returns whether a struct or an enum has read the names at `position` without a buffer. A name
+    /// that it has neither ignored nor written again is then an alias.
+    pub(super) fn has_matched_names(&self, position: Position<'_>) -> bool {
+        position.is_among(&self.matched_offsets)
+    }
+
+    pub(super) fn is_ignored(&self, position: Position<'_>) -> bool {
+        position.is_among(&self.ignored_offsets)
+    }
+}
+
 pub(super) struct Decoder<'de> {
     bytes: &'de [u8],
+    total_bytes: usize,
     names: Vec<&'de str>,
-    remaining_depth: usize,
+    limits: Limits,
+    depth: usize,
+    /// The sizes of the types of all values so far, and of each occurrence of a name.
+    decoded_bytes: usize,
     /// The name of the field or variant whose value is being decoded.
     last_name: &'de str,
-    /// Whether the type has read a value without naming its kind, as `serde` does to buffer it.
-    pub(super) is_buffered: bool,
+    pub(super) trace: DecodingTrace,
 }
 
 impl<'de> Decoder<'de> {
-    pub(super) fn new(bytes: &'de [u8], max_depth: usize) -> Self {
-        let names = Vec::new();
-        Self { bytes, names, remaining_depth: max_depth, last_name: "", is_buffered: false }
+    pub(super) fn new(bytes: &'de [u8]) -> Self {
+        Self::with_limits(bytes, Limits::NONE)
     }
 
-    pub(super) fn decode_exactly<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        match (seed.deserialize(&mut *self), self.bytes.len(), self.last_name) {
+    pub(super) fn with_limits(bytes: &'de [u8], limits: Limits) -> Self {
+        let (names, depth, decoded_bytes, last_name, trace) = Default::default();
+        Self {
+            bytes,
+            total_bytes: bytes.len(),
+            names,
+            limits,
+            depth,
+            decoded_bytes,
+            last_name,
+            trace,
+        }
+    }
+
+    pub(super) fn count_remaining_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn get_offset(&self) -> usize {
+        self.total_bytes - self.bytes.len()
+    }
+
+    #[inline]
+    fn add_decoded_bytes(&mut self, size: usize) -> Result<()> {
+        self.decoded_bytes = self.decoded_bytes.saturating_add(size);
+        match self.limits.max_decoded_bytes {
+            limit if self.decoded_bytes <= limit => Ok(()),
+            limit => Err(ValueError::new(format_args!("the decoded value exceeds {limit} bytes"))),
+        }
+    }
+
+    pub(super) fn decode_exactly<T: Deserialize<'de>>(&mut self) -> Result<T> {
+        match (T::deserialize(&mut *self), self.bytes.len(), self.last_name) {
             (Ok(value), 0, _) => Ok(value),
             (Ok(_), size, _) => Err(ValueError::new(format_args!("{size} bytes remain"))),
             (Err(error), _, "") => Err(error),
@@ -38,12 +91,12 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
-    fn peek_tag(&self) -> Result<u8> {
+    pub(super) fn peek_tag(&self) -> Result<u8> {
         self.bytes.first().copied().ok_or_else(create_truncation_error)
     }
 
     #[inline]
-    fn take_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+    pub(super) fn take_array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (array, remainder) =
             self.bytes.split_first_chunk().ok_or_else(create_truncation_error)?;
         self.bytes = remainder;
@@ -51,7 +104,7 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
-    fn take_varint(&mut self) -> Result<u128> {
+    pub(super) fn take_varint(&mut self) -> Result<u128> {
         let mut value = 0;
         for shift in (0..u128::BITS).step_by(7) {
             let [byte] = self.take_array()?;
@@ -67,12 +120,12 @@ impl<'de> Decoder<'de> {
         Err(ValueError::new("an integer exceeds 128 bits"))
     }
 
-    fn take_sized(&mut self) -> Result<&'de [u8]> {
+    pub(super) fn take_sized(&mut self) -> Result<&'de [u8]> {
         let size = usize::try_from(self.take_varint()?).unwrap_or(usize::MAX);
         self.bytes.split_off(..size).ok_or_else(create_truncation_error)
     }
 
-    fn take_string(&mut self) -> Result<&'de str> {
+    pub(super) fn take_string(&mut self) -> Result<&'de str> {
         str::from_utf8(self.take_sized()?).map_err(ValueError::new)
     }
 
@@ -83,19 +136,21 @@ impl<'de> Decoder<'de> {
             self.names.push(name);
             name
         } else {
-            let index = usize::try_from(number.wrapping_sub(NEW_NAME + 1)).unwrap_or(usize::MAX);
-            let name = self.names.get(index);
-            name.ok_or_else(|| ValueError::new(format_args!("name {number} is undefined")))?
+            find_name(&self.names, number)?
         };
+        // A type may copy the name into a string.
+        self.add_decoded_bytes(self.last_name.len())?;
         Ok(BorrowedStrDeserializer::new(self.last_name))
     }
 
     #[inline]
     fn decode_nested<T>(&mut self, decode: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.remaining_depth = (self.remaining_depth.checked_sub(1))
-            .ok_or_else(|| ValueError::new("the value is nested too deeply"))?;
+        if self.depth == self.limits.max_depth {
+            return Err(ValueError::new("the value is nested too deeply"));
+        }
+        self.depth += 1;
         let value = decode(self)?;
-        self.remaining_depth += 1;
+        self.depth -= 1;
         Ok(value)
     }
 
@@ -110,6 +165,7 @@ impl<'de> Decoder<'de> {
 
     #[inline]
     fn decode_any<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value> {
+        self.add_decoded_bytes(size_of::<V::Value>())?;
         let [tag] = self.take_array()?;
         match tag {
             tag::UNIT => visitor.visit_unit(),
@@ -172,23 +228,17 @@ macro_rules! forward_to_decode_any {
 impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     type Error = ValueError;
 
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.is_buffered = true;
-        self.decode_any(visitor)
-    }
-
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: Name,
         _: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
+        self.add_decoded_bytes(size_of::<V::Value>())?;
+        self.trace.matched_offsets.push(self.get_offset());
         match self.take_array()? {
             [tag::UNIT_VARIANT] => visitor.visit_enum(self.take_name()?),
-            [tag::VARIANT] => self.decode_nested(|decoder| {
-                let entry = VariantEntry { decoder, is_name_taken: false };
-                visitor.visit_enum(MapAccessDeserializer::new(entry))
-            }),
+            [tag::VARIANT] => self.decode_nested(|decoder| visitor.visit_enum(decoder)),
             _ => Err(de::Error::invalid_type(de::Unexpected::Other("no variant"), &visitor)),
         }
     }
@@ -203,6 +253,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         _: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
+        self.trace.matched_offsets.push(self.get_offset());
         self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
     }
 
@@ -231,8 +282,14 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         self.decode_strictly(&[tag::F32, tag::F64], visitor)
     }
 
-    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
-        Err(ValueError::new("the type has no field for a stored value"))
+    /// A struct with `#[serde(tag)]` ignores that string, and writes it again. The comparison with the
+    /// new encoding refuses any other.
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.peek_tag()? != tag::STRING {
+            return Err(ValueError::new("the type has no field for a stored value"));
+        }
+        self.trace.ignored_offsets.push(self.get_offset());
+        self.decode_any(visitor)
     }
 
     forward_to_decode_any! {
@@ -240,7 +297,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_bytes() deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(Name)
-        deserialize_seq() deserialize_map() deserialize_identifier()
+        deserialize_seq() deserialize_map() deserialize_identifier() deserialize_any()
     }
 }
 
@@ -250,6 +307,39 @@ impl<'de> de::SeqAccess<'de> for Decoder<'de> {
     #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
         (self.peek_tag()? != tag::END).then(|| seed.deserialize(self)).transpose()
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for &mut Decoder<'de> {
+    type Error = ValueError;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self)> {
+        Ok((seed.deserialize(self.take_name()?)?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for &mut Decoder<'de> {
+    type Error = ValueError;
+
+    fn unit_variant(self) -> Result<()> {
+        Deserialize::deserialize(self)
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {
+        seed.deserialize(self)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {
+        self.deserialize_tuple(length, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [Name],
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.deserialize_struct("", fields, visitor)
     }
 }
 

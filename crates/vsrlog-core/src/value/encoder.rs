@@ -1,23 +1,52 @@
 //! Writes a value. Equal values yield equal bytes, on any machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::ser::{self, Serialize};
 
+use super::document::Position;
+use super::order::{get_base_name, is_hashed};
 use super::{NEW_NAME, ValueError, tag};
 
 type Name = &'static str;
 type Result<T = ()> = std::result::Result<T, ValueError>;
 
+/// What a type has revealed beyond its bytes.
+#[derive(Default)]
+pub(super) struct EncodingTrace {
+    /// In ascending order.
+    unordered_offsets: Vec<usize>,
+    /// The offset of a struct, and a field that `skip_serializing_if` has omitted from it.
+    skipped_fields: BTreeSet<(usize, Name)>,
+}
+
+impl EncodingTrace {
+    /// Returns whether the parts of the value at `position` are identified by key, and not by index.
+    pub(super) fn is_unordered(&self, position: Position<'_>) -> bool {
+        position.is_among(&self.unordered_offsets)
+    }
+
+    pub(super) fn has_skipped_field(&self, position: Position<'_>, name: &str) -> bool {
+        matches!(position, Position::Offset(offset) if self.skipped_fields.contains(&(offset, name)))
+    }
+}
+
 pub(super) struct Encoder {
     bytes: Vec<u8>,
     /// The position of each name that has been written.
     names: BTreeMap<Name, u32>,
+    trace: Option<EncodingTrace>,
 }
 
 impl Encoder {
     pub(super) fn new(bytes: Vec<u8>) -> Self {
-        Self { bytes, names: BTreeMap::new() }
+        Self { bytes, names: BTreeMap::new(), trace: None }
+    }
+
+    pub(super) fn encode_with_trace(value: &impl Serialize) -> Result<(Vec<u8>, EncodingTrace)> {
+        let mut encoder = Self { trace: Some(EncodingTrace::default()), ..Self::new(Vec::new()) };
+        value.serialize(&mut encoder)?;
+        Ok((encoder.bytes, encoder.trace.unwrap_or_default()))
     }
 
     pub(super) fn into_bytes(self) -> Vec<u8> {
@@ -65,7 +94,20 @@ impl Encoder {
 
     #[inline]
     fn begin_compound(&mut self, tag: u8) -> Result<CompoundEncoder<'_>> {
+        // A struct with a flattened field is written as a map.
+        self.begin_collection(tag, || tag != tag::SEQUENCE)
+    }
+
+    #[inline]
+    fn begin_collection(
+        &mut self,
+        tag: u8,
+        is_unordered: impl FnOnce() -> bool,
+    ) -> Result<CompoundEncoder<'_>> {
         let start = self.bytes.len();
+        if let Some(trace) = self.trace.as_mut().filter(|_| is_unordered()) {
+            trace.unordered_offsets.push(start);
+        }
         self.bytes.push(tag);
         Ok(CompoundEncoder { encoder: self, start })
     }
@@ -206,6 +248,25 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         self.begin_compound(tag::MAP)
     }
 
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
+        let compound = self.begin_collection(tag::SEQUENCE, is_hashed::<I>)?;
+        elements.into_iter().try_for_each(|element| element.serialize(&mut *compound.encoder))?;
+        compound.finish_compound()
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result {
+        // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.
+        let is_unordered = || is_hashed::<I>() || get_base_name::<I>() == "BTreeMap";
+        let mut compound = self.begin_collection(tag::MAP, is_unordered)?;
+        for (key, value) in entries {
+            ser::SerializeMap::serialize_entry(&mut compound, &key, &value)?;
+        }
+        compound.finish_compound()
+    }
+
     fn serialize_struct(self, _: Name, _: usize) -> Result<CompoundEncoder<'a>> {
         self.begin_compound(tag::STRUCT)
     }
@@ -260,7 +321,14 @@ macro_rules! implement_compounds {
             fn $method<T: Serialize + ?Sized>(&mut self, $($field: Name,)? value: &T) -> Result {
                 $(self.encoder.write_name($field)?;)?
                 value.serialize(&mut *self.encoder)
-            })*
+            }
+
+            $(fn skip_field(&mut self, $field: Name) -> Result {
+                if let Some(trace) = &mut self.encoder.trace {
+                    trace.skipped_fields.insert((self.start, $field));
+                }
+                Ok(())
+            })?)*
 
             fn end(self) -> Result {
                 self.finish_compound()

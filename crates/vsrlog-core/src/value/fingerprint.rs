@@ -9,22 +9,26 @@ use std::any::type_name;
 use serde::ser::{self, Serialize};
 
 use super::ValueError;
+use super::order::{OrderCheck, is_hashed};
 use crate::types::Checksum;
 
 type Name = &'static str;
 type Result<T = u64> = std::result::Result<T, ValueError>;
 
-pub(super) fn compute_fingerprint<T: Serialize + ?Sized>(value: &T) -> Result {
-    Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(Fingerprinter)?))
+pub(super) fn compute_fingerprint<T: Serialize + ?Sized>(
+    value: &T,
+    order_check: OrderCheck,
+) -> Result {
+    Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(Fingerprinter(order_check))?))
 }
 
 #[inline]
-fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {
+pub(super) fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {
     Checksum::compute(bytes.as_ref()).to_u64()
 }
 
 #[inline]
-fn mix_hashes(first: u64, second: u64) -> u64 {
+pub(super) fn mix_hashes(first: u64, second: u64) -> u64 {
     let scramble = |hash: u64| (hash ^ hash >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     scramble(scramble(scramble(first).wrapping_add(second)).wrapping_add(1))
 }
@@ -59,7 +63,24 @@ enum Method {
     Map,
 }
 
-struct Fingerprinter;
+#[derive(Clone, Copy)]
+struct Fingerprinter(OrderCheck);
+
+impl Fingerprinter {
+    /// Returns how the order of the elements of an `I` counts.
+    fn get_order_check<I>(self) -> OrderCheck {
+        if is_hashed::<I>() { OrderCheck::Disabled } else { self.0 }
+    }
+}
+
+/// Adds the hash of a part to that of the parts before it.
+#[inline]
+fn append_hash(hash: u64, part: u64, order_check: OrderCheck) -> u64 {
+    match order_check {
+        OrderCheck::Strict => mix_hashes(hash, part),
+        OrderCheck::Disabled => hash.wrapping_add(part),
+    }
+}
 
 macro_rules! define_primitives {
     ($($method:ident($type:ty) => $kind:ident,)*) => {
@@ -122,7 +143,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
-        Ok(mix_hashes(Method::Some as u64, compute_fingerprint(value)?))
+        Ok(mix_hashes(Method::Some as u64, compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_unit(self) -> Result {
@@ -134,7 +155,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result {
-        Ok(mix_hashes(hash_bytes(name), compute_fingerprint(value)?))
+        Ok(mix_hashes(hash_bytes(name), compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Result {
@@ -148,19 +169,19 @@ impl ser::Serializer for Fingerprinter {
         variant: Name,
         value: &T,
     ) -> Result {
-        Ok(mix_hashes(hash_variant(name, variant), compute_fingerprint(value)?))
+        Ok(mix_hashes(hash_variant(name, variant), compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Compound> {
-        Ok(Compound::new(Method::Seq as u64))
+        Ok(Compound::new(self, Method::Seq as u64))
     }
 
     fn serialize_tuple(self, _: usize) -> Result<Compound> {
-        Ok(Compound::new(Method::Tuple as u64))
+        Ok(Compound::new(self, Method::Tuple as u64))
     }
 
     fn serialize_tuple_struct(self, name: Name, _: usize) -> Result<Compound> {
-        Ok(Compound::new(hash_bytes(name)))
+        Ok(Compound::new(self, hash_bytes(name)))
     }
 
     fn serialize_tuple_variant(
@@ -170,15 +191,15 @@ impl ser::Serializer for Fingerprinter {
         variant: Name,
         _: usize,
     ) -> Result<Compound> {
-        Ok(Compound::new(hash_variant(name, variant)))
+        Ok(Compound::new(self, hash_variant(name, variant)))
     }
 
     fn serialize_map(self, _: Option<usize>) -> Result<Compound> {
-        Ok(Compound::new(Method::Map as u64))
+        Ok(Compound::new(self, Method::Map as u64))
     }
 
     fn serialize_struct(self, name: Name, _: usize) -> Result<Compound> {
-        Ok(Compound::new(hash_bytes(name)))
+        Ok(Compound::new(self, hash_bytes(name)))
     }
 
     fn serialize_struct_variant(
@@ -188,13 +209,14 @@ impl ser::Serializer for Fingerprinter {
         variant: Name,
         _: usize,
     ) -> Result<Compound> {
-        Ok(Compound::new(hash_variant(name, variant)))
+        Ok(Compound::new(self, hash_variant(name, variant)))
     }
 
     /// The standard collections call this, which reveals their type even if they are empty.
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
-        elements.into_iter().try_fold(hash_bytes(type_name::<I>()), |sum, element| {
-            Ok(sum.wrapping_add(mix_hashes(0, element.serialize(Self)?)))
+        let order_check = self.get_order_check::<I>();
+        elements.into_iter().try_fold(hash_bytes(type_name::<I>()), |hash, element| {
+            Ok(append_hash(hash, mix_hashes(0, element.serialize(self)?), order_check))
         })
     }
 
@@ -202,26 +224,30 @@ impl ser::Serializer for Fingerprinter {
         self,
         entries: I,
     ) -> Result {
-        entries.into_iter().try_fold(hash_bytes(type_name::<I>()), |sum, (key, value)| {
-            Ok(sum.wrapping_add(mix_hashes(key.serialize(Self)?, value.serialize(Self)?)))
+        let order_check = self.get_order_check::<I>();
+        entries.into_iter().try_fold(hash_bytes(type_name::<I>()), |hash, (key, value)| {
+            let entry = mix_hashes(key.serialize(self)?, value.serialize(self)?);
+            Ok(append_hash(hash, entry, order_check))
         })
     }
 }
 
-/// A sum over the parts of a value, because a hashed collection has another order once it is decoded.
+/// The hash of the parts of a value so far.
 struct Compound {
-    sum: u64,
+    hash: u64,
     /// What identifies the next part: its index in a tuple, or the hash of its name or key.
     key: u64,
+    order_check: OrderCheck,
 }
 
 impl Compound {
-    fn new(sum: u64) -> Self {
-        Self { sum, key: 0 }
+    fn new(Fingerprinter(order_check): Fingerprinter, hash: u64) -> Self {
+        Self { hash, key: 0, order_check }
     }
 
     fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
-        self.sum = self.sum.wrapping_add(mix_hashes(key, compute_fingerprint(value)?));
+        let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
+        self.hash = append_hash(self.hash, part, self.order_check);
         self.key = key;
         Ok(())
     }
@@ -238,8 +264,12 @@ macro_rules! implement_compounds {
                 $compound.add_part($key, value)
             }
 
+            $(fn skip_field(&mut self, $field: Name) -> Result<()> {
+                self.add_part(hash_bytes($field), &())
+            })?
+
             fn end(self) -> Result {
-                Ok(self.sum)
+                Ok(self.hash)
             }
         })*
     };
@@ -259,7 +289,7 @@ impl ser::SerializeMap for Compound {
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        self.key = compute_fingerprint(key)?;
+        self.key = compute_fingerprint(key, self.order_check)?;
         Ok(())
     }
 
@@ -268,6 +298,6 @@ impl ser::SerializeMap for Compound {
     }
 
     fn end(self) -> Result {
-        Ok(self.sum)
+        Ok(self.hash)
     }
 }

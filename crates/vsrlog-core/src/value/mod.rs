@@ -5,26 +5,54 @@
 //! back as `None`. Fields and variants are stored by name, and a stored field that the type lacks is
 //! an error. `docs/disk-format.md` has the bytes, and `journal/value-encoding.md` the alternatives.
 
+mod comparison;
 mod decoder;
+mod document;
 mod encoder;
-mod fields;
 mod fingerprint;
+mod order;
 #[cfg(test)]
 mod tests;
 mod tuple;
 
 use std::fmt::Display;
-use std::marker::PhantomData;
+use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::comparison::Comparison;
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use self::fingerprint::compute_fingerprint;
+use self::order::compare_in_order;
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;
+
+/// A new request or query may decode to this size, and [`MAX_EXPANSION_FACTOR`] times its own.
+const BASE_DECODED_BYTES: usize = 16 << 20;
+const MAX_EXPANSION_FACTOR: usize = 64;
+
+#[derive(Clone, Copy)]
+struct Limits {
+    max_depth: usize,
+    /// It depends on the sizes of types, and so on the compiler. Committed data therefore has no such limit.
+    max_decoded_bytes: usize,
+}
+
+impl Limits {
+    const NONE: Self = Self { max_depth: usize::MAX, max_decoded_bytes: usize::MAX };
+    const MESSAGE: Self = Self { max_depth: MAX_INPUT_DEPTH, ..Self::NONE };
+
+    fn compute_for_input(bytes: &[u8]) -> Self {
+        let expanded_bytes = bytes.len().saturating_mul(MAX_EXPANSION_FACTOR);
+        Self {
+            max_decoded_bytes: expanded_bytes.saturating_add(BASE_DECODED_BYTES),
+            ..Self::MESSAGE
+        }
+    }
+}
 
 /// The first byte of a value.
 mod tag {
@@ -53,6 +81,13 @@ mod tag {
 /// Introduces a name, which later occurrences give as this number plus its position, from 1. It
 /// exceeds [`tag::END`], which may stand in the place of a field's name.
 const NEW_NAME: u128 = tag::END as u128 + 1;
+
+/// Returns the element of `names` to which `number` refers.
+fn find_name<T: Copy>(names: &[T], number: u128) -> Result<T, ValueError> {
+    let index = usize::try_from(number.wrapping_sub(NEW_NAME + 1)).unwrap_or(usize::MAX);
+    let name = names.get(index).copied();
+    name.ok_or_else(|| ValueError::new(format_args!("name {number} is undefined")))
+}
 
 /// Why a value was not encoded or decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,46 +132,70 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
     let bytes = encode_value(value, prefix)?;
-    if let Ok(decoded) = decode_reply(&bytes[start..]) {
-        check_equivalence(value, &decoded)?;
+    let decode = || Decoder::with_limits(&bytes[start..], Limits::MESSAGE).decode_exactly();
+    if let Ok(decoded) = decode() {
+        check_equivalence(value, &decoded, decode)?;
     }
     Ok(bytes)
 }
 
-/// Fails if a `Serializer` can tell `decoded` from `original`.
-pub(crate) fn check_equivalence<T: Serialize>(original: &T, decoded: &T) -> Result<(), ValueError> {
-    if compute_fingerprint(original)? == compute_fingerprint(decoded)? {
-        return Ok(());
-    }
-    Err(ValueError::new(
-        "the value is decoded as another value, for example as an earlier variant of an `untagged` enum, \
-         or with the default in an omitted field",
-    ))
+/// Fails unless [`decode_state`] restores `state` from `bytes`.
+pub(crate) fn verify_state<T: Serialize + DeserializeOwned>(
+    state: &T,
+    bytes: &[u8],
+) -> Result<(), ValueError> {
+    check_equivalence(state, &decode_state(bytes)?, || Decoder::new(bytes).decode_exactly())
 }
 
-/// Decodes all of `bytes`, which come from another process.
+/// Fails if `decoded` is another variant than `original`, or if a `Serializer` can tell them apart.
+fn check_equivalence<T: Serialize>(
+    original: &T,
+    decoded: &T,
+    decode_again: impl Fn() -> Result<T, ValueError>,
+) -> Result<(), ValueError> {
+    compare_in_order(decoded, decode_again, |order_check| {
+        if discriminant(original) == discriminant(decoded)
+            && compute_fingerprint(original, order_check)?
+                == compute_fingerprint(decoded, order_check)?
+        {
+            return Ok(());
+        }
+        Err(ValueError::new(
+            "the value is decoded as another value, for example as an earlier variant of an `untagged` \
+             enum, in another order, or with the default in an omitted field",
+        ))
+    })
+}
+
+/// Decodes all of `bytes`, which a replica has sent or admitted to the log.
 pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, MAX_INPUT_DEPTH)
+    decode_losslessly(bytes, Limits::MESSAGE)
 }
 
-/// Does the same for a type that cannot be encoded, and may therefore drop a field that `serde` buffers.
-pub(crate) fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    Decoder::new(bytes, MAX_INPUT_DEPTH).decode_exactly(PhantomData)
+/// Decodes all of `bytes`, which come from a client, in bounded memory.
+pub(crate) fn decode_untrusted<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, ValueError> {
+    decode_losslessly(bytes, Limits::compute_for_input(bytes))
 }
 
 /// Decodes all of `bytes`, which a replica has encoded from its own state, at any depth.
 pub(crate) fn decode_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, usize::MAX)
+    decode_losslessly(bytes, Limits::NONE)
 }
 
 fn decode_losslessly<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
-    max_depth: usize,
+    limits: Limits,
 ) -> Result<T, ValueError> {
-    let mut decoder = Decoder::new(bytes, max_depth);
-    let value = decoder.decode_exactly(PhantomData)?;
-    if decoder.is_buffered {
-        fields::check_fields(bytes, &encode_value(&value, Vec::new())?)?;
+    let mut decoder = Decoder::with_limits(bytes, limits);
+    let value: T = decoder.decode_exactly()?;
+    if encode_value(&value, Vec::with_capacity(bytes.len()))? != bytes {
+        let (restored, trace) = Encoder::encode_with_trace(&value)?;
+        let decode_again = || Decoder::with_limits(bytes, limits).decode_exactly();
+        compare_in_order(&value, decode_again, |order_check| {
+            Comparison::check_encodings((bytes, &decoder.trace), (&restored, &trace), order_check)
+        })?;
     }
     Ok(value)
 }

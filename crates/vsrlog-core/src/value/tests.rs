@@ -189,12 +189,12 @@ fn value_that_changes_without_buffering_is_an_error() {
     assert_round_trip(Flattened { limit: Some(Limit { limit: None }) });
 }
 
-/// This is the documented limit: `Second(value)` calls nothing but `value.serialize`.
+/// An open bug: `Second(value)` calls nothing but `value.serialize`, and only the outermost enum
+/// reveals its discriminant.
 #[test]
-fn untagged_variants_of_one_type_are_equal_for_a_serializer() {
-    let (first, second) = (Either::<u64, u64>::First(1), Either::Second(1));
-    assert_eq!(check_equivalence(&first, &second), Ok(()));
-    assert!(check_equivalence(&first, &Either::First(2)).is_err());
+#[should_panic(expected = "is_err")]
+fn nested_untagged_variants_of_one_type_are_an_error() {
+    assert!(encode_message(&[Either::<u64, u64>::Second(1)], Vec::new()).is_err());
 }
 
 #[test]

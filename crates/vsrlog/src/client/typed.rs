@@ -108,7 +108,7 @@ fn start_call<C>(
     Ok(start(encode_input(input)?))
 }
 
-async fn receive_output<T: DeserializeOwned>(
+async fn receive_output<T: Serialize + DeserializeOwned>(
     call: Result<impl Future<Output = Result<Reply, ClientError>>, ClientError>,
 ) -> CallResult<T> {
     let Reply { op, body } = call?.await?;

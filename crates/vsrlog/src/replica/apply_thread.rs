@@ -91,6 +91,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.inner.get_request_validator()
     }
 
+    fn get_replay_validator(&self) -> Option<RequestValidator> {
+        self.inner.get_replay_validator()
+    }
+
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         self.tracker.track_call("StateMachine::prepare", None, || self.inner.prepare(request))
     }

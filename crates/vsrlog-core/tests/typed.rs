@@ -1,0 +1,236 @@
+//! A typed value decodes to the value that was encoded, in bounded memory, or is refused.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use vsrlog_core::state_machine::{ApplyContext, StateMachine};
+use vsrlog_core::typed::{TypedStateMachine, decode_input, decode_output, encode_input};
+use vsrlog_core::value::encode_value;
+
+trait Value: Serialize + DeserializeOwned {}
+impl<T: Serialize + DeserializeOwned> Value for T {}
+
+/// Decodes `stored` as a request and as a reply of type `T`.
+fn convert_value<T: Value>(stored: impl Value) -> Result<T, String> {
+    let request = decode_input(&encode_input(&stored).unwrap());
+    let reply = decode_output::<T>(&encode_value(&stored, vec![3]).unwrap());
+    assert_eq!(request.is_ok(), reply.is_ok());
+    request.map_err(|error| error.message)
+}
+
+#[track_caller]
+fn assert_refused<T: Value>(stored: impl Value, expected_text: &str) {
+    let message = convert_value::<T>(stored).err().expect("the conversion must fail");
+    assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Tagged<T> {
+    Account(T),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Either<A, B> {
+    First(A),
+    Second(B),
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Terms<T> {
+    limit: T,
+}
+
+#[test]
+fn moved_field_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct Moved {
+        #[serde(default)]
+        terms: Terms<u64>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        content: Moved,
+    }
+    assert_refused::<Tagged<Moved>>(Tagged::Account(Terms { limit: 5 }), "no field `limit`");
+    assert_refused::<Either<Moved, ()>>(Terms { limit: 5 }, "no field `limit`");
+    assert_refused::<Flattened>(Terms { limit: 5 }, "no field `limit`");
+}
+
+#[test]
+fn converted_number_is_refused() {
+    let stored = Tagged::Account(Terms { limit: 123_456_789 });
+    assert_refused::<Tagged<Terms<f32>>>(stored, "in `limit`");
+    assert_refused::<Either<f64, i64>>((1_i64 << 53) + 1, "changes a stored value");
+}
+
+#[test]
+fn collection_that_drops_or_reorders_elements_is_refused() {
+    assert_refused::<BTreeSet<u64>>(vec![50, 20, 50, 50], "4 stored elements as 2");
+    assert_refused::<HashSet<u8>>(vec![1_u8, 1], "2 stored elements as 1");
+    assert_refused::<BTreeSet<u64>>(vec![50, 20], "order");
+    assert_refused::<BTreeSet<u8>>(vec![50_u8, 20], "order");
+    assert_eq!(convert_value(vec![20, 50]), Ok(BTreeSet::from([20, 50])));
+}
+
+#[test]
+fn compatible_changes_are_accepted() {
+    #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    struct Extended {
+        #[serde(default)]
+        terms: Terms<u8>,
+        limit: u64,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Renamed {
+        #[serde(alias = "Ok")]
+        Accepted {
+            #[serde(alias = "limit")]
+            maximum: Vec<u32>,
+        },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Omitted {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        limit: Option<u8>,
+    }
+    let stored: HashSet<_> = (0..100_u8).map(|limit| Terms { limit }).collect();
+    let expected = (0..100).map(|limit| Extended { terms: Terms::default(), limit });
+    assert_eq!(convert_value(stored), Ok(expected.collect::<HashSet<_>>()));
+    let stored: HashMap<_, _> = (0..100).map(|key| (key, 0.5_f32)).collect();
+    assert_eq!(convert_value(stored), Ok(BTreeMap::from_iter((0..100).map(|key| (key, 0.5_f64)))));
+    let stored = Ok::<_, ()>(Terms { limit: vec![1_u8] });
+    assert_eq!(convert_value(stored), Ok(Renamed::Accepted { maximum: vec![1] }));
+    assert_eq!(convert_value(Terms { limit: None::<u8> }), Ok(Omitted { limit: None }));
+}
+
+#[test]
+fn value_that_decodes_in_another_order_is_not_encoded() {
+    struct Queue(Vec<(u8, u8)>);
+    impl Serialize for Queue {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.iter().copied())
+        }
+    }
+    impl<'de> Deserialize<'de> for Queue {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            Ok(Self(BTreeMap::deserialize(deserializer)?.into_iter().collect()))
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeSet<u64>")]
+    struct Sorted(Vec<u64>);
+    impl From<BTreeSet<u64>> for Sorted {
+        fn from(set: BTreeSet<u64>) -> Self {
+            Self(set.into_iter().collect())
+        }
+    }
+    assert!(encode_input(&Queue(vec![(2, 0), (1, 0)])).is_err());
+    assert!(encode_input(&(Sorted(vec![2, 1]), (0..100).collect::<HashSet<u8>>())).is_err());
+    encode_input(&(Queue(vec![(1, 0), (2, 0)]), Sorted(vec![1, 2]))).unwrap();
+}
+
+#[test]
+fn variant_whose_omitted_field_selects_another_is_not_encoded() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged, deny_unknown_fields)]
+    enum Request {
+        Delete {
+            key: u8,
+        },
+        Put {
+            key: u8,
+            #[serde(default, skip_serializing_if = "Vec::is_empty")]
+            items: Vec<u64>,
+        },
+    }
+    assert!(encode_input(&[Request::Put { key: 1, items: Vec::new() }]).is_err());
+    encode_input(&[Request::Put { key: 1, items: vec![1] }, Request::Delete { key: 1 }]).unwrap();
+}
+
+#[test]
+fn outermost_variant_with_the_content_of_an_earlier_one_is_not_encoded() {
+    assert!(encode_input(&Either::<u64, u64>::Second(1)).is_err());
+    encode_input(&Either::<u64, u64>::First(1)).unwrap();
+}
+
+#[test]
+fn struct_with_a_tag_round_trips() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    struct Counter {
+        limit: u64,
+    }
+    assert_eq!(convert_value(Counter { limit: 5 }), Ok(Counter { limit: 5 }));
+    assert_refused::<Terms<u64>>(Counter { limit: 5 }, "no field `type`");
+    assert_refused::<Counter>(Tagged::Account(Terms { limit: 5 }), "in `type`");
+}
+
+#[derive(Serialize, Deserialize)]
+enum Filter {
+    Not(Box<Filter>),
+    OneOf(Vec<String>),
+    Blocks(Vec<Option<[[u128; 32]; 32]>>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FilterService;
+
+impl TypedStateMachine for FilterService {
+    const NAME: &'static str = "test";
+
+    type Request = Filter;
+    type Reply = ();
+    type Query = Filter;
+    type Answer = ();
+
+    fn apply_request(&mut self, _: &ApplyContext, _: Filter) {}
+
+    fn answer_query(&self, _: Filter) {}
+}
+
+/// Returns whether `input` is valid as a request and as a query.
+fn is_accepted(input: &[u8]) -> bool {
+    let is_valid = FilterService.get_request_validator().unwrap()(input, 1).is_ok();
+    assert_eq!(decode_output::<()>(&FilterService.read(input)).is_ok(), is_valid);
+    is_valid
+}
+
+#[test]
+fn deeply_nested_input_is_refused_in_both_encodings() {
+    let encode_nested = |depth| {
+        let negate_filter = |filter, _| Filter::Not(Box::new(filter));
+        encode_input(&(0..depth).fold(Filter::OneOf(Vec::new()), negate_filter)).unwrap()
+    };
+    assert!(is_accepted(&encode_nested(100)));
+    assert!(!is_accepted(&encode_nested(200)));
+    assert!(!is_accepted(&vec![0; 1_000_000]));
+}
+
+#[test]
+fn input_that_expands_in_memory_is_refused() {
+    /// Only its first occurrence has the text of the name.
+    #[derive(Clone, Deserialize)]
+    struct LongName;
+    impl Serialize for LongName {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            static NAME: [u8; 100_000] = [b'x'; 100_000];
+            serializer.serialize_unit_variant("LongName", 0, str::from_utf8(&NAME).unwrap())
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Input {
+        OneOf(Vec<LongName>),
+        Blocks(Vec<Option<()>>),
+    }
+    for input in [Input::OneOf(vec![LongName; 1000]), Input::Blocks(vec![None; 5000])] {
+        let input = encode_input(&input).unwrap();
+        assert!(!is_accepted(&input));
+        let message = FilterService.get_request_validator().unwrap()(&input, 1).unwrap_err();
+        assert!(message.contains("the decoded value exceeds"), "{message}");
+    }
+    assert!(is_accepted(&encode_input(&Filter::OneOf(vec![String::new(); 1_000_000])).unwrap()));
+}
