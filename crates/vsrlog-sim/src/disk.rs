@@ -56,7 +56,7 @@ struct Observations {
     next_record_fault: Option<WriteFault>,
     /// The log records that were completed since the last check.
     written_bytes: Vec<u8>,
-    /// The file and the blocks of the last log record.
+    /// The file and the blocks of the last log record or sync marker.
     last_record: (String, Range<u64>),
     /// Whether the last log record is damaged. The next record makes that detectable.
     is_last_record_damaged: bool,
@@ -65,6 +65,10 @@ struct Observations {
     may_have_lost_chunks: bool,
     /// Whether a single file has ever been replaced with an old version.
     may_have_old_files: bool,
+    /// Whether a write to the log has been lost or misdirected since the last boot.
+    has_lost_log_write: bool,
+    /// Every read of a file whose name has this prefix fails.
+    unreadable_prefix: Option<&'static str>,
     read_error_count: u64,
     /// The number of calls that failed in a way that stops a replica.
     failure_count: u64,
@@ -106,6 +110,8 @@ impl SimulatedDisk {
             may_be_stale: false,
             may_have_lost_chunks: false,
             may_have_old_files: false,
+            has_lost_log_write: false,
+            unreadable_prefix: None,
             read_error_count: 0,
             failure_count: 0,
         };
@@ -126,6 +132,16 @@ impl SimulatedDisk {
         self.lock_observations().faults = faults;
     }
 
+    /// Makes every read of the files whose names start with `prefix` fail, until it is set to `None`.
+    pub fn set_unreadable_prefix(&self, prefix: Option<&'static str>) {
+        self.lock_observations().unreadable_prefix = prefix;
+    }
+
+    /// Returns whether a write to the log has been lost or misdirected since the last call.
+    pub(crate) fn take_lost_log_write(&self) -> bool {
+        std::mem::take(&mut self.lock_observations().has_lost_log_write)
+    }
+
     /// Applies `fault` to the next write of a log record.
     pub fn fail_next_record(&self, fault: WriteFault) {
         self.lock_observations().next_record_fault = Some(fault);
@@ -139,7 +155,7 @@ impl SimulatedDisk {
         DiskImage { memory: copy, may_have_lost_chunks: self.may_have_lost_chunks() }
     }
 
-    /// Opens a copy of the disk, as a restart without faults would.
+    /// Opens a copy of the disk, as a restart without faults would. Unreadable blocks count as damaged.
     pub(crate) fn open_copy(
         &self,
         identity: &ReplicaIdentity,
@@ -147,6 +163,7 @@ impl SimulatedDisk {
     ) -> Storage {
         let memory = self.copy_image().memory;
         memory.set_capacity(u64::MAX);
+        memory.corrupt_unreadable_blocks();
         Storage::open(Arc::new(memory), identity, options).expect("an image has no faults")
     }
 
@@ -185,7 +202,9 @@ impl SimulatedDisk {
 
     /// Scans a copy of the disk as a restart would. Returns `None` if it has no files.
     pub fn scan_log(&self) -> Option<LogIterator> {
-        LogIterator::open(Arc::new(self.copy_image().memory)).ok()
+        let memory = self.copy_image().memory;
+        memory.corrupt_unreadable_blocks();
+        LogIterator::open(Arc::new(memory)).ok()
     }
 
     /// Returns where the entry at `op` is stored, unless it is missing or its header is damaged.
@@ -220,7 +239,7 @@ impl SimulatedDisk {
     }
 
     /// Returns whether a fault since the last call can look like a torn write or an intact disk:
-    /// damage to the last record, a lost superblock write, or a restored file.
+    /// damage to the last sync marker, a lost superblock write, or a restored file.
     pub(crate) fn take_undetectable_fault(&self) -> bool {
         let observations = &mut *self.lock_observations();
         std::mem::take(&mut observations.is_last_record_damaged)
@@ -294,7 +313,9 @@ impl Disk for SimulatedDisk {
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         let observations = &mut *self.lock_observations();
-        if observations.rng.draw_chance(observations.faults.read_error) {
+        if observations.unreadable_prefix.is_some_and(|prefix| name.starts_with(prefix))
+            || observations.rng.draw_chance(observations.faults.read_error)
+        {
             observations.read_error_count += 1;
             observations.may_have_lost_chunks |= !is_log_file(name);
             return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated medium error"));
@@ -317,6 +338,7 @@ impl Disk for SimulatedDisk {
         }
         let result = self.memory.write_blocks(name, first_block, blocks);
         let is_silent_fault = matches!(fault, Some(WriteFault::Lost | WriteFault::Misdirected));
+        observations.has_lost_log_write |= is_silent_fault && is_log_file(name);
         if !is_record {
             observations.may_be_stale |= is_silent_fault && !is_chunk_file(name);
             observations.may_have_lost_chunks |= is_silent_fault && !is_log_file(name);

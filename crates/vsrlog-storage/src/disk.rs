@@ -53,7 +53,7 @@ pub struct DiskSpace {
 ///
 /// | [`io::ErrorKind`] | Meaning | Reaction |
 /// |---|---|---|
-/// | `InvalidData`, `UnexpectedEof`, `NotFound` from a read | The blocks are lost | Repair from peers |
+/// | `InvalidData`, `UnexpectedEof`, `NotFound` from a read | The blocks are unreadable | Repair from peers, or read again |
 /// | `StorageFull`, `QuotaExceeded` | No space | Retry later |
 /// | Any other | Unknown | Stop the replica |
 pub trait Disk: Send + Sync {
@@ -147,13 +147,15 @@ pub(crate) fn count_blocks(disk: &dyn Disk, name: &str) -> Result<u64, StorageEr
 }
 
 /// Reads `blocks` and fills the lost ones with ones, which fail every checksum and differ from
-/// unused space. Callers thus handle read errors and corruption in the same way.
+/// unused space. Returns their indexes in the file, in ascending order.
+///
+/// A later read of such a block may succeed, so it is no reason to discard or overwrite the only copy.
 pub(crate) fn read_surviving_blocks(
     disk: &dyn Disk,
     name: &str,
     first_block: u64,
     blocks: &mut [Block],
-) -> Result<(), StorageError> {
+) -> Result<Vec<u64>, StorageError> {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 
     // A single block is read twice, because a medium error can be transient.
@@ -161,16 +163,19 @@ pub(crate) fn read_surviving_blocks(
     for _ in 0..attempt_count {
         match disk.read_blocks(name, first_block, blocks) {
             Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {}
-            result => return result.map_err(StorageError::from_io("read", name)),
+            Err(error) => return Err(StorageError::from_io("read", name)(error)),
+            Ok(()) => return Ok(Vec::new()),
         }
     }
     if blocks.len() <= 1 {
         blocks.as_mut_bytes().fill(UNREADABLE_BYTE);
-        return Ok(());
+        return Ok((first_block..).take(blocks.len()).collect());
     }
     let (first_half, second_half) = blocks.split_at_mut(blocks.len() / 2);
-    read_surviving_blocks(disk, name, first_block, first_half)?;
-    read_surviving_blocks(disk, name, first_block + first_half.len() as u64, second_half)
+    let middle_block = first_block + first_half.len() as u64;
+    let mut unreadable_blocks = read_surviving_blocks(disk, name, first_block, first_half)?;
+    unreadable_blocks.extend(read_surviving_blocks(disk, name, middle_block, second_half)?);
+    Ok(unreadable_blocks)
 }
 
 /// Returns the first `block_count` blocks of a reusable `buffer`, which grows as needed.

@@ -8,6 +8,8 @@ use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::state_machine::UnsupportedVersion;
 use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId, StateMachineName};
 
+use crate::segment::{Position, format_segment_name};
+
 /// A storage failure. The replica must stop unless [`StorageError::is_retryable`] returns true.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -17,6 +19,12 @@ pub enum StorageError {
     Io { operation: &'static str, name: String, cause: io::Error },
     #[error("no disk space to {operation} {name}: {cause}")]
     NoSpace { operation: &'static str, name: String, cause: io::Error },
+    #[error(
+        "cannot read block {block} of {name}, which may hold the only copy of acknowledged data; nothing was \
+         discarded, so start the replica again once the device is readable. If the error is permanent and \
+         the other replicas are intact, move the data directory away to recover it from them"
+    )]
+    UnreadableBlock { name: String, block: u64 },
     #[error("data directory {} is in use by another process", .0.display())]
     DirectoryLocked(PathBuf),
     #[error("the data directory already holds a replica (found file {0})")]
@@ -75,6 +83,13 @@ impl StorageError {
     /// Returns whether the disk is full. Nothing was damaged, and the call may be repeated.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::NoSpace { .. })
+    }
+
+    pub(crate) fn from_unreadable_position(position: Position) -> Self {
+        Self::UnreadableBlock {
+            name: format_segment_name(position.segment),
+            block: position.block.into(),
+        }
     }
 
     /// Returns a function that attaches `operation` and the file `name` to an I/O error.

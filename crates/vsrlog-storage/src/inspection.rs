@@ -71,14 +71,21 @@ impl LogIterator {
     pub fn open_live(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let superblock = read_superblock(&*disk)?.1;
         let superblock = superblock.ok_or(StorageError::NotFormatted)?;
-        let end = find_log_end(&*disk, &superblock)?;
+        let (end, sync_marker) = find_log_end(&*disk, &superblock)?;
         // Later records may belong to a later superblock, which would make this one look stale.
         let mut segments = list_segments(&*disk, &list_storage_files(&*disk)?)?;
         segments.retain(|file| file.segment <= end.segment);
         if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
             file.block_count = file.block_count.min(end.block);
         }
-        let Superblock { state, salt, anchor, .. } = superblock;
+        let Superblock { state, salt, mut anchor, .. } = superblock;
+        // The next record may overwrite the marker during the scan, so the anchor represents it.
+        if let Some(marker) = sync_marker {
+            if marker.history_checksum != anchor.compute_history_checksum() {
+                return Err(StorageError::StaleSuperblock);
+            }
+            (anchor.position, anchor.head, anchor.commit) = (end, marker.head, marker.commit);
+        }
         let log = scan_log(&*disk, &segments, salt, Some(&anchor))?;
         if log.is_anchor_stale {
             return Err(StorageError::StaleSuperblock);
@@ -94,5 +101,9 @@ fn read_superblock(disk: &dyn Disk) -> Result<(SuperblockFiles, Option<Superbloc
             return Ok(result);
         }
     }
-    SuperblockFiles::read_copies(disk)
+    let (files, superblock) = SuperblockFiles::read_copies(disk)?;
+    if superblock.is_none() {
+        files.check_readable()?;
+    }
+    Ok((files, superblock))
 }

@@ -34,8 +34,8 @@ impl LogIterator {
         if file_names.is_empty() {
             return Err(StorageError::NotFormatted);
         }
-        let (_, superblock) = SuperblockFiles::read_copies(&*disk)?;
-        let log = recover_log(&disk, &file_names, superblock, None, false)?;
+        let (superblock_files, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        let log = recover_log(&disk, &file_names, &superblock_files, superblock, None, false)?;
         Ok(Self::from_log(disk, log))
     }
 

@@ -63,6 +63,7 @@ mod scrubber;
 mod segment;
 mod space;
 mod superblock;
+mod tail;
 mod usage;
 mod writer;
 

@@ -295,6 +295,18 @@ impl MemoryDisk {
         self.change_file(name, |file| file.unreadable_blocks.insert(block_index as usize));
     }
 
+    /// Replaces every unreadable block with random bytes, as a copy to a new device might.
+    pub fn corrupt_unreadable_blocks(&self) {
+        let DiskState { files, rng, .. } = &mut *self.lock_state();
+        for file in files.values_mut() {
+            for index in std::mem::take(&mut file.unreadable_blocks) {
+                if index < file.blocks.len() {
+                    rng.fill(file.get_block_mut(index));
+                }
+            }
+        }
+    }
+
     /// Shortens the file `name` to at most `block_count` blocks.
     pub fn truncate_file(&self, name: &str, block_count: u64) {
         self.change_file(name, |file| {

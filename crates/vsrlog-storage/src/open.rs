@@ -84,6 +84,9 @@ impl Storage {
     ///
     /// Damage is never an error: it is reported in [`Storage::stored_state`]. A directory without
     /// files opens as an empty replica. A directory of another replica or format is not changed.
+    ///
+    /// Fails with [`StorageError::UnreadableBlock`] if read errors hide the superblock, a page of the chunk
+    /// index or the end of the log. The call may be repeated.
     pub fn open(
         disk: Arc<dyn Disk>,
         identity: &ReplicaIdentity,
@@ -117,6 +120,7 @@ impl Storage {
         let mut log = recover_log(
             &disk,
             &file_names,
+            &superblock_files,
             superblock,
             Some(identity),
             options.defers_retained_log,

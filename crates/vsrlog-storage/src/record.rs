@@ -2,6 +2,10 @@
 //! to a block boundary. The same write puts a *terminator*, a block of zeros, where the next record
 //! will start, so that a torn write can be told from the old content of a recycled segment.
 //!
+//! Once a record with entries is synced, a second write replaces its terminator with a *sync marker*: a
+//! header without entries, which the next record overwrites. Only then is the write complete, so damage to
+//! a completed write differs from a torn write.
+//!
 //! A record is issued only when all earlier ones are synced, so a valid header proves that
 //! everything before its position was durable. The header's checksum covers only the header:
 //! entries verify themselves, and their op number and view tie them to the record.
@@ -59,7 +63,9 @@ pub(crate) struct RecordHeader {
     /// the two must survive the loss of the superblock together.
     pub(crate) replica_view: View,
     pub(crate) replica: ReplicaId,
-    pub(crate) reserved: [u8; 19],
+    /// 1 in a sync marker, and 0 in a record.
+    pub(crate) sync_marker_flag: u8,
+    pub(crate) reserved: [u8; 18],
 }
 
 /// The entries of a record that passed verification.
@@ -103,12 +109,18 @@ impl RecordHeader {
         Checksum::compute_salted(segment_salt, &self.as_bytes()[size_of::<Checksum>()..])
     }
 
+    pub(crate) fn is_sync_marker(&self) -> bool {
+        self.sync_marker_flag != 0
+    }
+
     pub(crate) fn count_blocks(&self) -> u32 {
         count_record_blocks(self.payload_size as usize)
     }
 
+    /// Returns the position of the next record.
     pub(crate) fn get_end(&self) -> Position {
-        Position { block: self.position.block + self.count_blocks(), ..self.position }
+        let block_count = if self.is_sync_marker() { 0 } else { self.count_blocks() };
+        Position { block: self.position.block + block_count, ..self.position }
     }
 
     /// Sets the fields that describe `entries`.

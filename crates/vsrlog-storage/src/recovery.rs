@@ -3,6 +3,8 @@
 //! With a current superblock, the log is what the scan finds, damaged ranges included. Without one,
 //! the latest view, the history and the checkpoint are unknown: the replica is empty, and keeps only
 //! the intact prefix of its log from op 1, whose history follows from the entries themselves.
+//!
+//! Recovery fails if it would discard something because a block is unreadable.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,16 +13,17 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::ViewHistory;
 use vsrlog_core::storage::{DurableState, StoredState};
 
-use crate::disk::{Disk, count_blocks};
+use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};
 use crate::error::StorageError;
 use crate::index::SharedIndex;
 use crate::options::ReplicaIdentity;
 use crate::reader::LogReader;
 use crate::record::RecordHeader;
 use crate::retention::LogStart;
-use crate::scan::{ScannedLog, SegmentFile, read_block, scan_log, scan_log_after_base};
+use crate::scan::{ScannedLog, SegmentFile, scan_log, scan_log_after_base};
 use crate::segment::{Position, format_segment_name, parse_segment_name};
-use crate::superblock::{Anchor, Superblock};
+use crate::superblock::{Anchor, Superblock, SuperblockFiles};
+use crate::tail::Tail;
 
 /// Added to the generation when the superblock is lost, to exceed that of unreadable records too.
 const LOST_GENERATION_MARGIN: u64 = 1 << 32;
@@ -58,40 +61,50 @@ impl RecoveredLog {
 pub(crate) fn recover_log(
     disk: &Arc<dyn Disk>,
     file_names: &[String],
+    superblock_files: &SuperblockFiles,
     superblock: Option<Superblock>,
     identity: Option<&ReplicaIdentity>,
     defers_retained_log: bool,
 ) -> Result<RecoveredLog, StorageError> {
     let segments = list_segments(&**disk, file_names)?;
-    let header = find_first_record(&**disk, &segments)?;
+    let (header, unreadable_header) = find_first_record(&**disk, &segments)?;
+    let recover_as_empty = |reason: &str, state, salt| {
+        superblock_files.check_readable()?;
+        check_readable(unreadable_header)?;
+        let log = recover_intact_prefix(disk, &segments, state, salt)?;
+        tracing::warn!("{reason}; the replica starts empty");
+        Ok(log)
+    };
     let Some(Superblock { identity: owner, mut state, salt, anchor, .. }) = superblock else {
         if let (Some(header), Some(identity)) = (header, identity) {
             identity.check_owner(header.cluster, header.replica)?;
         }
-        tracing::warn!("no valid superblock; the replica starts empty");
         let salt = header.map(|header| header.salt);
-        return recover_intact_prefix(disk, &segments, DurableState::default(), salt);
+        return recover_as_empty("no valid superblock", DurableState::default(), salt);
     };
 
     // The salt is drawn after formatting, so under an initial superblock no record would be valid.
     let header = header.filter(|header| owner.check_owner(header.cluster, header.replica).is_ok());
     if let Some(header) = header.filter(|header| header.salt != salt) {
-        tracing::warn!("the superblock and the log have different salts; the replica starts empty");
-        return recover_intact_prefix(disk, &segments, state, Some(header.salt));
+        let reason = "the superblock and the log have different salts";
+        return recover_as_empty(reason, state, Some(header.salt));
     }
     let log = match defers_retained_log {
         true => scan_log_after_base(&**disk, &segments, salt, &anchor)?,
         false => scan_log(&**disk, &segments, salt, Some(&anchor))?,
     };
     if log.is_anchor_stale {
-        tracing::warn!("the superblock is older than the log; the replica starts empty");
         drop(log);
-        return recover_intact_prefix(disk, &segments, state, Some(salt));
+        return recover_as_empty("the superblock is older than the log", state, Some(salt));
+    }
+    if let Tail::Unreadable(position) = log.tail {
+        return Err(StorageError::from_unreadable_position(position));
     }
 
     let Anchor { position, mut segment_block_count, mut history, start, .. } = anchor;
     let last_file = segments.iter().find(|file| file.segment == position.segment);
     if last_file.map_or(0, |file| file.block_count) < segment_block_count {
+        superblock_files.check_readable()?;
         let name = format_segment_name(position.segment);
         tracing::warn!("the last segment, {name}, is missing or short; the replica starts empty");
         (state.is_empty, segment_block_count) = (true, 0);
@@ -115,20 +128,30 @@ pub(crate) fn list_segments(
     Ok(segments)
 }
 
+fn check_readable(unreadable_block: Option<Position>) -> Result<(), StorageError> {
+    unreadable_block.map(StorageError::from_unreadable_position).map_or(Ok(()), Err)
+}
+
 /// Returns the latest valid header at the start of a segment. No request body is ever stored there,
-/// so its salt can be trusted.
+/// so its salt can be trusted. Also returns the start of a later segment, if one is unreadable.
 fn find_first_record(
     disk: &dyn Disk,
     segments: &[SegmentFile],
-) -> Result<Option<RecordHeader>, StorageError> {
-    for &file in segments.iter().rev() {
+) -> Result<(Option<RecordHeader>, Option<Position>), StorageError> {
+    let mut unreadable_header = None;
+    for &file in segments.iter().rev().filter(|file| file.block_count > 0) {
         let position = Position { segment: file.segment, block: 0 };
-        let header = RecordHeader::decode_with_any_salt(&read_block(disk, file, 0)?, position);
+        let mut blocks = Block::allocate_zeroed(1);
+        let name = format_segment_name(file.segment);
+        if !read_surviving_blocks(disk, &name, 0, &mut blocks)?.is_empty() {
+            unreadable_header = Some(position);
+        }
+        let header = RecordHeader::decode_with_any_salt(&blocks[0], position);
         if header.is_some() {
-            return Ok(header);
+            return Ok((header, unreadable_header));
         }
     }
-    Ok(None)
+    Ok((None, unreadable_header))
 }
 
 fn recover_intact_prefix(
@@ -141,6 +164,7 @@ fn recover_intact_prefix(
         Some(salt) => scan_log(&**disk, segments, salt, None)?,
         None => ScannedLog::default(),
     };
+    check_readable(log.unreadable_blocks.front().copied())?;
     log.generation += LOST_GENERATION_MARGIN;
     let state = DurableState { is_empty: true, shared_op: Default::default(), ..state };
     let (history, start) = (ViewHistory::default(), LogStart::default());
@@ -157,7 +181,11 @@ fn recover_intact_prefix(
     let mut reader = LogReader::new(Arc::clone(disk), index.clone());
     anchor.head = LogHead::default();
     for op in first_ops.chain([last_op]) {
-        let Some(entries) = reader.read_entry(op)? else { break };
+        let Some(entries) = reader.read_entry(op)? else {
+            // The scan has just verified every entry in the index.
+            check_readable(index.lock_shared().find_record(op))?;
+            break;
+        };
         anchor.history.record_append(&entries);
         anchor.head = entries.get_head();
     }
@@ -175,13 +203,22 @@ pub(crate) fn finish_recovery(
     history: ViewHistory,
     start: LogStart,
 ) -> RecoveredLog {
-    let ScannedLog { index, head, commit, end: position, generation, has_discarded_tail, .. } = log;
+    let ScannedLog { index, head, commit, end: position, generation, tail, .. } = log;
     RecoveredLog {
         state: DurableState { view: state.view.max(head.view).max(log.replica_view), ..state },
         salt,
-        anchor: Anchor { position, segment_block_count, generation, head, commit, history, start },
+        anchor: Anchor {
+            position,
+            segment_block_count,
+            generation,
+            head,
+            commit,
+            history,
+            start,
+            has_sync_markers: true,
+        },
         index: SharedIndex::new(index),
-        has_discarded_tail,
+        has_discarded_tail: tail != Tail::Empty,
         unreadable_blocks: log.unreadable_blocks,
     }
 }

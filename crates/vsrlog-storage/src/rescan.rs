@@ -5,7 +5,8 @@
 //!
 //! - The ops before the checkpoint, if the boot skipped them. Their extents enter the index.
 //! - The entries that a transient read error hid, of which this disk may hold the only copy. The
-//!   unreadable blocks are read again, and when one succeeds, the entries are written again.
+//!   unreadable blocks are read again, and when one succeeds, the entries are written again. A read can also
+//!   return wrong bytes without an error, so the scan is repeated at growing intervals while a gap remains.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -15,15 +16,19 @@ use vsrlog_core::entry::EntryRange;
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
 
-use crate::disk::Disk;
+use crate::disk::{BLOCK_SIZE, Disk};
 use crate::error::StorageError;
 use crate::index::{LogIndex, Lookup, SharedIndex};
 use crate::open::list_storage_files;
 use crate::reader::LogReader;
 use crate::recovery::list_segments;
 use crate::scan::{ScannedLog, scan_log};
+use crate::scrubber::STEP_BLOCK_COUNT;
 use crate::segment::Position;
 use crate::superblock::Anchor;
+
+/// The scrubber steps before the first periodic scan, during which peers usually fill the gaps.
+const MIN_SCAN_INTERVAL_STEPS: u64 = 16;
 
 /// Identifies the log at boot.
 pub(crate) struct BootLog {
@@ -90,11 +95,20 @@ pub(crate) struct Rescan {
     unreadable_blocks: VecDeque<Position>,
     /// Reads the result of the last scan, while that can fill a gap.
     scanned_log: Option<LogReader>,
+    /// The scrubber steps that found a gap.
+    step_count: u64,
+    next_scan_step: u64,
 }
 
 impl Rescan {
     pub(crate) fn new(boot_log: Arc<BootLog>, unreadable_blocks: VecDeque<Position>) -> Self {
-        Self { boot_log, unreadable_blocks, scanned_log: None }
+        Self {
+            boot_log,
+            unreadable_blocks,
+            scanned_log: None,
+            step_count: 0,
+            next_scan_step: MIN_SCAN_INTERVAL_STEPS,
+        }
     }
 
     /// Returns entries that `log` lacks, if they are readable now.
@@ -103,13 +117,12 @@ impl Rescan {
         log: &mut LogReader,
     ) -> Result<Option<EntryRange>, StorageError> {
         self.unreadable_blocks.append(&mut self.boot_log.lock_unreadable_blocks());
-        if self.scanned_log.is_none() && self.unreadable_blocks.is_empty() {
-            return Ok(None);
-        }
         let gaps = log.index.lock_shared().list_damaged_ranges();
         if gaps.is_empty() {
             (self.scanned_log, self.unreadable_blocks) = Default::default();
-        } else if self.scanned_log.is_none() && self.retry_block(log)? {
+        } else if self.scanned_log.is_none()
+            && (self.poll_periodic_scan(log) || self.retry_block(log)?)
+        {
             self.scan_again(log)?;
         }
         let Some(scanned_log) = &mut self.scanned_log else { return Ok(None) };
@@ -131,6 +144,19 @@ impl Rescan {
         }
         self.scanned_log = None;
         Ok(None)
+    }
+
+    /// Counts a step, and returns whether a scan is due. The interval doubles until the scans read as many
+    /// bytes per step as the scrubber does.
+    fn poll_periodic_scan(&mut self, log: &LogReader) -> bool {
+        self.step_count += 1;
+        if self.step_count < self.next_scan_step {
+            return false;
+        }
+        let log_size = log.index.lock_shared().compute_log_size(self.boot_log.anchor.position);
+        let max_interval = log_size / (u64::from(STEP_BLOCK_COUNT) * BLOCK_SIZE as u64);
+        self.next_scan_step += self.step_count.min(max_interval).max(MIN_SCAN_INTERVAL_STEPS);
+        true
     }
 
     /// Reads the next unreadable block, and returns whether that succeeded.

@@ -6,12 +6,12 @@
 //!    shorter log.
 //! 2. A missing record may have truncated the log. An earlier entry is therefore kept only if a
 //!    viewstamp or a commit proves that it still belongs there; see [`Replay::restore_head`].
-//! 3. An incomplete record is corrupt if a later header or the anchor proves that it was synced.
+//! 3. An incomplete record is corrupt if a later header, a sync marker or the anchor proves that it was synced.
 //!    Otherwise it is torn, and is discarded whole.
 //!
 //! A scan can therefore also skip segments, as if they were damaged after their first header.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use vsrlog_core::entry::LogHead;
@@ -24,6 +24,7 @@ use crate::index::{Extent, LogIndex};
 use crate::record::{RecordHeader, VerifiedEntries};
 use crate::segment::{Position, format_segment_name};
 use crate::superblock::Anchor;
+use crate::tail::{Tail, classify_tail};
 
 /// The size of a sequential read: 8 MiB.
 const WINDOW_BLOCK_COUNT: u32 = 2048;
@@ -52,8 +53,8 @@ pub(crate) struct ScannedLog {
     /// Whether a record depends on a superblock update that the anchor lacks. The other fields are
     /// then meaningless.
     pub(crate) is_anchor_stale: bool,
-    /// Whether the block at `end` is not the terminator that a complete record leaves there.
-    pub(crate) has_discarded_tail: bool,
+    /// What the blocks from `end` on hold.
+    pub(crate) tail: Tail,
     /// The first blocks whose reads failed.
     pub(crate) unreadable_blocks: VecDeque<Position>,
 }
@@ -121,7 +122,7 @@ fn scan_segments(
         incomplete_record: None,
         may_mix_branches: false,
     };
-    let mut buffer = Vec::new();
+    let (mut buffer, mut unreadable_tail_blocks) = (Vec::new(), BTreeSet::new());
     for &file in segments {
         if file.segment < first_read_segment {
             let header = read_first_header(disk, file, salt)?;
@@ -137,13 +138,29 @@ fn scan_segments(
             continue;
         }
         let name = format_segment_name(file.segment);
-        let mut window = Window { disk, name, file, buffer: &mut buffer, loaded_blocks: 0..0 };
+        let mut window = Window {
+            disk,
+            name,
+            file,
+            buffer: &mut buffer,
+            loaded_blocks: 0..0,
+            unreadable_blocks: Vec::new(),
+        };
         replay.replay_segment(&mut window, salt)?;
+        for block in window.unreadable_blocks {
+            let position = Position { segment: file.segment, block: block as u32 };
+            if replay.log.unreadable_blocks.len() < MAX_UNREADABLE_BLOCK_COUNT {
+                replay.log.unreadable_blocks.push_back(position);
+            }
+            if anchor.is_some_and(|anchor| file.segment == anchor.position.segment) {
+                unreadable_tail_blocks.insert(position);
+            }
+        }
     }
     replay.apply_anchor();
     let mut log = replay.log;
     if let Some(&file) = segments.iter().find(|file| file.segment == log.end.segment) {
-        log.has_discarded_tail = !read_block(disk, file, log.end.block)?.is_zero();
+        log.tail = classify_tail(disk, file, log.end, salt, anchor, &unreadable_tail_blocks)?;
     }
     Ok(log)
 }
@@ -169,6 +186,7 @@ struct Window<'a> {
     file: SegmentFile,
     buffer: &'a mut Vec<Block>,
     loaded_blocks: Range<u32>,
+    unreadable_blocks: Vec<u64>,
 }
 
 impl Window<'_> {
@@ -188,7 +206,12 @@ impl Window<'_> {
             let new_end = self.file.block_count.min(end.max(loaded_end + WINDOW_BLOCK_COUNT));
             let blocks = reserve_blocks(self.buffer, (new_end - first_block) as usize);
             let new_blocks = &mut blocks[kept_count..];
-            read_surviving_blocks(self.disk, &self.name, loaded_end.into(), new_blocks)?;
+            self.unreadable_blocks.extend(read_surviving_blocks(
+                self.disk,
+                &self.name,
+                loaded_end.into(),
+                new_blocks,
+            )?);
             self.loaded_blocks = first_block..new_end;
         }
         let start = self.loaded_blocks.start;
@@ -219,17 +242,13 @@ impl Replay<'_> {
             }
             let block = &window.load_blocks(position.block, 1)?[0];
             let header = RecordHeader::decode(block, position, salt);
-            let unreadable_blocks = &mut self.log.unreadable_blocks;
-            if block.is_unreadable() && unreadable_blocks.len() < MAX_UNREADABLE_BLOCK_COUNT {
-                unreadable_blocks.push_back(position);
-            }
             // The size of an incomplete record is not trusted: it may be the remainder of a
             // discarded write, with newer records inside its blocks.
             position.block += 1;
             if let Some(header) = header.filter(|header| !self.was_discarded(header)) {
                 let blocks = window.load_blocks(header.position.block, header.count_blocks())?;
                 let entries = header.verify_entries(blocks);
-                if entries.is_complete {
+                if entries.is_complete && !header.is_sync_marker() {
                     position = header.get_end();
                 }
                 self.replay_record(header, entries);

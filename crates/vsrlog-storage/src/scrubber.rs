@@ -23,7 +23,7 @@ use crate::segment::{Position, format_segment_name};
 use crate::superblock::SuperblockFiles;
 
 /// A step ends after the record that brings it to 256 KiB.
-const STEP_BLOCK_COUNT: u32 = 64;
+pub(crate) const STEP_BLOCK_COUNT: u32 = 64;
 
 /// What the scrubber asks the writer to write again.
 #[derive(Default)]

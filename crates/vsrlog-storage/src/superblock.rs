@@ -22,7 +22,9 @@ use crate::retention::LogStart;
 use crate::segment::Position;
 
 /// The version of the disk format that this crate writes. It reads every earlier one.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
+
+const FIRST_VERSION_WITH_SYNC_MARKERS: u32 = 3;
 
 /// The files that hold the superblock's copies.
 pub const SUPERBLOCK_FILE_NAMES: [&str; 2] = ["superblock-a", "superblock-b"];
@@ -82,6 +84,8 @@ pub(crate) struct Anchor {
     /// The viewstamps up to `head` and of all records of this generation.
     pub(crate) history: ViewHistory,
     pub(crate) start: LogStart,
+    /// Whether a sync marker or a record follows every completed write from `position` on.
+    pub(crate) has_sync_markers: bool,
 }
 
 impl Anchor {
@@ -196,6 +200,7 @@ impl Superblock {
                 commit,
                 history,
                 start,
+                has_sync_markers: header.format_version >= FIRST_VERSION_WITH_SYNC_MARKERS,
             },
         };
         let is_consistent = superblock.anchor.is_consistent() && header.sequence < MAX_COUNTER;
@@ -210,6 +215,8 @@ pub(crate) struct SuperblockFiles {
     block_counts: [usize; 2],
     /// The number of valid copies of `sequence` in each file.
     current_copy_counts: [usize; 2],
+    /// The file name and the index of a block that `read_copies` could not read.
+    unreadable_block: Option<(&'static str, u64)>,
 }
 
 impl SuperblockFiles {
@@ -221,7 +228,9 @@ impl SuperblockFiles {
             let block_count = max_block_count.min(count_blocks(disk, name)? as usize);
             files.block_counts[file_index] = block_count;
             let mut blocks = Block::allocate_zeroed(block_count);
-            read_surviving_blocks(disk, name, 0, &mut blocks)?;
+            if let Some(&block) = read_surviving_blocks(disk, name, 0, &mut blocks)?.first() {
+                files.unreadable_block = Some((name, block));
+            }
             // The size of a damaged first copy is unknown, so any block may start the second.
             for first_block in 0..block_count {
                 let Some((sequence, copy)) = Superblock::decode_copy(&blocks[first_block..])?
@@ -236,6 +245,13 @@ impl SuperblockFiles {
             }
         }
         Ok((files, current))
+    }
+
+    /// Fails if a copy was unreadable, so that the superblock is not known to be lost or outdated.
+    pub(crate) fn check_readable(&self) -> Result<(), StorageError> {
+        self.unreadable_block.map_or(Ok(()), |(name, block)| {
+            Err(StorageError::UnreadableBlock { name: name.to_owned(), block })
+        })
     }
 
     /// Learns which files are damaged, so that the next update recreates or overwrites them first.

@@ -54,7 +54,7 @@ pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError
         }
     }
     if let (_, Some(superblock)) = SuperblockFiles::read_copies(disk)? {
-        let end = find_log_end(disk, &superblock)?;
+        let (end, _) = find_log_end(disk, &superblock)?;
         for segment in superblock.anchor.start.first_segment.max(1)..=end.segment {
             let file_name = format_segment_name(segment);
             let block_count = match segment == end.segment {
@@ -90,24 +90,34 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
     Ok(used)
 }
 
-/// Follows the record headers of the superblock's generation from its anchor.
+/// Follows the record headers of the superblock's generation from its anchor. Also returns the sync marker at
+/// the end, if there is one.
 pub(crate) fn find_log_end(
     disk: &dyn Disk,
     superblock: &Superblock,
-) -> Result<Position, StorageError> {
+) -> Result<(Position, Option<RecordHeader>), StorageError> {
     let Superblock { salt, ref anchor, .. } = *superblock;
     let (mut end, name) = (anchor.position, format_segment_name(anchor.position.segment));
     while end.block < anchor.segment_block_count {
         let first_block = end.block;
         let block_count = READ_BLOCK_COUNT.min(anchor.segment_block_count - first_block);
         let mut blocks = Block::allocate_zeroed(block_count as usize);
-        read_surviving_blocks(disk, &name, first_block.into(), &mut blocks)?;
+        let unreadable_blocks =
+            read_surviving_blocks(disk, &name, first_block.into(), &mut blocks)?;
         while let Some(block) = blocks.get((end.block - first_block) as usize) {
             match RecordHeader::decode(block, end, salt) {
-                Some(header) if header.generation == anchor.generation => end = header.get_end(),
-                _ => return Ok(end),
+                None if unreadable_blocks.contains(&end.block.into()) => {
+                    return Err(StorageError::from_unreadable_position(end));
+                }
+                Some(header) if header.generation == anchor.generation => {
+                    if header.is_sync_marker() {
+                        return Ok((end, Some(header)));
+                    }
+                    end = header.get_end();
+                }
+                _ => return Ok((end, None)),
             }
         }
     }
-    Ok(end)
+    Ok((end, None))
 }

@@ -92,7 +92,7 @@ impl LogWriter {
     /// A group is as many consecutive appends of one view as fit one record. A command that is
     /// written in part stays at the front with its remaining entries. A crash may thus leave any
     /// prefix of an append, and its truncation without any of its entries. A repair skips entries
-    /// that are not in the log. The log is trimmed whenever that is due, even if `queue` is empty.
+    /// that are not in the log, and stored ones while all reads fail. The log is trimmed whenever that is due, even if `queue` is empty.
     ///
     /// After an error that [is retryable](StorageError::is_retryable), `queue` is unchanged and
     /// must be passed again. After any other error, every call fails.
@@ -113,7 +113,7 @@ impl LogWriter {
         })
     }
 
-    /// Makes damage to the latest writes distinguishable from a torn write, and returns whether it
+    /// Makes the end of the log independent of its last sync marker, and returns whether it
     /// wrote anything. Call it, until it returns false, when no command has arrived for a while.
     ///
     /// The first step appends a record without entries. The second moves the superblock's anchor.
@@ -333,6 +333,7 @@ impl LogWriter {
             commit = commit.max(command_commit.min(head.op));
         }
         self.write_record(&group, head, commit)?;
+        self.write_sync_marker()?;
         Ok(group.len())
     }
 
@@ -349,7 +350,17 @@ impl LogWriter {
         });
         let entries = repairs.flatten().take_while(|entry| self.contains_entry(entry));
         let group = select_group(entries, max_size);
+        // While all reads fail, a stored copy is as good as a new one, and repeated repairs would fill the
+        // disk. If the stored copy is damaged, a later read reports that again.
+        let is_stored = |entry: &Entry| {
+            self.reader.index.lock_shared().find_record(entry.get_header().op).is_some()
+        };
+        let stored_count = group.iter().take_while(|entry| is_stored(entry)).count();
+        if stored_count > 0 && !self.can_read_new_writes()? {
+            return Ok(stored_count);
+        }
         self.write_record(&group, self.superblock.anchor.head, self.superblock.anchor.commit)?;
+        self.write_sync_marker()?;
         Ok(group.len())
     }
 
@@ -454,16 +465,10 @@ impl LogWriter {
         Ok(std::mem::take(&mut self.is_superblock_dirty))
     }
 
-    /// Appends a record with `entries`, after which the log has `head` and `commit`.
-    fn write_record(
-        &mut self,
-        entries: &[&Entry],
-        head: LogHead,
-        commit: OpNumber,
-    ) -> Result<(), StorageError> {
-        self.flush_superblock()?;
-        let Superblock { identity, state, salt, anchor, .. } = &mut self.superblock;
-        let mut header = RecordHeader {
+    /// Returns the header of a record at the end of the log that changes nothing.
+    fn create_header(&self) -> RecordHeader {
+        let Superblock { identity, state, salt, anchor, .. } = &self.superblock;
+        RecordHeader {
             magic: RECORD_MAGIC,
             salt: *salt,
             cluster: identity.cluster,
@@ -473,10 +478,57 @@ impl LogWriter {
             generation: anchor.generation,
             history_checksum: anchor.compute_history_checksum(),
             previous_head: anchor.head,
-            head,
-            commit,
+            head: anchor.head,
+            commit: anchor.commit,
             ..RecordHeader::new_zeroed()
+        }
+    }
+
+    /// Durably records that every record is synced. The anchor does so if the segment has no free block.
+    ///
+    /// After a retryable error, the repeated command replaces the entries of its first attempt.
+    fn write_sync_marker(&mut self) -> Result<(), StorageError> {
+        let has_free_block = self.count_free_blocks() > 0;
+        self.is_superblock_dirty |= !has_free_block;
+        self.flush_superblock()?;
+        if !has_free_block {
+            return Ok(());
+        }
+        let header = RecordHeader { sync_marker_flag: 1, ..self.create_header() };
+        let blocks = reserve_blocks(&mut self.buffer, 1);
+        header.encode_record(&[], blocks);
+        let name = format_segment_name(header.position.segment);
+        (self.reader.disk)
+            .write_blocks(&name, header.position.block.into(), blocks)
+            .map_err(StorageError::from_io("write", &name))
+    }
+
+    /// Returns whether the device can read a block of the log that it has just written. The segment must have
+    /// a free block.
+    fn can_read_new_writes(&mut self) -> Result<bool, StorageError> {
+        let Position { segment, block } = self.superblock.anchor.position;
+        let is_readable = |reader: &mut LogReader| {
+            let blocks = reader.read_blocks(segment, block as usize..block as usize + 1)?;
+            Ok(!blocks[0].is_unreadable())
         };
+        if is_readable(&mut self.reader)? {
+            return Ok(true);
+        }
+        // A write makes the device replace a bad sector.
+        self.write_sync_marker()?;
+        is_readable(&mut self.reader)
+    }
+
+    /// Appends a record with `entries`, after which the log has `head` and `commit`.
+    fn write_record(
+        &mut self,
+        entries: &[&Entry],
+        head: LogHead,
+        commit: OpNumber,
+    ) -> Result<(), StorageError> {
+        self.flush_superblock()?;
+        let mut header = RecordHeader { head, commit, ..self.create_header() };
+        let anchor = &mut self.superblock.anchor;
         header.describe_entries(entries);
         assert!(header.get_end().block <= anchor.segment_block_count && commit <= head.op);
         let has_terminator = header.get_end().block < anchor.segment_block_count;

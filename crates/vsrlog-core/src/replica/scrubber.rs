@@ -51,6 +51,8 @@ impl Replica {
         let first_op =
             self.log.skip_damage(self.scrubber.next_op.max(self.log.get_trimmed_op() + 1));
         if self.log.start_read(Reader::Scrubber, first_op, last_op, &mut self.actions) {
+            // A successful read replaces this pause, which paces the repetitions of a failed one.
+            self.scrubber.next_read_at = now + self.peers.get_resend_interval();
             return;
         }
         if let Some(manifest) = self.log.get_checkpoint().find_manifest() {

@@ -248,14 +248,26 @@ impl Cluster {
             ..self.options.storage.clone()
         };
         let result = Storage::open(Arc::clone(&host.disk) as _, &host.identity, &options);
-        // A record that cannot be read now is as lost as one that is damaged.
-        host.has_undetectable_fault |= host.disk.get_read_error_count() > read_error_count;
+        let has_transient_errors = host.disk.get_read_error_count() > read_error_count;
+        if !has_transient_errors && matches!(result, Err(StorageError::UnreadableBlock { .. })) {
+            // The errors are permanent, so the operator copies the directory to a new device.
+            host.disk.get_memory().corrupt_unreadable_blocks();
+            self.coverage.record_mark("boot: OperatorReplacedDevice");
+            return self.open_storage(replica);
+        }
+        // Only the blocks after a lost write reveal it.
+        host.has_undetectable_fault |=
+            result.is_ok() && host.disk.take_lost_log_write() && has_transient_errors;
         result.map_err(|error| {
             if matches!(error, StorageError::StateMachineTooOld(_)) {
                 self.coverage.record_mark("boot: BinaryTooOld");
                 return BootFailure::BinaryTooOld;
             }
-            check_storage_error(replica, &error);
+            if matches!(error, StorageError::UnreadableBlock { .. }) {
+                self.coverage.record_mark("boot: UnreadableBlock");
+            } else {
+                check_storage_error(replica, &error);
+            }
             self.trace(Node::from(replica), format_args!("fails to boot: {error}"));
             self.coverage.record_mark("boot: DeviceError");
             BootFailure::DeviceError

@@ -180,6 +180,12 @@ impl Driver {
         }
     }
 
+    /// Draws the name prefix of the files that are unreadable during one boot, of any replica.
+    pub(super) fn draw_unreadable_prefix(&mut self) -> Option<&'static str> {
+        let prefixes = ["", "wal-", "superblock-", "chunk-index-"];
+        self.rng.draw_chance(0.05).then(|| self.rng.draw_element(&prefixes))
+    }
+
     pub(super) fn start_device_errors(&mut self, replica: ReplicaId) {
         let (mut faults, probability) =
             (DiskFaults::default(), self.rng.draw_element(&[0.03, 0.1, 0.5]));

@@ -3,7 +3,9 @@
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, DiskImage, E, F, Stage};
+use vsrlog_sim::{
+    A, B, BootFailure, C, CallOptions, Cluster, ClusterOptions, D, DiskImage, E, F, Stage,
+};
 use vsrlog_storage::memory_disk::WriteFault;
 use vsrlog_storage::{BLOCK_SIZE, EntryLocation, SUPERBLOCK_FILE_NAMES};
 
@@ -101,6 +103,39 @@ fn s03_cluster_waits_while_the_only_reachable_copy_of_a_committed_entry_is_damag
 }
 
 #[test]
+fn s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_holders() {
+    let (mut cluster, client) = start_cluster();
+    cluster.partition_replicas(&[&[A, B, C]]);
+    let answer = cluster.commit_request(client);
+    ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [A, B].into_iter().for_each(|replica| cluster.corrupt_entry(replica, answer.op));
+    cluster.heal_links();
+    [A, B, D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for_timeouts(50);
+    assert_eq!(cluster.count_started_views(), 1);
+
+    cluster.heal_cluster();
+    cluster.assert_state(client, answer);
+}
+
+#[test]
+fn s08_read_errors_during_the_boot_of_every_replica_lose_nothing() {
+    for prefix in ["", "wal-", "superblock-"] {
+        let (mut cluster, client) = start_cluster();
+        let answers = cluster.commit_requests(client, 3);
+        ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        for replica in ALL {
+            cluster.get_disk(replica).set_unreadable_prefix(Some(prefix));
+            assert_eq!(cluster.boot_replica(replica, false), Err(BootFailure::DeviceError));
+            cluster.get_disk(replica).set_unreadable_prefix(None);
+        }
+
+        cluster.heal_cluster();
+        cluster.assert_state(client, answers[2]);
+    }
+}
+
+#[test]
 fn s04_view_starts_without_an_uncommitted_entry_whose_only_copy_is_damaged() {
     let (mut cluster, client) = start_cluster();
     let (calls, x) = cluster.prepare_on(&[A], client, 1);
@@ -147,7 +182,7 @@ fn s05_lost_rewrite_does_not_restore_a_truncated_suffix() {
         cluster.restart_replica(D);
 
         let (status, lost_op_count) = (cluster.get_status(D), x.op.count_since(common_op));
-        let expected = if has_later_write { (x.op + 1, lost_op_count) } else { (common_op, 0) };
+        let expected = (x.op + u64::from(has_later_write), lost_op_count);
         assert_eq!((status.head.op, status.damaged_op_count), expected);
         assert_eq!(cluster.list_holders(x), [A]);
         let answer = cluster.commit_request(client);

@@ -2,9 +2,9 @@
 //!
 //! A page is overwritten in one file only while the other holds a valid copy of it, so a crash
 //! leaves its old or its new content. Pages are independent: losing both copies of one loses only
-//! its chunks.
+//! its chunks. An unreadable copy is not lost, so loading fails if the other one is not valid.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use vsrlog_core::types::Checksum;
@@ -23,6 +23,9 @@ const LOAD_PAGE_COUNT: usize = 1024;
 
 /// The pages that one step of the scrubber verifies in each file.
 const SCRUB_PAGE_COUNT: usize = 16;
+
+/// The name of a file in which the page is unreadable, by page index.
+type UnreadablePages = BTreeMap<usize, &'static str>;
 
 /// A block of zeros is a valid page without chunks.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -73,12 +76,16 @@ impl IndexFiles {
         let (mut sequences, empty_page) = (Vec::new(), Page::new_zeroed());
         for start in (0..page_count).step_by(LOAD_PAGE_COUNT) {
             let pages = start..page_count.min(start + LOAD_PAGE_COUNT);
-            let files = self.read_pages(disk, pages.clone())?;
+            let (files, unreadable_pages) = self.read_pages(disk, pages.clone())?;
             for page_index in pages {
                 let copies = files
                     .each_ref()
                     .map(|blocks| Page::decode(blocks.get(page_index - start)?, page_index));
                 let current = copies.into_iter().flatten().max_by_key(|page| page.sequence);
+                if let (None, Some(&name)) = (current, unreadable_pages.get(&page_index)) {
+                    let (name, block) = (name.to_owned(), page_index as u64);
+                    return Err(StorageError::UnreadableBlock { name, block });
+                }
                 let current = current.unwrap_or(&empty_page);
                 for (copy, invalid_pages) in copies.into_iter().zip(&mut self.invalid_pages) {
                     if copy.is_none_or(|copy| copy.slots != current.slots) {
@@ -160,7 +167,7 @@ impl IndexFiles {
         let start = self.next_scrubbed_page;
         let end = page_count.min(start + SCRUB_PAGE_COUNT);
         self.next_scrubbed_page = if end == page_count { 0 } else { end };
-        for (file_index, blocks) in self.read_pages(disk, start..end)?.iter().enumerate() {
+        for (file_index, blocks) in self.read_pages(disk, start..end)?.0.iter().enumerate() {
             let table = table.lock_shared();
             for (page_index, block) in (start..).zip(blocks) {
                 let is_dirty = table.changes.dirty_pages.contains(&page_index)
@@ -183,16 +190,18 @@ impl IndexFiles {
         &self,
         disk: &dyn Disk,
         pages: Range<usize>,
-    ) -> Result<[Vec<Block>; 2], StorageError> {
+    ) -> Result<([Vec<Block>; 2], UnreadablePages), StorageError> {
+        let mut unreadable_pages = UnreadablePages::new();
         let mut files = self
             .page_counts
             .map(|count| Block::allocate_zeroed((pages.start..pages.end.min(count)).len()));
         for (blocks, name) in files.iter_mut().zip(CHUNK_INDEX_FILE_NAMES) {
             if !blocks.is_empty() {
-                read_surviving_blocks(disk, name, pages.start as u64, blocks)?;
+                let indexes = read_surviving_blocks(disk, name, pages.start as u64, blocks)?;
+                unreadable_pages.extend(indexes.into_iter().map(|index| (index as usize, name)));
             }
         }
-        Ok(files)
+        Ok((files, unreadable_pages))
     }
 
     fn write_pages(

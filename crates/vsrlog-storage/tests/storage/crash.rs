@@ -7,8 +7,8 @@ use vsrlog_core::storage::{DurableState, WriteOperation};
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
 use vsrlog_storage::{
-    BLOCK_SIZE, Block, Disk, SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions,
-    format_directory,
+    BLOCK_SIZE, Block, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
+    StorageOptions, format_directory,
 };
 
 use crate::fixture::*;
@@ -79,10 +79,51 @@ fn s7_power_loss_during_open_never_tears_the_only_superblock_file() {
 }
 
 #[test]
-fn damaged_last_write_is_discarded_whole_and_reported_once() {
+fn damage_to_the_last_completed_write_keeps_the_head() {
+    let zero_first_block = |fixture: &mut Fixture, op| {
+        let name = fixture.locate_entry(op).file_name;
+        fixture.disk.write_blocks(&name, 1, &Block::allocate_zeroed(1)).unwrap();
+    };
+    // The larger record ends its segment.
+    for body_size in [10, 9000, 14 * BLOCK_SIZE] {
+        for damage in [Fixture::damage_body, Fixture::damage_record_header, zero_first_block] {
+            let mut fixture = Fixture::new(create_options());
+            fixture.append_entries(1, &[10]);
+            fixture.append_entries(1, &[body_size]);
+            damage(&mut fixture, 2);
+            for _ in 0..2 {
+                assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(2..=2)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn live_scan_reports_damage_to_the_last_completed_write() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10, 10]);
+    fixture.damage_body(2);
+    let log = LogIterator::open_live(fixture.disk.clone()).unwrap();
+    assert_eq!(log.get_stored_state().damaged_ranges, [to_op_range(2..=2)]);
+}
+
+#[test]
+fn append_can_be_repeated_after_its_sync_marker_found_no_space() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10]);
+    fixture.disk.schedule_write_fault(1, WriteFault::NoSpace);
+    assert!(fixture.replace_entries(1, 1, &[10, 10], 3).unwrap_err().is_retryable());
+    fixture.replace_entries(1, 1, &[10, 10], 3).unwrap();
+    let state = fixture.restart_and_compare();
+    assert!(state.damaged_ranges.is_empty() && state.commit == OpNumber(3));
+}
+
+#[test]
+fn torn_last_write_is_discarded_whole_and_reported_once() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10, 10]);
     fixture.append_entries(1, &[10, 9000, 10]);
+    fixture.erase_sync_marker();
     fixture.damage_body(4);
     fixture.log.truncate(2);
     let state = fixture.restart_and_compare();
@@ -96,11 +137,12 @@ fn discarded_records_are_not_revived_by_later_appends() {
     for _ in 0..4 {
         fixture.append_entries(1, &[10]);
     }
-    // Ops 3 and 4 are unreadable for one boot only, and the write that erases them is lost.
+    fixture.erase_sync_marker();
+    // Ops 3 and 4 are misread for one boot only, and the write that erases them is lost.
     let intact_copy = MemoryDisk::clone(&fixture.disk);
     let name = fixture.locate_entry(3).file_name;
-    fixture.disk.mark_unreadable(&name, 2);
-    fixture.disk.mark_unreadable(&name, 3);
+    fixture.disk.corrupt_block(&name, 2);
+    fixture.disk.corrupt_block(&name, 3);
     fixture.log.truncate(2);
     assert!(fixture.restart_and_compare().has_discarded_tail);
     fixture.disk.restore_file(&name, &intact_copy);
@@ -114,6 +156,7 @@ fn discarded_record_that_extends_past_the_end_of_the_log_is_not_indexed() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[6000, 10]);
     fixture.repair_entries(to_op_range(1..=2));
+    fixture.erase_sync_marker();
     fixture.damage_body(2);
     // Both the write that erases the torn repair and the shorter one that replaces it are lost.
     let (name, torn_copy) = (fixture.locate_entry(1).file_name, MemoryDisk::clone(&fixture.disk));
@@ -134,8 +177,12 @@ fn s5_truncated_suffix_stays_removed_when_the_rewrite_is_lost() {
         fixture.replace_entries(2, new_view, &[20], 0).unwrap();
 
         let mut without_later_write = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
-        assert_opened_log(&mut without_later_write.storage, &fixture.log[..2]);
-        assert!(without_later_write.storage.stored_state.damaged_ranges.is_empty());
+        assert_eq!(without_later_write.restart_and_compare().damaged_ranges, [to_op_range(3..=3)]);
+
+        fixture.erase_sync_marker();
+        let mut without_marker = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
+        assert_opened_log(&mut without_marker.storage, &fixture.log[..2]);
+        assert!(without_marker.storage.stored_state.damaged_ranges.is_empty());
 
         fixture.append_entries(new_view, &[20]);
         assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(3..=3)]);
@@ -165,6 +212,7 @@ fn head_survives_a_crash_between_truncation_and_rewrite_even_if_it_is_damaged() 
     fixture.damage_body(2);
     fixture.disk.schedule_write_fault(2, WriteFault::Lost);
     fixture.replace_entries(2, 2, &[20], 0).unwrap();
+    fixture.erase_sync_marker();
     fixture.log.truncate(2);
     assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(2..=2)]);
     fixture.append_entries(3, &[30]);
@@ -216,6 +264,7 @@ fn request_body_cannot_pass_as_a_record() {
     let entries = EntryRange::new(vec![create_entry(&get_head(&fixture.log), 1, body)]).unwrap();
     let operation = WriteOperation::Append { entries, commit: OpNumber(0) };
     write_operation(&mut fixture.storage.writer, operation).unwrap();
+    fixture.erase_sync_marker();
     fixture.damage_record_header(2);
     assert_eq!(fixture.restart_and_compare().head.op, OpNumber(1));
 }

@@ -11,6 +11,7 @@ mod fixture;
 mod history;
 mod memory_disk;
 mod model;
+mod read_errors;
 mod read_write;
 mod space;
 mod trimming;

@@ -13,7 +13,7 @@ use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
 use vsrlog_storage::{
-    BLOCK_SIZE, Disk, SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions,
+    BLOCK_SIZE, Block, Disk, SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions,
 };
 
 use crate::fixture::*;
@@ -351,6 +351,10 @@ pub(crate) fn open_with_crashes(
         disk.restore_power();
         match result {
             Ok(storage) => return storage,
+            Err(StorageError::UnreadableBlock { name, block }) => {
+                disk.read_blocks(&name, block, &mut Block::allocate_zeroed(1)).unwrap_err();
+                disk.corrupt_unreadable_blocks();
+            }
             Err(error) => assert!(!has_power, "open failed: {error}"),
         }
     }

@@ -87,9 +87,10 @@ fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
 }
 
 #[test]
-fn damaged_last_write_in_a_recycled_segment_is_reported_once() {
+fn torn_last_write_in_a_recycled_segment_is_reported_once() {
     for damage in [Fixture::damage_body, Fixture::damage_record_header] {
         let mut fixture = create_recycled_log();
+        fixture.erase_sync_marker();
         damage(&mut fixture, 45);
         fixture.log.pop();
         assert!(fixture.restart_and_compare().has_discarded_tail);
