@@ -69,6 +69,15 @@ impl Checkpoints {
         self.executor_blocker.is_some()
     }
 
+    /// Returns whether a captured checkpoint is being written or saved, and nothing blocks it.
+    pub(super) fn is_job_advancing(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: None } | Stage::Saving { .. })
+    }
+
+    pub(super) fn is_job_blocked(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: Some(_) })
+    }
+
     pub(super) fn is_installing(&self) -> bool {
         matches!(self.stage, Stage::Installing)
     }

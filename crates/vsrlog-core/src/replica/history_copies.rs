@@ -62,6 +62,21 @@ impl Replica {
             .count()
     }
 
+    /// Returns whether this replica is still computing segments from its log while no peer reports an
+    /// intact history. A state transfer would discard that log, so it waits.
+    pub(super) fn may_be_computing_last_copy(&self) -> bool {
+        let can_compute = !self.is_history_unknown()
+            && self.describe_history().can_compute_segments
+            && !self.checkpoints.is_executor_blocked()
+            && !self.checkpoints.is_job_blocked();
+        let has_work = self.apply_feed.get_applied_op() < self.log.get_commit()
+            || self.checkpoints.is_job_advancing();
+        can_compute
+            && has_work
+            && self.may_have_history()
+            && self.count_lossless_copies(self.find_history_holders(None)) == 0
+    }
+
     fn may_have_history(&self) -> bool {
         let mut summaries =
             self.peers.iter_last_heartbeats().map(|(_, it)| HistorySummary::from(it.history));

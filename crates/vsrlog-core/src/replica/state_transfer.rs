@@ -115,6 +115,7 @@ impl Replica {
     pub(super) fn advance_state_transfer(&mut self) {
         if self.is_heartbeat_due
             && let Some(checkpoint) = self.choose_checkpoint()
+            && !self.may_be_computing_last_copy()
         {
             self.begin_transfer(checkpoint);
         }

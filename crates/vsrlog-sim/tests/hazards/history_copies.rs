@@ -183,3 +183,30 @@ fn scrubbers_return_to_old_segments_while_the_history_outgrows_them() {
     });
     assert!(is_repaired);
 }
+
+#[test]
+fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_log() {
+    let mut options =
+        ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    options.protocol.scrub_interval_ms = 100;
+    let (mut cluster, client) = start_with_history(options);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    cluster.stall_stage(B, Stage::Apply);
+    // The first capture is already queued, so even a transfer would not cancel it.
+    commit_checkpoints(&mut cluster, client, &[A], 2);
+    cluster.run_for_timeouts(1);
+    let id = *cluster.list_segments(A).last().unwrap();
+    cluster.isolate_replicas(&[B]);
+    commit_checkpoints(&mut cluster, client, &[A], 20);
+    cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
+    cluster.wait_until(|cluster| get_history(cluster, A).damaged_segment_count == 1);
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(128);
+    cluster.resume_stage(B, Stage::Apply);
+    cluster.wait_for_convergence();
+
+    assert!(cluster.get_status(B).transfer_count > 0);
+    cluster.wait_until(|cluster| cluster.select_stored_segments(A, &[id]) == [id]);
+}
