@@ -11,7 +11,7 @@ import threading
 import pytest
 from clusters import wait_until
 
-from vsrlog import CallCancelledError, Client, LogClient
+from vsrlog import CallCancelledError, CallTimeoutError, Client, LogClient
 
 
 @pytest.fixture(autouse=True)
@@ -304,3 +304,33 @@ def test_exit_raises_no_error_in_daemon_threads(log_cluster):
         while sys._current_frames()[thread.ident].f_code.co_qualname != "Call.wait":
             time.sleep(0.001)
     """)
+
+
+def test_subscription_that_is_polled_with_cancellations_reports_its_timeout(log_cluster, log):
+    async def poll_subscription(subscription):
+        for _ in range(1000):
+            task = asyncio.ensure_future(anext(subscription))
+            await asyncio.wait([task], timeout=0.01)
+            task.cancel()
+            await asyncio.wait([task])
+            if not task.cancelled():
+                return task.exception()
+
+    log_cluster.pause_replicas()
+    error = asyncio.run(poll_subscription(log.nonblocking.with_timeout(1).subscribe(1)))
+    log_cluster.resume_replicas()
+    assert isinstance(error, CallTimeoutError)
+
+
+def test_other_tasks_run_between_the_batches_of_a_backlog(log):
+    async def consume_backlog(subscription, last):
+        while subscription.position <= last:
+            other_task = asyncio.create_task(asyncio.Event().wait())
+            other_task.cancel()
+            await subscription.next_batch()
+            assert other_task.done()
+            # The next batch arrives meanwhile.
+            log.append(b"delay")
+
+    positions = [log.append(bytes(600_000)) for _ in range(20)]
+    asyncio.run(consume_backlog(log.nonblocking.subscribe(1), positions[-1]))

@@ -158,3 +158,9 @@ def test_buffer_of_pointers_is_refused(log):
             log.append(record)
     record = np.ones(1, [("Order", "u8"), ("Price", "c16")])
     assert next(log.subscribe(log.append(record))).body == record.tobytes()
+
+
+def test_buffer_of_text_is_refused_like_a_string(log):
+    for records in (["abc"], np.array(["abc"]), [np.array(["abc"])], [ctypes.c_wchar("a")]):
+        with pytest.raises(TypeError):
+            log.append_batch(records)

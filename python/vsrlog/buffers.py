@@ -26,7 +26,12 @@ _POINTER_CODE = re.compile(r"[OPXz&]|Z(?![efdg])")
 def get_view(data: Any) -> memoryview:
     """Return a view of `data`, or raise `TypeError` if it is not a buffer of values."""
     view = memoryview(data)
-    if view.format != "B" and _POINTER_CODE.search(_FIELD_NAME.sub(" ", view.format)):
+    if view.format == "B":
+        return view
+    codes = _FIELD_NAME.sub(" ", view.format)
+    if "u" in codes or "w" in codes:
+        raise TypeError(f"the buffer has the format {view.format!r}, which holds text; encode it")
+    if _POINTER_CODE.search(codes):
         raise TypeError(
             f"the buffer has the format {view.format!r}, which holds pointers instead of values; "
             "convert its items to bytes or to a fixed-size type"

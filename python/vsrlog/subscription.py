@@ -1,12 +1,13 @@
 """Ordered streams of committed items, which continue across failovers with no gap or duplicate.
 
 An exception can interrupt a fetch after the native subscription has advanced, so the position of
-record is the one kept here. After any exception, the next fetch subscribes again from it.
+record is the one kept here. After such an exception, the next fetch subscribes again from it.
 
 CPython runs a signal handler at the start of a function, after a call of a builtin and in a loop.
 None of these may come between the removal of an item from the buffer and its return.
 """
 
+import asyncio
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -89,14 +90,17 @@ class AsyncSubscription(Generic[T]):
     async def _fill_buffer(self) -> None:
         while not self._buffer:
             with require_unlocked(self._lock, "subscription"):
+                # A prefetched batch is ready at once, so a backlog would block the event loop.
+                await asyncio.sleep(0)
                 await self._start_fetch()
 
     def _start_fetch(self) -> Call[None]:
         if self._is_fetch_incomplete:
-            # The source may have passed ops without items, and those may be deleted by now.
+            # A source that has returned no batch keeps its progress, its replica and its timeout.
             if (op := self._source.find_awaited_op()) is not None:
                 self._position = max(self._position, (op, 0))
-            self._source = self._subscribe(*self._position)
+            else:
+                self._source = self._subscribe(*self._position)
         self._is_fetch_incomplete = True
         return _Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
 

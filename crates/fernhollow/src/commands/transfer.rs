@@ -108,7 +108,11 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
     };
     for transfer in &transfers {
-        writeln!(std::io::stdout(), "Transfer {} {outcome}", Uuid::from_u128(transfer.id))?;
+        // The error is not chained, because a closed pipe would then print nothing.
+        let id = Uuid::from_u128(transfer.id);
+        if let Err(error) = writeln!(std::io::stdout(), "Transfer {id} {outcome}") {
+            bail!("transfer {first_id} {outcome}, but cannot write to standard output: {error}");
+        }
     }
     Ok(())
 }

@@ -193,3 +193,12 @@ fn interrupted_transfer_names_the_id_with_which_it_executes_once() {
     cluster.run_client(&format!("{arguments} --id {id}"));
     assert_eq!(cluster.get_balance("2"), initial_balance + 5);
 }
+
+#[test]
+fn transfer_names_its_result_when_the_output_fails() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let mut command = cluster.build_client_command("transfer --from 1 --to 2 --amount 5");
+    expect_error(command.stdout(std::fs::File::create("/dev/full").unwrap()), "committed at op");
+}

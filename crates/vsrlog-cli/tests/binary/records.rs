@@ -189,3 +189,11 @@ fn append_discards_a_partial_record_when_the_interrupt_also_ends_its_input() {
     }
     assert!(!cluster.run_client("tail").contains("partial"));
 }
+
+#[test]
+fn append_names_its_records_when_the_output_fails() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let output = std::fs::File::create("/dev/full").unwrap();
+    expect_error(cluster.build_client_command("append a").stdout(output), "appended 1 record");
+}

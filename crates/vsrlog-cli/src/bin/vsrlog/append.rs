@@ -62,7 +62,9 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let result = appender.send_batch().await.and(result);
         result.map(|()| appender.format_summary()).with_context(|| appender.format_summary())
     })?;
-    Ok(writeln!(io::stdout(), "{summary}")?)
+    // The error is not chained, because a closed pipe would then print nothing.
+    writeln!(io::stdout(), "{summary}")
+        .map_err(|error| anyhow!("{summary}, but cannot write to standard output: {error}"))
 }
 
 struct Appender<'a> {
