@@ -10,8 +10,10 @@ use vsrlog_harness::launcher::ReplicaProcesses;
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
+use crate::log_fixture::terminate_replica;
 use crate::store_fixture::{TestStore, run_on_each_store};
 use crate::upgrade::FIXTURE_PATH;
+use crate::verify::damage_entry;
 
 /// A running cluster of one replica, and the location of its backups.
 struct BackupFixture<'a> {
@@ -271,7 +273,7 @@ fn offline_backups_have_the_last_acknowledged_request() {
     let fixture = BackupFixture::start_with(TestCluster::create(3), &store);
     let BackupFixture { processes, cluster, .. } = &fixture;
     cluster.append_record("first");
-    crate::log_fixture::terminate_replica(processes, 2);
+    terminate_replica(processes, 2);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         // The session stays open, so no later entry records the commit.
         let client = LogClient::new(cluster.connect_client().await);
@@ -286,5 +288,20 @@ fn offline_backups_have_the_last_acknowledged_request() {
     assert_eq!(fixture.restore_records(""), "first\nsecond\n");
     (0..3).for_each(|replica| processes.start_replica(replica).unwrap());
     fixture.back_up_record("third");
+    assert_eq!(fixture.restore_records(""), "first\nsecond\nthird\n");
+}
+
+#[test]
+fn damaged_entry_before_the_checkpoint_adds_a_gap() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    let damaged_op = fixture.cluster.append_record("second");
+    let checkpoint_op = fixture.trim_records(1);
+    fixture.cluster.append_record("third");
+    terminate_replica(&fixture.processes, 0);
+    damage_entry(&fixture.cluster.config.replicas[0].data_directory, damaged_op);
+    let report = expect_success(fixture.build_create().arg("--offline"));
+    assert!(report.contains(&format!("ops {damaged_op} to {}\n", checkpoint_op - 1)), "{report}");
     assert_eq!(fixture.restore_records(""), "first\nsecond\nthird\n");
 }

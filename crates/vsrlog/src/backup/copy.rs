@@ -200,7 +200,13 @@ impl Backup<'_> {
                 "its log starts after op {trimmed_op}, and its checkpoint was at op {op}"
             )));
         };
-        catalog.log_pieces.extend(self.copy_log(&mut log, parent, commit)?);
+        // Damage before the checkpoint only adds a gap.
+        let pieces = self.copy_intact_log(&mut log, parent, commit, checkpoint.head.op)?;
+        let has_gap = pieces.last().map_or(parent, |piece| piece.head).op < checkpoint.head.op;
+        catalog.log_pieces.extend(pieces);
+        if has_gap {
+            catalog.log_pieces.extend(self.copy_log(&mut log, checkpoint.head, commit)?);
+        }
         let suffix =
             self.select_suffix(&mut log, catalog.find_head().unwrap_or_default(), previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
@@ -285,9 +291,25 @@ impl Backup<'_> {
         parent: LogHead,
         commit: OpNumber,
     ) -> Result<Vec<LogPiece>, BackupError> {
+        self.copy_intact_log(log, parent, commit, parent.op)
+    }
+
+    /// Does the same, but damage up to `checkpoint_op` ends the copy without an error.
+    fn copy_intact_log(
+        &self,
+        log: &mut LogIterator,
+        parent: LogHead,
+        commit: OpNumber,
+        checkpoint_op: OpNumber,
+    ) -> Result<Vec<LogPiece>, BackupError> {
         let (mut pieces, mut head) = (Vec::new(), parent);
         log.seek_to_op(parent.op + 1);
-        let mut entries = log.take(commit.count_since(parent.op) as usize);
+        let ends_copy = |entry: &Result<Entry, StorageError>| match entry {
+            Err(StorageError::DamagedEntries(ops)) => *ops.start() <= checkpoint_op,
+            _ => false,
+        };
+        let entries = log.take(commit.count_since(parent.op) as usize);
+        let mut entries = entries.take_while(|entry| !ends_copy(entry)).fuse();
         let mut read_piece = || {
             let (first_op, mut bytes) = (head.op + 1, Vec::new());
             while bytes.len() < LOG_PIECE_BYTES
