@@ -26,6 +26,10 @@ pub struct ViewParameters {
     pub history_budget_bytes: Option<u64>,
     /// See [`ProtocolConfig::clock_jump_grace_ms`](crate::ProtocolConfig).
     pub clock_jump_grace_ms: u64,
+    /// Whether replicas compare only later replies. It is set in the first view after the primary's start,
+    /// because a new binary may encode the replies that it replays differently than the previous one did.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub resets_reply_checksum: bool,
 }
 
 impl ViewParameters {

@@ -161,6 +161,17 @@ pub trait StateMachine {
         }
     }
 
+    /// Returns whether `restore` reads a checkpoint of release 0.1.0 with separate types that never change.
+    ///
+    /// That checkpoint has no field names, so a later change of a type could misread it. By default, the
+    /// cluster therefore replaces it before it admits a request.
+    fn supports_first_format() -> bool
+    where
+        Self: Sized,
+    {
+        false
+    }
+
     /// Returns the highest version of the behavior that this binary implements.
     ///
     /// A cluster starts in version 1, and activates a higher one through its log once every replica
@@ -174,7 +185,8 @@ pub trait StateMachine {
     /// binary cannot decode. It must be deterministic, and accept in every later version what it
     /// accepts in one.
     ///
-    /// The primary calls it in the protocol step that admits a request, so it must be fast. A refused
+    /// The primary calls it before it admits a request: for up to 8 KiB in a protocol step, where it must
+    /// be fast, and for more on the thread that applies requests. A refused
     /// request is replaced with the empty one, which [`StateMachine::apply`] must answer with an error.
     /// Every replica calls it before each `apply` of a nonempty request, and stops if that is refused.
     fn get_request_validator(&self) -> Option<RequestValidator> {

@@ -1,12 +1,18 @@
 //! A typed value decodes to the value that was encoded, in bounded memory, or is refused.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use vsrlog_core::checkpoint::MemoryChunkStore;
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
+use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::typed::{TypedStateMachine, decode_input, decode_output, encode_input};
+use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::value::encode_value;
+use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 trait Value: Serialize + DeserializeOwned {}
 impl<T: Serialize + DeserializeOwned> Value for T {}
@@ -233,4 +239,34 @@ fn input_that_expands_in_memory_is_refused() {
         assert!(message.contains("the decoded value exceeds"), "{message}");
     }
     assert!(is_accepted(&encode_input(&Filter::OneOf(vec![String::new(); 1_000_000])).unwrap()));
+}
+
+#[test]
+fn data_of_the_first_format_is_reported_until_a_checkpoint_replaces_it() {
+    let mut executor =
+        Executor::new(ReplicaId(0), FilterService, Arc::new(MemoryChunkStore::default()));
+    for (format, is_captured, expected) in [
+        (FIRST_FORMAT, false, true),
+        (FIRST_FORMAT, true, true),
+        (CURRENT_FORMAT, false, true),
+        (CURRENT_FORMAT, true, false),
+    ] {
+        let body = Body::new(ViewParameters { format, ..Default::default() }.encode());
+        let (head, content) =
+            (executor.get_applied_head(), EntryContent::new(EntryKind::ViewStart, body));
+        let entry = Entry::new(&head, head.epoch, head.view, head.timestamp, content);
+        let commands = [
+            Some(ExecutorCommand::Apply(EntryRange::new(vec![entry]).unwrap())),
+            is_captured.then_some(ExecutorCommand::Capture { job_id: 0 }),
+            Some(ExecutorCommand::LoadSessions { view: View(1) }),
+        ];
+        let mut is_reported = false;
+        for command in commands.into_iter().flatten() {
+            executor.handle_command(command, &mut |output| {
+                is_reported |=
+                    matches!(output, ExecutorOutput::Event(ExecutorEvent::FirstFormatFound));
+            });
+        }
+        assert_eq!(is_reported, expected, "format {format}, captured: {is_captured}");
+    }
 }

@@ -224,6 +224,10 @@ impl StateMachine for Ledger {
         name::NAME
     }
 
+    fn supports_first_format() -> bool {
+        true
+    }
+
     fn check_data(&mut self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
         name::check_data(data)
     }

@@ -1,18 +1,21 @@
 //! What the replica and the executor tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::DeferredRead;
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
-use crate::entry::{Entry, EntryRange};
+use crate::entry::{Body, Entry, EntryRange};
 use crate::history_store::HistoryRoot;
 use crate::message::{Message, ReplyMark};
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionSummary;
-use crate::types::{ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View};
+use crate::types::{
+    Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View,
+};
 
 /// A request that a client has sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,8 @@ pub enum ExecutorCommand {
     RouteReplies(Vec<(OpNumber, ClientAddress)>),
     /// Repeats the replies to those requests that have been applied, and whose clients own their sessions.
     RepeatReplies(Vec<Retry>),
+    /// Validates requests that the primary has not admitted yet. Overtakes blocked commands.
+    Validate { version: u32, bodies: Vec<Body> },
     /// Prepares a request that is in the log, ahead of its `Apply`.
     Prepare(Entry),
     /// Answers `query` from the current state.
@@ -63,6 +68,10 @@ pub enum ExecutorEvent {
     Applied { latest: ReplyMark, periodic: ReplyMark },
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
+    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`.
+    Validated { version: u32, results: BTreeMap<Checksum, bool> },
+    /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
+    FirstFormatFound,
     /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
     ReadAnswered { connection: ConnectionId, query_bytes: usize },
     /// A `SessionTick` entry was applied.

@@ -71,6 +71,8 @@ pub struct Executor<S> {
     /// A copy of `state.op_gaps` for [`ApplyContext`], which is `Copy` and has no lifetime.
     context_op_gaps: &'static OpGaps,
     checkpoint: Checkpoint,
+    /// Whether the last captured or restored state, or an entry after it, has the first format.
+    has_first_format_data: bool,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
     prepared: PreparedRequests,
@@ -88,6 +90,7 @@ impl<S: StateMachine> Executor<S> {
             state: ExecutorState::default(),
             context_op_gaps: &NO_GAPS,
             checkpoint: Checkpoint::new(store),
+            has_first_format_data: false,
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
@@ -116,6 +119,9 @@ impl<S: StateMachine> Executor<S> {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
             }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
+            ExecutorCommand::Validate { version, bodies } => {
+                return emit(ExecutorOutput::Event(self.validate_new_requests(&bodies, version)));
+            }
             // The damaged chunk may not be part of the new checkpoint, and peers may have freed it.
             ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),
             ExecutorCommand::Restore(_) => {
@@ -178,6 +184,9 @@ impl<S: StateMachine> Executor<S> {
                 result?;
             }
             ExecutorCommand::LoadSessions { view } => {
+                if self.has_first_format_data && !S::supports_first_format() {
+                    emit(ExecutorOutput::Event(ExecutorEvent::FirstFormatFound));
+                }
                 let sessions = self.state.sessions.summarize_sessions();
                 let version = self.state.version.max(INITIAL_VERSION);
                 let event = ExecutorEvent::SessionsLoaded { view, version, sessions };
@@ -210,7 +219,8 @@ impl<S: StateMachine> Executor<S> {
                 emit(self.report_adopted());
                 emit(self.state.report_applied());
             }
-            ExecutorCommand::Resume | ExecutorCommand::Probe => {}
+            ExecutorCommand::Resume | ExecutorCommand::Probe | ExecutorCommand::Validate { .. } => {
+            }
         }
         Ok(())
     }
@@ -244,6 +254,10 @@ impl<S: StateMachine> Executor<S> {
             EntryBody::ViewStart(parameters) => {
                 self.state.sessions.set_parameters(parameters);
                 self.state.format = parameters.format;
+                self.has_first_format_data |= parameters.format == FIRST_FORMAT;
+                if parameters.resets_reply_checksum {
+                    (self.state.reply_checksum, self.state.periodic_mark) = Default::default();
+                }
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
                 time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
                 self.state.view_start_op = header.op;
@@ -365,6 +379,7 @@ impl<S: StateMachine> Executor<S> {
 
     fn capture_state(&mut self, id: u64) -> CheckpointJob {
         let (state, mut snapshot) = (self.state.clone(), self.state_machine.capture());
+        self.has_first_format_data = state.format == FIRST_FORMAT;
         CheckpointJob {
             id,
             descriptor: CheckpointDescriptor {
@@ -410,6 +425,7 @@ impl<S: StateMachine> Executor<S> {
             // A cluster's gaps never change, so this leaks 16 bytes per gap, once.
             self.context_op_gaps = Box::leak(Box::new(state.op_gaps.clone()));
         }
+        self.has_first_format_data = state.format == FIRST_FORMAT;
         self.state = state;
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::hint::black_box;
 
-use super::{Executor, Failure};
-use crate::entry::{Entry, EntryHeader, EntryKind};
+use super::{Executor, ExecutorEvent, Failure};
+use crate::entry::{Body, Entry, EntryHeader, EntryKind};
 use crate::quorum::INITIAL_VERSION;
 use crate::state_machine::{Prepared, StateMachine, validate_request};
 use crate::types::{Checksum, OpNumber};
@@ -94,6 +94,13 @@ impl<S: StateMachine> Executor<S> {
         self.validate_body(request, version).map_err(|cause| Failure::Incompatible { op, cause })
     }
 
+    pub(super) fn validate_new_requests(&self, bodies: &[Body], version: u32) -> ExecutorEvent {
+        let validator = self.state_machine.get_request_validator();
+        let is_valid = |body: &Body| validate_request(validator, body.get_bytes(), version).is_ok();
+        let results = bodies.iter().map(|body| (body.get_checksum(), is_valid(body))).collect();
+        ExecutorEvent::Validated { version, results }
+    }
+
     fn validate_body(&self, request: &[u8], version: u32) -> Result<(), String> {
         let validator = self.state_machine.get_replay_validator();
         validate_request(validator.filter(|_| !request.is_empty()), request, version)
@@ -109,7 +116,7 @@ mod tests {
 
     use super::*;
     use crate::checkpoint::{Checkpoint, CheckpointError, MemoryChunkStore, Snapshot};
-    use crate::entry::{Body, EntryContent, LogHead};
+    use crate::entry::{EntryContent, LogHead};
     use crate::state_machine::{ApplyContext, RequestValidator};
     use crate::types::ReplicaId;
 

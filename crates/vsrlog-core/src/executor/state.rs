@@ -26,7 +26,7 @@ pub(super) struct ExecutorState {
     /// one in its first memberships.
     pub(super) version: u32,
     pub(super) sessions: SessionTable,
-    /// Chains every reply so far.
+    /// Chains every reply since the last `ViewStart` entry that reset it.
     pub(super) reply_checksum: u64,
     pub(super) periodic_mark: ReplyMark,
     /// That of the last `ViewStart` entry.

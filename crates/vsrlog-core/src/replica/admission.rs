@@ -23,6 +23,7 @@ use super::batch_timer::BatchTimer;
 use super::checkpoint_schedule::CheckpointSchedule;
 use super::log_time::NextTimestamp;
 use super::sessions::Sessions;
+use super::validation::Validation;
 use super::window::ByteWindow;
 use super::{Phase, Replica};
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
@@ -33,7 +34,6 @@ use crate::message::{
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::session::{Registration, SessionSummary};
-use crate::state_machine::validate_request;
 use crate::types::{
     ClientIdentity, ClientRole, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View,
 };
@@ -45,6 +45,17 @@ const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
 enum QueueItem {
     Submission(Forwarded),
     Fence { token: u64 },
+}
+
+impl QueueItem {
+    fn find_body(&self) -> Option<&Body> {
+        match self {
+            Self::Submission(Forwarded { submission: Submission::Request(_, body), .. }) => {
+                Some(body)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,6 +73,7 @@ pub(super) struct Admission {
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     pub(super) checkpoint_schedule: CheckpointSchedule,
+    pub(super) validation: Validation,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
     /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
@@ -103,6 +115,13 @@ struct Batch {
     head: LogHead,
     timestamp: Timestamp,
     entry_points: ReplicaSet,
+}
+
+/// Returns the entry for an invalid `request`, which holds only its checksum. The session then stays in
+/// order, and the request gets its error reply like any other.
+fn refuse_request(request: EntryContent) -> EntryContent {
+    let body = Body::new(request.body.get_checksum().0.to_vec());
+    EntryContent { kind: EntryKind::RefusedRequest, body, ..request }
 }
 
 impl Replica {
@@ -212,6 +231,7 @@ impl Replica {
             answers,
             pipeline,
             checkpoint_schedule,
+            validation,
             next_membership,
             is_reconfiguring,
             is_epoch_confirmed,
@@ -266,6 +286,7 @@ impl Replica {
             self.record_time_step(batch.head.op);
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
+        validation.begin_step();
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
             && answers.len() < self.config.max_pipeline_ops
@@ -278,6 +299,15 @@ impl Replica {
             let content = if let Some(elapsed_time) = due_tick.take() {
                 Some(sessions.create_tick(elapsed_time, self.get_now(), op))
             } else if let Some((entry_point, item)) = queue.pop_front() {
+                let version = sessions.active_version;
+                let validate = |body| validation.find_result(self.request_validator, body, version);
+                let Some(is_valid) = item.find_body().map_or(Some(true), validate) else {
+                    queue.push_front((entry_point, item));
+                    let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
+                    self.actions
+                        .extend(validation.create_command(bodies, version).map(Action::Execute));
+                    break;
+                };
                 if let QueueItem::Submission(item) = &item {
                     queued_bytes[entry_point.to_index()] -= item.submission.get_size();
                 }
@@ -285,7 +315,7 @@ impl Replica {
                 let last_op = if content.is_some() { op } else { batch.head.op };
                 waiter = answer.is_none().then_some(entry_point);
                 answers.extend(answer.map(|answer| (last_op, entry_point, answer)));
-                content
+                if is_valid { content } else { content.map(refuse_request) }
             } else if let Some(id) = sessions.idle_ids.pop() {
                 let content = sessions.expire_idle_session(id, self.get_now(), op);
                 content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
@@ -459,24 +489,13 @@ impl Replica {
                 && catch_unwind(|| frees_space(request_bytes)).unwrap_or(false),
         )?;
         (session.last_request, session.last_op) = (number, op);
-        let (kind, body) = self.filter_request(body, sessions.active_version);
         Ok(Some(EntryContent {
-            kind,
+            kind: EntryKind::Request,
             session: id,
             request_number: number,
             unacknowledged_count,
             body,
         }))
-    }
-
-    /// Returns the entry for `body`, which holds only its checksum if the validator refuses it in `version`.
-    /// The session then stays in order, and the request gets its error reply like any other.
-    fn filter_request(&self, body: Body, version: u32) -> (EntryKind, Body) {
-        if validate_request(self.request_validator, body.get_bytes(), version).is_ok() {
-            (EntryKind::Request, body)
-        } else {
-            (EntryKind::RefusedRequest, Body::new(body.get_checksum().0.to_vec()))
-        }
     }
 
     /// A submission that `frees_space` may spend the reserve of full disks.

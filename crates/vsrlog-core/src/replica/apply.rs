@@ -67,6 +67,13 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 self.handle_sessions_loaded(view, version, sessions)
             }
+            ExecutorEvent::Validated { version, results } => {
+                if let Phase::Primary(primary) = &mut self.phase {
+                    primary.admission.validation.record_results(version, results);
+                }
+            }
+            // If this replica is no longer the primary, its successor gets the same report.
+            ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
             ExecutorEvent::RepliesRepeated { retry_count, answered } => {
                 self.handle_replies_repeated(retry_count, &answered)
             }
@@ -118,6 +125,7 @@ impl Replica {
     }
 
     pub(super) fn advance_apply_feed(&mut self) {
+        self.determinism.has_joined_view |= self.is_view_start_committed();
         let commit = self.log.get_commit();
         while self.apply_feed.sent_op < commit
             && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes

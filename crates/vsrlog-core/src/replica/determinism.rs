@@ -150,6 +150,8 @@ pub(super) struct Determinism {
     unconfirmed_manifest: Option<ChunkId>,
     /// The op of the agreement of all members on which the confirmation rests, or zero.
     unanimous_op: OpNumber,
+    /// Whether this process has been in a view whose `ViewStart` entry was committed.
+    pub(super) has_joined_view: bool,
 }
 
 impl Determinism {

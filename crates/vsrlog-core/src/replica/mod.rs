@@ -80,6 +80,7 @@ mod state_transfer;
 mod status;
 mod steady_clock;
 mod target;
+mod validation;
 mod view_change;
 mod view_reason;
 mod window;

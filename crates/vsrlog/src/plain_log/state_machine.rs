@@ -155,6 +155,10 @@ impl StateMachine for PlainLog {
         super::NAME
     }
 
+    fn supports_first_format() -> bool {
+        true
+    }
+
     fn check_data(&mut self, data: StoredData<'_>) -> Result<(), CheckpointError> {
         match data {
             StoredData::Request(request) => (decode_message::<Request>(request).map(drop))

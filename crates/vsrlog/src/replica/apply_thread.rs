@@ -55,6 +55,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         S::get_name()
     }
 
+    fn supports_first_format() -> bool {
+        S::supports_first_format()
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let call = || self.inner.apply(context, request);
         self.tracker.track_call("StateMachine::apply", Some(context.op), call)

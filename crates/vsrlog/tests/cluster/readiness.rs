@@ -17,7 +17,7 @@ static VALIDATOR_LOCK: Mutex<()> = Mutex::new(());
 #[derive(Default)]
 struct BlockingMachine {
     query_lock: Arc<Mutex<()>>,
-    has_validator: bool,
+    validator: Option<RequestValidator>,
 }
 
 impl StateMachine for BlockingMachine {
@@ -43,8 +43,7 @@ impl StateMachine for BlockingMachine {
     }
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
-        self.has_validator
-            .then_some(|_, _| VALIDATOR_LOCK.lock().map(drop).map_err(|it| it.to_string()))
+        self.validator
     }
 }
 
@@ -85,7 +84,9 @@ async fn replica_whose_apply_thread_is_stuck_in_a_query_is_not_ready() {
 
 #[tokio::test]
 async fn outdated_status_of_a_stuck_protocol_step_is_not_ready() {
-    let machine = BlockingMachine { has_validator: true, ..Default::default() };
+    let validator: RequestValidator =
+        |_, _| VALIDATOR_LOCK.lock().map(drop).map_err(|it| it.to_string());
+    let machine = BlockingMachine { validator: Some(validator), ..Default::default() };
     let is_expected = |reason| reason == WaitReason::Unresponsive;
     check_blocked_replica(machine, &VALIDATOR_LOCK, |client| client.submit("request"), is_expected)
         .await;
@@ -98,4 +99,15 @@ fn stopped_replica_is_not_ready() {
     replica.shutdown().unwrap();
     let status = replica.get_status();
     assert_eq!((status.wait_reason, status.is_serving), (Some(WaitReason::Stopped), false));
+}
+
+#[tokio::test]
+async fn validation_of_a_large_request_does_not_block_the_protocol() {
+    static LOCK: Mutex<()> = Mutex::new(());
+    let validator: RequestValidator = |_, _| LOCK.lock().map(drop).map_err(|it| it.to_string());
+    let machine = BlockingMachine { validator: Some(validator), ..Default::default() };
+    // Only a running protocol thread reports this reason.
+    let is_expected = |reason| matches!(reason, WaitReason::ApplyStalled { .. });
+    check_blocked_replica(machine, &LOCK, |client| client.submit(vec![1; 100_000]), is_expected)
+        .await;
 }

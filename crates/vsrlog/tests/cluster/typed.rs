@@ -249,3 +249,55 @@ async fn new_variant_is_refused_until_its_version_is_active() {
     }
     client.submit(&NewerRequest::Clear).await.unwrap();
 }
+
+#[tokio::test]
+async fn added_reply_field_causes_no_lasting_divergence() {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Original {}
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Extended {
+        #[serde(default)]
+        note: String,
+    }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Constant<T>(T);
+    impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Constant<T> {
+        const NAME: &'static str = "test";
+
+        type Request = ();
+        type Reply = T;
+        type Query = ();
+        type Answer = ();
+
+        fn apply_request(&mut self, _: &ApplyContext, (): ()) -> T {
+            self.0.clone()
+        }
+
+        fn answer_query(&self, (): ()) {}
+    }
+    let mut cluster = TestCluster::create(3, Constant::<Original>::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let commit_checkpoint = async |cluster: &TestCluster<_>| {
+        let op = client.submit(encode_input(&()).unwrap()).await.unwrap().op;
+        for (_, replica) in cluster.iter_replicas() {
+            wait_until("a checkpoint is saved", || replica.get_status().checkpoint.head.op > op)
+                .await;
+        }
+    };
+    commit_checkpoint(&cluster).await;
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    commit_checkpoint(&cluster).await;
+    cluster.stop_all_replicas().unwrap();
+
+    cluster.start_stopped_replicas_with(|_| Constant::<Extended>::default()).unwrap();
+    commit_checkpoint(&cluster).await;
+
+    wait_until("all replicas have one checkpoint and report no divergence", || {
+        let expected = cluster.get_replica(ReplicaId(0)).get_status().checkpoint;
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
+        statuses.all(|it| it.checkpoint == expected && it.divergence.is_none() && it.is_serving)
+    })
+    .await;
+}

@@ -54,6 +54,10 @@ impl StateMachine for NextVersion {
         Ledger::get_name()
     }
 
+    fn supports_first_format() -> bool {
+        Ledger::supports_first_format()
+    }
+
     fn frees_space(request: &[u8]) -> bool {
         Ledger::frees_space(request)
     }
