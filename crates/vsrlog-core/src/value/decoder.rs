@@ -66,6 +66,10 @@ impl<'de> Decoder<'de> {
         self.bytes.len()
     }
 
+    pub(super) fn skip_bytes(&mut self, count: usize) {
+        self.bytes = &self.bytes[count..];
+    }
+
     fn get_offset(&self) -> usize {
         self.total_bytes - self.bytes.len()
     }

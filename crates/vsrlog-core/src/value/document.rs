@@ -1,7 +1,12 @@
 //! Reads an encoded value without its type, one level at a time, so that a large one needs no tree in memory.
 
+use std::collections::BTreeMap;
+
 use super::decoder::Decoder;
 use super::{NEW_NAME, ValueError, tag};
+
+/// The size of the smallest value whose end is cached.
+const MIN_CACHED_BYTES: usize = 256;
 
 /// Where a value is in the bytes of a [`Document`].
 #[derive(Clone, Copy, PartialEq)]
@@ -39,11 +44,13 @@ pub(super) struct Document<'a> {
     bytes: &'a [u8],
     /// Each name, after the number of bytes that follow its definition.
     names: Vec<(usize, &'a str)>,
+    /// By start offset. Without it, a value would be scanned once for each level above it.
+    end_offsets: BTreeMap<usize, usize>,
 }
 
 impl<'a> Document<'a> {
     pub(super) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: Vec::new() }
+        Self { bytes, names: Vec::new(), end_offsets: BTreeMap::new() }
     }
 
     /// `position` is offset 0, or comes from an earlier result.
@@ -90,7 +97,16 @@ impl<'a> Document<'a> {
 
     fn skip_value(&mut self, decoder: &mut Decoder<'a>) -> Result<Position<'a>, ValueError> {
         let offset = self.bytes.len() - decoder.count_remaining_bytes();
-        self.take_node(decoder).map(|_| Position::Offset(offset))
+        if let Some(&end_offset) = self.end_offsets.get(&offset) {
+            decoder.skip_bytes(end_offset - offset);
+        } else {
+            self.take_node(decoder)?;
+            let end_offset = self.bytes.len() - decoder.count_remaining_bytes();
+            if end_offset - offset >= MIN_CACHED_BYTES {
+                self.end_offsets.insert(offset, end_offset);
+            }
+        }
+        Ok(Position::Offset(offset))
     }
 
     fn take_name(&mut self, decoder: &mut Decoder<'a>) -> Result<&'a str, ValueError> {

@@ -6,7 +6,7 @@ use serde::ser::{self, Serialize};
 
 use super::document::Position;
 use super::order::{get_base_name, is_hashed};
-use super::{NEW_NAME, ValueError, tag};
+use super::{MAX_ENCODED_DEPTH, NEW_NAME, ValueError, tag};
 
 type Name = &'static str;
 type Result<T = ()> = std::result::Result<T, ValueError>;
@@ -35,12 +35,13 @@ pub(super) struct Encoder {
     bytes: Vec<u8>,
     /// The position of each name that has been written.
     names: BTreeMap<Name, u32>,
+    depth: usize,
     trace: Option<EncodingTrace>,
 }
 
 impl Encoder {
     pub(super) fn new(bytes: Vec<u8>) -> Self {
-        Self { bytes, names: BTreeMap::new(), trace: None }
+        Self { bytes, names: BTreeMap::new(), depth: 0, trace: None }
     }
 
     pub(super) fn encode_with_trace(value: &impl Serialize) -> Result<(Vec<u8>, EncodingTrace)> {
@@ -86,6 +87,25 @@ impl Encoder {
         self.write_sized(NEW_NAME as u8, name.as_bytes())
     }
 
+    #[inline]
+    fn increase_depth(&mut self) -> Result {
+        self.depth += 1;
+        if self.depth > MAX_ENCODED_DEPTH {
+            return Err(ValueError::new(format_args!(
+                "the value has over {MAX_ENCODED_DEPTH} levels of nesting"
+            )));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn encode_nested<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        self.increase_depth()?;
+        value.serialize(&mut *self)?;
+        self.depth -= 1;
+        Ok(())
+    }
+
     fn begin_variant(&mut self, tag: u8, variant: Name) -> Result<&mut Self> {
         self.bytes.push(tag);
         self.write_name(variant)?;
@@ -104,6 +124,7 @@ impl Encoder {
         tag: u8,
         is_unordered: impl FnOnce() -> bool,
     ) -> Result<CompoundEncoder<'_>> {
+        self.increase_depth()?;
         let start = self.bytes.len();
         if let Some(trace) = self.trace.as_mut().filter(|_| is_unordered()) {
             trace.unordered_offsets.push(start);
@@ -193,7 +214,7 @@ impl<'a> ser::Serializer for &'a mut Encoder {
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
         self.bytes.push(tag::SOME);
-        value.serialize(self)
+        self.encode_nested(value)
     }
 
     fn serialize_unit(self) -> Result {
@@ -219,7 +240,7 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         variant: Name,
         value: &T,
     ) -> Result {
-        value.serialize(self.begin_variant(tag::VARIANT, variant)?)
+        self.begin_variant(tag::VARIANT, variant)?.encode_nested(value)
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<CompoundEncoder<'a>> {
@@ -298,6 +319,7 @@ impl CompoundEncoder<'_> {
     /// A sequence of bytes, such as a `Vec<u8>`, loses the tags of its elements.
     fn finish_compound(self) -> Result {
         let Self { encoder, start } = self;
+        encoder.depth -= 1;
         let (elements, remainder) = encoder.bytes[start + 1..].as_chunks::<2>();
         if encoder.bytes[start] == tag::SEQUENCE
             && remainder.is_empty()

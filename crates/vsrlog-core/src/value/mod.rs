@@ -30,6 +30,11 @@ use self::order::compare_in_order;
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;
 
+/// The nesting of any encoded value. [`STATE_STACK_BYTES`] has about 1 KiB for each level.
+const MAX_ENCODED_DEPTH: usize = 250_000;
+/// The stack size of a thread that writes or restores a checkpoint.
+pub const STATE_STACK_BYTES: usize = 256 << 20;
+
 /// A new request or query may decode to this size, and [`MAX_EXPANSION_FACTOR`] times its own.
 const BASE_DECODED_BYTES: usize = 16 << 20;
 const MAX_EXPANSION_FACTOR: usize = 64;

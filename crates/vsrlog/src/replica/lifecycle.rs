@@ -190,7 +190,12 @@ impl ThreadGroup {
                 lifecycle.record_error(error);
             }
         };
-        let handle = thread::Builder::new().name(name.clone()).spawn(run_guarded);
+        let mut builder = thread::Builder::new().name(name.clone());
+        // These threads recurse once for each level of the state's nesting.
+        if matches!(role, "apply" | "checkpoint") {
+            builder = builder.stack_size(vsrlog_core::value::STATE_STACK_BYTES);
+        }
+        let handle = builder.spawn(run_guarded);
         let to_error = |cause| ReplicaError::ThreadSpawn { thread: name, cause: Arc::new(cause) };
         self.threads.push(handle.map_err(to_error)?);
         Ok(())

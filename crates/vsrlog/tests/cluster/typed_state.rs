@@ -174,3 +174,44 @@ async fn ambiguous_untagged_variant_is_an_error_in_a_request_an_answer_and_a_che
     let error = wait_for_error(&mut cluster, REPLICA).await.to_string();
     assert!(error.contains("`untagged`") && error.contains("no checkpoint was saved"), "{error}");
 }
+
+#[tokio::test]
+async fn deeply_nested_state_is_restored_or_refused_without_a_stack_overflow() {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Revision {
+        number: u32,
+        parent: Option<Box<Self>>,
+    }
+    impl TypedStateMachine for Revision {
+        const NAME: &'static str = "test";
+
+        type Request = u32;
+        type Reply = ();
+        type Query = ();
+        type Answer = u32;
+
+        fn apply_request(&mut self, _: &ApplyContext, revision_count: u32) {
+            for number in 1..=revision_count {
+                *self = Self { number, parent: Some(Box::new(std::mem::take(self))) };
+            }
+        }
+
+        fn answer_query(&self, (): ()) -> u32 {
+            self.number
+        }
+    }
+    let mut cluster = TestCluster::create(1, Revision::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
+    cluster.start_stopped_replicas().unwrap();
+    let client = TypedClient::<Revision>::new(cluster.connect_client().await.unwrap());
+    let op = client.submit(&120_000).await.unwrap().op;
+    let replica = cluster.get_replica(REPLICA);
+    wait_until("a checkpoint is saved", || replica.get_status().checkpoint.head.op > op).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    assert_eq!(client.read(&()).await.unwrap().value, 120_000);
+
+    let _call = client.submit(&10_000);
+    let error = wait_for_error(&mut cluster, REPLICA).await;
+    assert!(error.to_string().contains("levels of nesting"), "{error}");
+}
