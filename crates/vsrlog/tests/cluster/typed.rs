@@ -301,3 +301,17 @@ async fn added_reply_field_causes_no_lasting_divergence() {
     })
     .await;
 }
+
+/// An open bug: replicas do not compare their request types, so the old one stops at this request.
+#[tokio::test]
+#[should_panic(expected = "the request was admitted")]
+async fn new_variant_without_a_new_version_is_refused_while_a_replica_lacks_it() {
+    let mut cluster = TestCluster::create(3, Count::<NewerRequest>::default).unwrap();
+    let (old_id, options) = (ReplicaId(2), ReplicaOptions::default());
+    cluster.start_replica_with(old_id, options, Count::<Request>::default()).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    let client = TypedClient::<Count<NewerRequest>>::new(cluster.connect_client().await.unwrap());
+    client.read_from(old_id, &()).await.unwrap();
+    cluster.stop_replica(old_id).unwrap();
+    assert!(client.submit(&NewerRequest::Clear).await.is_err(), "the request was admitted");
+}
