@@ -71,11 +71,6 @@ impl SharedTable {
     }
 }
 
-enum BlockError {
-    Unreadable,
-    Invalid,
-}
-
 struct Files {
     index: IndexFiles,
     /// The size of the chunk file.
@@ -236,7 +231,7 @@ impl DiskChunkStore {
         id: ChunkId,
         range: &Range<usize>,
         start: u64,
-    ) -> Result<Result<Bytes, BlockError>, StorageError> {
+    ) -> Result<Option<Bytes>, StorageError> {
         // An empty range reads one block too, so that reading an empty chunk verifies it.
         let last_index = range.end.saturating_sub(1) / PAYLOAD_SIZE;
         let first_index = last_index.min(range.start / PAYLOAD_SIZE);
@@ -247,18 +242,14 @@ impl DiskChunkStore {
         let mut bytes = Vec::with_capacity(range.len());
         for (index, block) in (first_index..).zip(&*blocks) {
             let Some(payload) = decode_block(id, index, &block.0) else {
-                return Ok(Err(if block.is_unreadable() {
-                    BlockError::Unreadable
-                } else {
-                    BlockError::Invalid
-                }));
+                return Ok(None);
             };
             let offset = index * PAYLOAD_SIZE;
             let end = PAYLOAD_SIZE.min(range.end - offset);
             bytes.extend_from_slice(&payload[range.start.saturating_sub(offset)..end]);
         }
         READ_BUFFER.set(buffer);
-        Ok(Ok(bytes.into()))
+        Ok(Some(bytes.into()))
     }
 
     fn read_range(&self, id: ChunkId, range: &Range<usize>) -> Result<Bytes, CheckpointError> {
@@ -268,23 +259,17 @@ impl DiskChunkStore {
         loop {
             let found = self.table.lock_shared().find_chunk(id);
             let (handle, blocks) = found.ok_or(CheckpointError::Unavailable(id))?;
-            // An unreadable chunk keeps its blocks, because it may be the only copy. It counts as
-            // stored again after a successful read of all of it.
-            let error = match self.read_content(id, range, blocks.start)? {
-                Ok(bytes) => {
-                    if handle.is_unreadable && range.len() as u64 == id.size {
-                        self.table.lock_exclusive().set_unreadable(id, handle, false);
-                    }
-                    return Ok(bytes);
+            // An unreadable or misread chunk keeps its blocks, because it may be the only copy. It counts
+            // as stored again after a successful read of all of it.
+            if let Some(bytes) = self.read_content(id, range, blocks.start)? {
+                if handle.is_unreadable && range.len() as u64 == id.size {
+                    self.table.lock_exclusive().set_unreadable(id, handle, false);
                 }
-                Err(error) => error,
-            };
+                return Ok(bytes);
+            }
             // The chunk may have been removed, and even written again, during the read.
             let mut table = self.table.lock_exclusive();
             if table.set_unreadable(id, handle, true) {
-                if matches!(error, BlockError::Invalid) {
-                    table.remove_chunk(id);
-                }
                 drop(table);
                 tracing::warn!(%id, ?blocks, "a chunk is damaged");
                 return Err(CheckpointError::Unavailable(id));
@@ -310,7 +295,13 @@ impl ChunkStore for DiskChunkStore {
             Err(CheckpointError::Unavailable(_)) => {}
             result => return result.map(drop),
         }
-        let reservation = self.reserve_space(count_chunk_blocks(id))?;
+        let reservation = self.reserve_space(count_chunk_blocks(id)).or_else(|error| {
+            // On a full disk, only the blocks of the unavailable copy have room for the intact one.
+            if error.is_retryable() && self.table.lock_exclusive().remove_unreadable_chunk(id) {
+                return self.reserve_space(count_chunk_blocks(id));
+            }
+            Err(error)
+        })?;
         let result = self.write_content(id, bytes, reservation.blocks.start);
         match result {
             Ok(()) => self.table.lock_exclusive().insert_chunk(id, reservation),

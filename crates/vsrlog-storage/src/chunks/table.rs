@@ -188,6 +188,15 @@ impl ChunkTable {
         self.set_slot(slot_index, Slot { id, first_block: blocks.start });
     }
 
+    /// Removes chunk `id` if its last read failed, and returns whether it did.
+    pub(super) fn remove_unreadable_chunk(&mut self, id: ChunkId) -> bool {
+        let is_unreadable = self.handles.get(&id).is_some_and(|handle| handle.is_unreadable);
+        if is_unreadable {
+            self.remove_chunk(id);
+        }
+        is_unreadable
+    }
+
     pub(super) fn remove_chunk(&mut self, id: ChunkId) {
         if let Some(ChunkHandle { slot_index, .. }) = self.handles.remove(&id) {
             self.changes.removed_blocks.push(self.slots[slot_index as usize].get_blocks());

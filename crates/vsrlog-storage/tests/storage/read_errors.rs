@@ -5,7 +5,9 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::types::Checksum;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk};
-use vsrlog_storage::{Block, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, Storage, StorageError};
+use vsrlog_storage::{
+    Block, CHUNK_FILE_NAME, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
+};
 
 use crate::fixture::*;
 
@@ -129,6 +131,22 @@ fn entry_that_was_misread_during_open_is_found_again() {
         }
         assert_eq!(compare_entries(&mut fixture.storage.reader, &fixture.log), expected_ops);
         fixture.disk.restore_file(&name, &intact_copy);
+    }
+}
+
+#[test]
+fn chunk_that_was_misread_keeps_its_blocks() {
+    let mut fixture = create_directory();
+    let (id, intact_copy) = (ChunkId::compute(CHUNK), MemoryDisk::clone(&fixture.disk));
+    fixture.disk.corrupt_block(CHUNK_FILE_NAME, fixture.storage.chunks.locate_chunk(id)[0]);
+    fixture.storage.chunks.read_ranges(&[(id, 0..CHUNK.len())]).unwrap_err();
+    assert!(!fixture.storage.chunks.contains_chunk(id));
+    fixture.storage.chunks.sync_chunks().unwrap();
+
+    fixture.disk.restore_file(CHUNK_FILE_NAME, &intact_copy);
+    for _ in 0..2 {
+        assert_eq!(fixture.storage.chunks.read_ranges(&[(id, 0..CHUNK.len())]).unwrap(), [CHUNK]);
+        fixture.restart_storage();
     }
 }
 
