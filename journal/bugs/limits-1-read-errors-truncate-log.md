@@ -9,6 +9,7 @@
   longer excuse a loss by themselves.
 - **Tests:** `read_errors::random_read_errors_during_open_lose_nothing`,
   `s08_read_errors_during_the_boot_of_every_replica_lose_nothing`.
-- **Cost:** the replica exits and must be started again. Peers still repair bad sectors, but if those cover both the
+- **Cost:** after ten attempts, the replica exits and must be started again.
+  Peers still repair bad sectors, but if those cover both the
   last record and its sync marker, the operator must replace the directory.
 - **Rejected:** failing on every read error: one bad sector would prevent the start, and so its repair.

@@ -33,6 +33,7 @@ mod protocol_queries;
 mod protocol_runner;
 mod query_threads;
 mod read_queue;
+mod read_retry;
 mod record_file;
 mod reply_batch;
 mod retained_log;
@@ -176,8 +177,10 @@ impl Replica {
             defers_retained_log: true,
             ..config.storage.to_options()
         };
-        adoption::check_unnamed_directory(disk.clone(), name, &mut state_machine)
-            .map_err(to_error)?;
+        let open_storage = || {
+            adoption::check_unnamed_directory(disk.clone(), name, &mut state_machine)?;
+            Storage::open(disk.clone(), &identity, &storage_options)
+        };
         let Storage {
             stored_state,
             membership,
@@ -187,7 +190,8 @@ impl Replica {
             scrubber,
             chunks,
             segments,
-        } = Storage::open(disk.clone(), &identity, &storage_options).map_err(to_error)?;
+        } = read_retry::retry_while_unreadable(read_retry::READ_RETRY_INTERVAL, open_storage)
+            .map_err(to_error)?;
         disk.stop_pacing();
         let store = TieredStore::open(chunks, segments, archive.clone().map(|it| it as _))
             .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
