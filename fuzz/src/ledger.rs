@@ -145,9 +145,10 @@ fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
         5 => encode_request::<u8>(Operation::GetImportStatus, &[]),
         7 => DeletionBound::Op(OpNumber(first_op)).encode_query(),
         8 => DeletionBound::Time { timestamp_ns }.encode_query(),
-        9 => {
-            encode_request(Operation::DeleteHistory, &[[first_op, u64::MAX, last_op % 2, last_op]])
-        }
+        9 => encode_request(
+            Operation::DeleteHistory,
+            &[[first_op, u64::MAX, last_op % 2, last_op, first_op % 2]],
+        ),
         _ => {
             let transfer = ExportedTransfer::new(
                 OpNumber(last_op),

@@ -1,5 +1,6 @@
 //! The typed client against replicas in this process.
 
+use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::TransferResult::*;
@@ -292,4 +293,53 @@ async fn export_outwaits_an_idle_log_and_reports_an_outage() {
         matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn deletion_executes_before_a_later_write_without_being_awaited() {
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let transfers = [1, 2].map(|amount| build_transfer([1, 2], amount));
+    let first = operator.create_transfers(&transfers[..1]).await.unwrap();
+    let mut deletion = std::pin::pin!(operator.delete_history(first.op + 1));
+    assert!(deletion.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    let second = operator.create_transfers(&transfers[1..]).await.unwrap();
+    let states = client.lookup_transfers(&transfers.map(|it| it.id)).await.unwrap().results;
+    assert_eq!(states, [TransferState::Deleted, build_state(&second, 0, transfers[1])]);
+    assert!(deletion.await.unwrap());
+}
+
+#[tokio::test]
+async fn isolated_replica_neither_denies_an_account_nor_exports_deleted_transfers() {
+    let (mut cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let op = client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap().op;
+    let replica = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
+    client.with_read_replica(Some(replica)).get_summary().await.unwrap();
+    // `replica` cannot tell whether the others have created an account or deleted history since.
+    for other in (0..3).map(ReplicaId).filter(|&other| other != replica) {
+        cluster.stop_replica(other).unwrap();
+    }
+
+    let reader = client.with_read_replica(Some(replica));
+    assert_eq!(reader.lookup_accounts_at(op, &[1]).await.unwrap().results[0].unwrap().debits, 1);
+    let reader = reader.with_timeout(Duration::from_secs(1));
+    let has_balance = reader.lookup_accounts_at(op, &[4]).await.is_ok();
+    let has_export = reader.export_transfers(op).next_batch().await.is_ok();
+    assert_eq!((has_balance, has_export), (false, false));
+}
+
+#[tokio::test]
+async fn queries_of_the_history_are_split_by_max_request_bytes() {
+    let mut cluster = TestCluster::create(1, || Ledger::new().unwrap()).unwrap();
+    cluster.get_config_mut().protocol.max_request_bytes = 64 << 10;
+    cluster.start_stopped_replicas().unwrap();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let op = client.create_accounts(&[1, 2].map(|id| build_account(id, 0))).await.unwrap().op;
+    client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    let states = client.lookup_accounts_at(op, &[1; 3_000]).await.unwrap().results;
+    assert_eq!(states.iter().filter(|state| state.unwrap().debits == 0).count(), 3_000);
+    let old = build_old_transfer(48 * HOUR_MS, [1, 2]);
+    let transfers: Vec<_> =
+        (0..8_000).map(|index| Transfer { id: old.id ^ index, ..old }).collect();
+    assert_eq!(client.create_transfers(&transfers).await.unwrap().results, [IdOutOfWindow; 8_000]);
 }

@@ -28,7 +28,10 @@ class BatchReply(Generic[T]):
         self.op = row[0]
         """The op of a write. For a read, the op whose state it shows."""
         self.timestamp_ns = row[1]
-        """The log time of the latest write up to `op`, in Unix nanoseconds."""
+        """The log time of the latest write up to `op`, in Unix nanoseconds.
+
+        With `at_op`, it is that of the latest write that the replica has applied.
+        """
         self.first_item_index = row[2]
         """The index of a write's first item in its op, which concurrent calls can share."""
         self.data = row[3]

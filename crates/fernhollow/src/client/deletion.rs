@@ -1,6 +1,7 @@
 //! The deletion of history: a read in which the ledger derives the bounds from its records, and a write.
 //!
-//! The write reads no record, so neither an archive nor a damaged chunk can stop the commits at it.
+//! A deletion by op takes effect in an earlier write, so that it keeps its position in the order of the calls.
+//! A write reads no record, so neither an archive nor a damaged chunk can stop the commits at it.
 
 use std::time::UNIX_EPOCH;
 
@@ -65,16 +66,15 @@ impl LedgerClient {
     }
 
     async fn delete_before_op(&self, op: OpNumber) -> Result<DeletionOutcome, LedgerError> {
-        self.client.resolve_position(op).await?;
-        if op.0 > self.get_summary().await?.op.0 + 1 {
-            return Err(ReplyError::Refused(Refusal::OpOutOfRange).into());
+        let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op.0) };
+        let result = self.submit_edit(encode_request(Operation::DeleteHistory, &[request])).await;
+        if let Err(LedgerError::Reply(ReplyError::Refused(Refusal::OpOutOfRange))) = result {
+            // An op of a lost history has an error of its own.
+            self.client.resolve_position(op).await?;
         }
-        // Both ends of the ops that a restore skips name one position. The lower keeps the restored op readable.
-        let op = match self.client.resolve_position(OpNumber(op.0.saturating_sub(1))).await {
-            Err(ClientError::Call(CallError::LostHistory { restored_op, .. })) => restored_op + 1,
-            result => result.map(|_| op)?,
-        };
-        let plan = match self.plan_deletion(DeletionBound::Op(op)).await {
+        result?;
+        // A plan covers at least the ops that are already deleted.
+        let plan = match self.plan_deletion(DeletionBound::Op(OpNumber(0))).await {
             // The records are damaged, or in an unavailable archive. The ledger then assumes the latest
             // timestamp that they can have.
             Err(LedgerError::Client(ClientError::Call(
@@ -82,9 +82,9 @@ impl LedgerClient {
             ))) => {
                 let first_retained_op = self.read_first_retained_op().await?;
                 DeletionPlan {
-                    op: op.0.max(first_retained_op),
+                    op: first_retained_op,
                     end_timestamp_ns: u64::MAX,
-                    has_transfers: (op.0 > first_retained_op).into(),
+                    has_transfers: (op.0 >= first_retained_op).into(),
                     earlier_op: 0,
                 }
             }
@@ -141,8 +141,12 @@ impl LedgerClient {
         requested_timestamp_ns: u64,
     ) -> Result<DeletionOutcome, LedgerError> {
         let DeletionPlan { op, end_timestamp_ns, has_transfers, earlier_op } = plan;
-        let request =
-            DeletionRequest { op, end_timestamp_ns, shortens_window: 0, requested_timestamp_ns };
+        let request = DeletionRequest {
+            op,
+            end_timestamp_ns,
+            requested_timestamp_ns,
+            ..DeletionRequest::default()
+        };
         self.submit_edit(encode_request(Operation::DeleteHistory, &[request])).await?;
         Ok(DeletionOutcome {
             first_retained_op: OpNumber(op),

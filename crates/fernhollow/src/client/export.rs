@@ -69,6 +69,8 @@ impl TransferExport {
     ) -> Result<Option<Vec<ExportedTransfer>>, LedgerError> {
         if !self.is_resolved {
             self.start = self.client.client.resolve_position(self.start).await?;
+            // A replica that lags behind this op may not know of a finished deletion.
+            self.applied_op = self.client.with_read_replica(None).get_summary().await?.op;
             (self.fetch_op, self.is_resolved) = (self.start.op, true);
         }
         while self.transfers.is_empty() && self.fetch_op <= last_op {

@@ -61,7 +61,8 @@ impl LedgerClient {
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) accounts with their totals exactly after
-    /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs no quorum.
+    /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs a quorum
+    /// only to confirm that an account does not exist.
     ///
     /// It waits until the replica has applied `op`, and fails with [`CallError::Trimmed`] if the next op
     /// is deleted. An account that was created later has totals of zero. The reply's `time` is current.
@@ -71,6 +72,36 @@ impl LedgerClient {
         ids: &[u128],
     ) -> Result<BatchReply<Option<AccountState>>, LedgerError> {
         check_batch_size(ids.len())?;
+        let (mut time, mut results) = (LedgerTime::default(), Vec::new());
+        for ids in ids.chunks(self.count_max_query_items::<SummedAccount>()) {
+            let states;
+            (time, states) = self.read_past_states(op, ids).await?;
+            results.extend(states);
+        }
+        // A replica that lags behind does not have the accounts that were created after its last op.
+        let mut missing: Vec<_> =
+            ids.iter().zip(&mut results).filter(|it| it.1.is_none()).collect();
+        for missing in missing.chunks_mut(self.count_max_query_items::<u128>()) {
+            let ids: Vec<_> = missing.iter().map(|(id, _)| **id).collect();
+            let reply = self.with_read_replica(None).lookup_accounts(&ids).await?;
+            for ((_, result), state) in missing.iter_mut().zip(reply.results) {
+                **result = state.map(|state| AccountState { debits: 0, credits: 0, ..state });
+            }
+        }
+        Ok(BatchReply { op, first_item_index: 0, time, results })
+    }
+
+    /// Returns how many items of the type `T` fit in a query, after its header and an op.
+    pub(super) fn count_max_query_items<T>(&self) -> usize {
+        (self.client.get_max_request_bytes().saturating_sub(2 * size_of::<u64>()) / size_of::<T>())
+            .max(1)
+    }
+
+    async fn read_past_states(
+        &self,
+        op: OpNumber,
+        ids: &[u128],
+    ) -> Result<(LedgerTime, Vec<Option<AccountState>>), LedgerError> {
         let (time, mut totals) = self.read_later_totals(op, ids).await?;
         let mut next_op = op.0 + 1;
         loop {
@@ -99,7 +130,7 @@ impl LedgerClient {
             next_op = progress.next_op;
         }
         let results = totals.iter().map(|it| (it.state.account.id != 0).then_some(it.state));
-        Ok(BatchReply { op, first_item_index: 0, time, results: results.collect() })
+        Ok((time, results.collect()))
     }
 
     /// Reads the first totals of each of `ids` that the ledger has kept from `op` on.

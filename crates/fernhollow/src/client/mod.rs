@@ -287,8 +287,10 @@ impl LedgerClient {
         let read_part = move |ids: &[u128]| {
             client.read_items(Operation::LookupTransfers, ids, min_op, TransferState::from_bytes)
         };
-        let parts: Vec<_> =
-            split_old_ids(ids, |&id| id).into_iter().map(<[u128]>::to_vec).collect();
+        let parts: Vec<_> = (ids.chunks(self.count_max_query_items::<u128>()))
+            .flat_map(|ids| split_old_ids(ids, |&id| id))
+            .map(<[u128]>::to_vec)
+            .collect();
         let first_reply = read_part(&parts[0]);
         async move {
             let mut reply = first_reply.await?;

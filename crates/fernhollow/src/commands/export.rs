@@ -83,8 +83,10 @@ fn fetch_transfers(
         if allow_incomplete {
             export = export.allow_incomplete();
         }
+        // The search ends at the latest write, and log time may reach `from_time` only later.
+        let mut start_time_ns = from_time.unwrap_or(0);
         loop {
-            let transfers = match export.next_batch_until(last_op).await {
+            let mut transfers = match export.next_batch_until(last_op).await {
                 Ok(Some(transfers)) => transfers,
                 Ok(None) => return Ok(()),
                 Err(LedgerError::Client(error)) if follow && report_outage(&error) => continue,
@@ -95,6 +97,13 @@ fn fetch_transfers(
                 }
                 Err(error) => return Err(error.into()),
             };
+            let is_early = |it: &&ExportedTransfer| {
+                !it.lost_fields.timestamp && it.timestamp_ns < start_time_ns
+            };
+            transfers.drain(..transfers.iter().take_while(is_early).count());
+            if transfers.first().is_some_and(|first| !first.lost_fields.timestamp) {
+                start_time_ns = 0;
+            }
             if !consume(transfers) {
                 return Ok(());
             }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use vsrlog::ApplyContext;
+use vsrlog::{ApplyContext, OpNumber};
 
 use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
 use super::{FIRST_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
-use crate::wire::history::{DeletionRequest, HistoryCut, HistoryWrite, Import};
+use crate::wire::history::{DeletionRequest, HistoryWrite, Import};
 
 impl Ledger {
     /// Returns why `edit` is refused.
@@ -19,8 +19,10 @@ impl Ledger {
         edit: &HistoryWrite,
     ) -> Result<(), Refusal> {
         let is_in_range = match edit {
-            HistoryWrite::Delete(DeletionRequest { op, .. })
-            | HistoryWrite::LegacyDelete(HistoryCut { op, .. }) => *op <= context.op.0,
+            HistoryWrite::Delete(DeletionRequest { op, .. }) => {
+                *op <= context.op.0 && context.find_lost_history(OpNumber(*op)).is_none()
+            }
+            HistoryWrite::LegacyDelete(cut) => cut.op <= context.op.0,
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op =
                     self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
@@ -65,11 +67,17 @@ impl Ledger {
         }
     }
 
-    fn delete_history(&mut self, context: &ApplyContext, op: u64, end_timestamp_ns: u64) {
+    fn delete_history(&mut self, context: &ApplyContext, mut request: DeletionRequest) {
+        // Both ends of the ops that a restore skips name one position. The lower keeps the restored op readable.
+        if request.op > self.edits.first_retained_op
+            && let Some(gap) = context.find_lost_history(OpNumber(request.op - 1))
+        {
+            request.op = gap.restored_op.0 + 1;
+        }
         let previous_floor_ms = self.edits.get_window_floor_ms(self.history.get_window());
         let edits = Arc::make_mut(&mut self.edits);
         let previous_end_ms = edits.get_deleted_id_end_ms();
-        edits.delete_history(op, end_timestamp_ns, self.counters.timestamp_ns);
+        edits.delete_history(request, self.counters.timestamp_ns);
         self.history.update_deleted_ids(previous_end_ms, edits.get_deleted_id_end_ms());
         // The first such deletion removes the floor of the legacy rules, which can be in the future.
         let window_move = self.plan_window_move(context, 0);
@@ -81,7 +89,7 @@ impl Ledger {
     pub(super) fn edit_history(&mut self, context: &ApplyContext, write: &HistoryWrite) -> Vec<u8> {
         let shortens_window = match write {
             HistoryWrite::Delete(request) => {
-                self.delete_history(context, request.op, request.end_timestamp_ns);
+                self.delete_history(context, *request);
                 request.shortens_window != 0
             }
             HistoryWrite::LegacyDelete(cut) => {
@@ -89,7 +97,7 @@ impl Ledger {
                     Arc::make_mut(&mut self.edits)
                         .apply_legacy_cut(*cut, self.counters.timestamp_ns);
                 } else {
-                    self.delete_history(context, cut.op, u64::MAX);
+                    self.delete_history(context, DeletionRequest::without_plan(cut.op));
                 }
                 cut.shortens_window != 0
             }

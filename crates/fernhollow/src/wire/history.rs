@@ -78,6 +78,8 @@ define_records! {
         shortens_window: u64,
         /// The time of a [`DeletionBound::Time`], which log time must have reached, or 0.
         requested_timestamp_ns: u64,
+        /// Unless it is zero, the records stay on disk for a [`DeletionPlan`], until a later request frees them.
+        awaits_plan: u64,
     }
 
     /// The item of [`Operation::DeleteHistory`] in the entries that commit `a31b98e` wrote.
@@ -128,6 +130,13 @@ define_records! {
         max_account_count: u64,
         /// The ledger's `id_budget`.
         id_budget: u64,
+    }
+}
+
+impl DeletionRequest {
+    /// Returns the request that deletes the ops before `op`, whose timestamps are not known.
+    pub fn without_plan(op: u64) -> Self {
+        Self { op, end_timestamp_ns: u64::MAX, ..Self::default() }
     }
 }
 

@@ -1,11 +1,13 @@
 //! The ledger while log time is in the future, and after `reset-time`.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::{compose_transfer_id, generate_transfer_id};
 
 use crate::clock_fixture::{OffsetClock, YEAR_S};
-use crate::fixture::{TestCluster, expect_error, expect_success};
+use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
 
 fn format_transfer(id: u128) -> String {
     format!("transfer --from 1 --to 2 --amount 1 --id {id}")
@@ -57,4 +59,23 @@ fn deletion_after_log_time_is_refused_although_the_operator_clock_is_ahead() {
     let deletion = format!("delete-history --before-time {bound_s}000000000");
     expect_error(&mut clock.attach_to(cluster.build_client_command(&deletion)), "in the future");
     assert_eq!(cluster.run_client("export"), transfers);
+}
+
+#[test]
+fn export_that_follows_from_a_future_time_prints_no_earlier_transfer() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let start_ns = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(3)).as_nanos() as u64;
+    let mut export = cluster.build_client_command(&format!("export -f --from-time {start_ns}"));
+    let mut child = export.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let reader = std::thread::spawn(move || lines.next().unwrap().unwrap());
+    wait_until("the export prints a transfer", || {
+        cluster.run_client("transfer --from 1 --to 2 --amount 1");
+        reader.is_finished().then_some(())
+    });
+    child.wait().unwrap();
+    let transfer: serde_json::Value = reader.join().unwrap().parse().unwrap();
+    assert!(transfer["timestamp_ns"].as_u64().unwrap() >= start_ns, "{transfer}");
 }

@@ -195,3 +195,13 @@ fn next_deletion_raises_the_bound_of_a_legacy_cut() {
     assert_eq!(ledger.create_transfer(payment), IdOutOfWindow);
     assert_eq!(ledger.lookup_transfer(payment.id), Deleted);
 }
+
+#[test]
+fn deletion_by_time_keeps_the_ops_between_its_time_and_the_next_transfer() {
+    let mut ledger = TestLedger::new();
+    let op = ledger.commit_at(START_MS);
+    [2, 3].into_iter().for_each(|day| ledger.create_account_at(START_MS + day * DAY_MS));
+    ledger.commit_at(START_MS + 4 * DAY_MS);
+    assert_eq!(ledger.delete_before_time(START_MS + DAY_MS).unwrap().op, op + 1);
+    assert_eq!(ledger.read_past_totals(op + 1, &[1]).unwrap(), [[10, 0]]);
+}

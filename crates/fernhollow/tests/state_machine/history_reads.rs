@@ -104,12 +104,14 @@ impl TestLedger {
         requested_timestamp_ns: u64,
     ) -> Result<(), ReplyError> {
         let request =
-            DeletionRequest { op, end_timestamp_ns, shortens_window: 0, requested_timestamp_ns };
+            DeletionRequest { op, end_timestamp_ns, requested_timestamp_ns, ..Default::default() };
         self.apply_edit(&encode_request(Operation::DeleteHistory, &[request]))
     }
 
     pub(crate) fn delete_before_op(&mut self, op: u64) -> DeletionPlan {
-        let plan = self.plan_deletion(DeletionBound::Op(OpNumber(op)));
+        let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op) };
+        self.apply_edit(&encode_request(Operation::DeleteHistory, &[request])).unwrap();
+        let plan = self.plan_deletion(DeletionBound::Op(OpNumber(0)));
         self.submit_deletion(plan.op, plan.end_timestamp_ns, 0).unwrap();
         plan
     }

@@ -9,7 +9,7 @@ use vsrlog::Bytes;
 
 use crate::ledger::checkpoint::ChunkKind;
 use crate::ledger::history::{IdWindow, MAX_LEAD_MS, WINDOW_MS};
-use crate::wire::history::{HistoryCut, Import};
+use crate::wire::history::{DeletionRequest, HistoryCut, Import};
 
 /// A write whose timestamp was below that of the write before.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub(in crate::ledger) struct DeletedTimes {
     pub(super) planned_op: u64,
     /// The bound of those before `planned_op`, which is derived from their records.
     pub(super) planned_end_ns: u64,
+    /// The records from this op on are deleted, but stay on disk until their bound is derived.
+    awaiting_op: Option<u64>,
 }
 
 /// Returns a time after that of each id that was decided before `end_timestamp_ns`.
@@ -143,13 +145,13 @@ impl HistoryEdits {
         self.get_forgotten_end_ms(window).max(deleted_end_ms)
     }
 
-    /// Deletes the ops before `op`. `end_timestamp_ns` is that of their plan, or `u64::MAX`.
-    pub(in crate::ledger) fn delete_history(
-        &mut self,
-        op: u64,
-        end_timestamp_ns: u64,
-        now_ns: u64,
-    ) {
+    /// Returns the op before which a checkpoint may free records.
+    pub(super) fn get_first_stored_op(&self) -> u64 {
+        self.deleted_times.and_then(|times| times.awaiting_op).unwrap_or(self.first_retained_op)
+    }
+
+    pub(in crate::ledger) fn delete_history(&mut self, request: DeletionRequest, now_ns: u64) {
+        let DeletionRequest { op, end_timestamp_ns, awaits_plan, .. } = request;
         let mut times = self.get_deleted_times();
         if op >= self.first_retained_op.max(2) {
             let stretches = self.list_stretches(self.first_retained_op..op, now_ns);
@@ -158,6 +160,7 @@ impl HistoryEdits {
             if end_timestamp_ns != u64::MAX {
                 (times.planned_op, times.planned_end_ns) = (op, times.end_ns);
             }
+            times.awaiting_op = (awaits_plan != 0).then(|| self.get_first_stored_op());
             self.first_retained_op = op;
         }
         self.deleted_times = Some(times);

@@ -132,10 +132,11 @@ impl JournalState {
         self.residency.update_intervals(written.summaries, window);
         writer.release_history_before(self.residency.get_first_resident_op());
         let deletable_op_end = self.residency.get_deletable_op_end(window);
-        writer.delete_history_before(edits.first_retained_op.min(deletable_op_end));
+        writer.delete_history_before(edits.get_first_stored_op().min(deletable_op_end));
 
         let is_deletable = |ids: &mut FirstFormatIds| {
-            ids.last_op < edits.first_retained_op && *ids.get_id_times_ms().end() < window.start_ms
+            ids.last_op < edits.get_first_stored_op()
+                && *ids.get_id_times_ms().end() < window.start_ms
         };
         if self.first_format.take_if(is_deletable).is_some() {
             FirstFormatIds::remove_chunks(writer);

@@ -44,19 +44,24 @@ impl TimeSearch<'_> {
             DeletionBound::Op(op) => op.0,
             DeletionBound::Time { timestamp_ns } => self.find_retained_op(timestamp_ns)?,
         });
-        let (mut end_ns, mut earlier_op) = (0, 0);
-        for stretch in self.list_stretches(first_retained_op..op) {
-            end_ns = end_ns.max(self.find_end_ns(stretch.ops)?);
+        let first_stored_op = self.view.edits.get_first_stored_op();
+        let (mut end_op, mut end_ns, mut earlier_op) = (first_retained_op, 0, 0);
+        for stretch in self.list_stretches(first_stored_op.max(1)..op) {
+            if let Some((stretch_end_op, stretch_end_ns)) = self.find_transfer_end(stretch.ops)? {
+                (end_op, end_ns) = (end_op.max(stretch_end_op), end_ns.max(stretch_end_ns));
+            }
         }
         if let DeletionBound::Time { timestamp_ns } = bound {
             earlier_op = self.find_earlier_op(op, timestamp_ns)?.unwrap_or(0);
-            if end_ns == 0 {
-                op = first_retained_op;
+            // The ops between two transfers are kept if they can be after `timestamp_ns`.
+            let first_kept = self.find_first_record(op..op + 1, 0)?;
+            if end_ns == 0 || first_kept.is_none_or(|it| it.timestamp_ns > timestamp_ns) {
+                op = end_op;
             }
         }
         Ok(DeletionPlan {
             op,
-            end_timestamp_ns: end_ns.max(self.find_deleted_end_ns()?),
+            end_timestamp_ns: end_ns.max(self.estimate_end_ns(first_stored_op)?),
             has_transfers: (end_ns > 0).into(),
             earlier_op,
         })
@@ -65,18 +70,22 @@ impl TimeSearch<'_> {
     /// Returns a time after the timestamp of each deleted transfer. It reads a record only if the latest
     /// deletion had no [`DeletionPlan`].
     pub(in crate::ledger) fn find_deleted_end_ns(&self) -> Result<u64, CheckpointError> {
+        self.estimate_end_ns(self.view.edits.first_retained_op)
+    }
+
+    /// Returns a time after each transfer before `op`. Those are deleted, and it reads none of them.
+    fn estimate_end_ns(&self, op: u64) -> Result<u64, CheckpointError> {
         let deleted = self.view.edits.get_deleted_times();
-        let first_retained_op = self.view.edits.first_retained_op;
         let mut end_ns = deleted.planned_end_ns;
         for TimeStretch { ops, timestamps_ns } in self.list_stretches(deleted.planned_op..u64::MAX)
         {
-            if ops.start >= first_retained_op {
+            if ops.start >= op {
                 break;
             }
-            let stretch_end_ns = if first_retained_op - 1 <= self.get_first_format_last_op() {
-                self.view.find_first_format_end_ns(ops.start..first_retained_op)?
+            let stretch_end_ns = if op - 1 <= self.get_first_format_last_op() {
+                self.view.find_first_format_end_ns(ops.start..op)?
             } else {
-                let first_kept = self.find_first_record(first_retained_op..ops.end, 0)?;
+                let first_kept = self.find_first_record(op..ops.end, 0)?;
                 first_kept.map_or(timestamps_ns.end, |it| it.timestamp_ns.saturating_add(1))
             };
             end_ns = end_ns.max(stretch_end_ns);
@@ -142,8 +151,8 @@ impl TimeSearch<'_> {
         Ok(record.filter(|record| ops.contains(&record.op)))
     }
 
-    /// Returns the time just after the last transfer of `ops`, which are in one stretch, or 0 if they have none.
-    fn find_end_ns(&self, ops: Range<u64>) -> Result<u64, CheckpointError> {
+    /// Returns the op and the time just after the last transfer of `ops`, which are in one stretch.
+    fn find_transfer_end(&self, ops: Range<u64>) -> Result<Option<(u64, u64)>, CheckpointError> {
         let get_position = |record: TransferRecord| (record.op, record.timestamp_ns);
         let mut last = (self.unsaved_records.iter())
             .rfind(|range| range.page.get_record(range.indexes.start).op < ops.end)
@@ -156,11 +165,15 @@ impl TimeSearch<'_> {
                 .or(earlier_chunk.map(|chunk| split_op_key(chunk.get_key())));
         }
         match last {
-            Some((op, timestamp_ns)) if op >= ops.start => Ok(timestamp_ns.saturating_add(1)),
-            _ if ops.start <= self.get_first_format_last_op() => {
-                self.view.find_first_format_end_ns(ops)
+            Some((op, timestamp_ns)) if op >= ops.start => {
+                Ok(Some((op + 1, timestamp_ns.saturating_add(1))))
             }
-            _ => Ok(0),
+            _ if ops.start <= self.get_first_format_last_op() => {
+                let end_op = ops.end.min(self.get_first_format_last_op() + 1);
+                let end_ns = self.view.find_first_format_end_ns(ops)?;
+                Ok((end_ns > 0).then_some((end_op, end_ns)))
+            }
+            _ => Ok(None),
         }
     }
 
