@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use fernhollow::{DeletionBound, LedgerClient};
 use vsrlog::OpNumber;
 use vsrlog_cli::ClientArguments;
@@ -62,10 +62,13 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         writeln!(std::io::stdout(), "Nothing was deleted; the history begins at op {first_op}")?;
     }
     if let Some(earlier_op) = outcome.earlier_op {
-        bail!(
+        let message = format!(
             "op {earlier_op} has a timestamp before --before-time, but is kept: log time was reset, and a \
              transfer before it has a later timestamp; to delete both, pass --before-op"
         );
+        // A command that has deleted transfers must not look like one without an effect.
+        ensure!(outcome.has_deleted_transfers, message);
+        eprintln!("warning: {message}");
     }
     Ok(())
 }
