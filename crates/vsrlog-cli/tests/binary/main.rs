@@ -2,6 +2,7 @@
 
 mod archive;
 mod archive_fixture;
+mod archive_identity;
 mod archive_status;
 mod backup;
 mod backup_faults;

@@ -19,6 +19,24 @@ pub trait Archive: Send + Sync {
     /// Returns the address of the archive. Another address stands for other content.
     fn get_location(&self) -> String;
 
+    /// Returns the part of the address that may differ among the replicas of one archive, such as an endpoint
+    /// from the environment. A replica forgets what it knows of the archive when this changes.
+    fn get_local_address(&self) -> String {
+        String::new()
+    }
+
+    /// Fails unless the store has the cluster's marker. Without it, the store may be another one, such as an
+    /// empty mount point. A store that cannot be confused needs no marker.
+    fn check_marker(&self) -> Result<(), ArchiveError> {
+        Ok(())
+    }
+
+    /// Writes the marker, unless it exists. Fails if the store has no object of the cluster, unless it
+    /// `may_be_empty`.
+    fn create_marker(&self, _may_be_empty: bool) -> Result<(), ArchiveError> {
+        Ok(())
+    }
+
     /// Creates or replaces the object of segment `id`, atomically and durably.
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError>;
 

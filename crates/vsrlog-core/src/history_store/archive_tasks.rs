@@ -35,12 +35,19 @@ fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
 
 pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
     let tag = compute_tag(state, entry.id);
+    let numbers = state.holdings.archive.archived_end.number..entry.range.end.number;
     (state.holdings.archive.archived_end, state.holdings.archive.tag) = (entry.range.end, tag);
+    // The archive may have what was taken for lost, so the archive lane must read those objects.
+    let lost = state.holdings.lost.clone();
+    for number in lost.overlapping(&numbers).cloned().flatten().filter(|it| numbers.contains(it)) {
+        state.record_damaged_object(number);
+    }
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 7] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 8] = [
         Self::adopt_archive_hint,
+        Self::mark_archive,
         Self::delete_objects,
         Self::verify_evicted_segment,
         Self::replace_damaged_object,
@@ -73,6 +80,23 @@ impl HistoryWorker {
         {
             return self.update_state(step, |state| record_archived(state, &entry));
         }
+        Ok(StepOutcome::Idle)
+    }
+
+    /// An empty store is taken for the archive only if nothing is known to be archived, and this replica can
+    /// fill it from the first segment on. Only a primary knows that its history is current.
+    fn mark_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let may_be_empty = {
+            let holdings = &self.store.lock_state().holdings;
+            if holdings.archive.is_marked || !step.command.is_primary {
+                return Ok(StepOutcome::Idle);
+            }
+            let (start, hint) = (holdings.start.number, step.command.archive_hint);
+            holdings.archive.archived_end.number.max(hint.archived_end) <= start
+                && (holdings.is_local(start) || start >= step.command.root.count_segments())
+        };
+        self.get_archive().create_marker(may_be_empty)?;
+        self.store.lock_state().holdings.archive.is_marked = true;
         Ok(StepOutcome::Idle)
     }
 
@@ -137,12 +161,7 @@ impl HistoryWorker {
         let Some(entry) = self.archive_in_order(step, number, is_done)? else {
             return Ok(StepOutcome::Idle);
         };
-        self.update_state(step, |state| {
-            record_archived(state, &entry);
-            if state.holdings.lost.contains(&number) {
-                state.record_damaged_object(number);
-            }
-        })
+        self.update_state(step, |state| record_archived(state, &entry))
     }
 
     /// Like `ensure_archived`, unless a lookahead lane `is_done` with segment `number`. Returns `None` while
@@ -263,7 +282,7 @@ impl HistoryWorker {
         }
         if !missing.is_empty() && !is_lost {
             // The archive has just answered, so it is no reason to doubt a loss.
-            self.store.lock_state().has_archive_failed = false;
+            self.store.lock_state().record_archive_read(id, false);
             return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
         }
         if missing != damaged {
@@ -275,6 +294,9 @@ impl HistoryWorker {
                 return Err(ArchiveError(message).into());
             }
         }
+        // A mount can disappear between two calls.
+        self.get_archive().check_marker()?;
+        self.store.lock_state().holdings.archive.is_marked = true;
         if missing.is_empty() {
             let state = &mut *self.store.lock_state();
             state.damaged_in_archive.remove(&number);

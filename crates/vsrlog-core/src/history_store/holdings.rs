@@ -49,6 +49,12 @@ pub(super) struct Holdings {
 pub(super) struct ArchiveHoldings {
     /// The hash of the archive's location, or zero without an archive.
     pub(super) fingerprint: u64,
+    /// The hash of the archive's local address, or zero if the file predates this field.
+    #[serde(skip)]
+    pub(super) local_fingerprint: u64,
+    /// Whether this replica has seen the archive's marker. It then never writes one.
+    #[serde(skip)]
+    pub(super) is_marked: bool,
     /// Some replica has read the segments before this position back from the archive.
     pub(super) archived_end: Position,
     /// Identifies the archive, and the history up to `archived_end`.
@@ -137,8 +143,10 @@ impl Holdings {
     /// between two blocks.
     pub(super) fn encode(&self, sequence: u64) -> (usize, [u8; BLOCK_SIZE]) {
         let (local, lost) = (Vec::from_iter(self.local.iter()), Vec::from_iter(self.lost.iter()));
-        let bytes =
-            postcard::to_stdvec(&(sequence, self, local, lost)).expect("integers are encodable");
+        // These come last, so that the zero padding of an older file decodes as their defaults.
+        let identity = (self.archive.local_fingerprint, self.archive.is_marked);
+        let bytes = postcard::to_stdvec(&(sequence, self, local, lost, identity))
+            .expect("integers are encodable");
         let mut block = [0; BLOCK_SIZE];
         encode_block(FILE_ID, &bytes, 0, &mut block);
         ((sequence % 2) as usize, block)
@@ -147,12 +155,14 @@ impl Holdings {
     /// Returns the latest intact version in `file`, and its sequence number.
     pub(super) fn decode(file: &[u8]) -> (u64, Self) {
         let decode_version = |block| {
-            let (sequence, holdings, local, lost): (
+            let (sequence, mut holdings, local, lost, identity): (
                 u64,
                 Self,
                 Vec<Range<Position>>,
                 Vec<Range<u64>>,
+                _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
+            (holdings.archive.local_fingerprint, holdings.archive.is_marked) = identity;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
             Some((sequence, Self { local, lost, ..holdings }))
         };

@@ -52,8 +52,12 @@ impl HistoryWorker {
         let state = &mut *self.store.lock_state();
         if !is_continued {
             let Holdings { unlinked_end, archive, .. } = state.holdings;
-            let archive =
-                ArchiveHoldings { fingerprint: archive.fingerprint, ..Default::default() };
+            let archive = ArchiveHoldings {
+                fingerprint: archive.fingerprint,
+                local_fingerprint: archive.local_fingerprint,
+                is_marked: archive.is_marked,
+                ..Default::default()
+            };
             *state = SharedState {
                 holdings: Holdings { unlinked_end, archive, ..Default::default() },
                 generation: state.generation + 1,

@@ -80,6 +80,8 @@ pub(super) struct SharedState {
     pub(super) has_archive_failed: bool,
     /// The segment of such a read, until the archive lane has repeated it successfully.
     pub(super) unread_segment: Option<SegmentId>,
+    /// The segments whose last such read has failed.
+    pub(super) unread_numbers: RangeSet<u64>,
 }
 
 impl SharedState {
@@ -111,11 +113,19 @@ impl SharedState {
         }
     }
 
-    fn record_archive_read(&mut self, id: SegmentId, has_failed: bool) {
+    pub(super) fn record_archive_read(&mut self, id: SegmentId, has_failed: bool) {
         self.has_archive_failed = has_failed;
         if has_failed {
             self.unread_segment = Some(id);
+            self.unread_numbers.insert(id.number..id.number + 1);
+        } else {
+            self.unread_numbers.remove(id.number..id.number + 1);
         }
+    }
+
+    /// Returns whether a failed read leaves it unknown if the archive has segment `number`.
+    pub(super) fn may_be_archived(&self, number: u64) -> bool {
+        self.has_archive_failed || self.unread_numbers.contains(&number)
     }
 
     pub(super) fn remove_local_before(&mut self, end: Position) {
@@ -144,6 +154,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
 
+/// The result is never zero.
+fn compute_fingerprint(address: &str) -> u64 {
+    let hash = blake3::hash(address.as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) | 1
+}
+
 fn record_damage(numbers: &mut BTreeSet<u64>, number: u64) {
     if numbers.len() < MAX_DAMAGED_COUNT {
         numbers.insert(number);
@@ -159,14 +175,16 @@ impl TieredStore {
         archive: Option<Arc<dyn Archive>>,
     ) -> Result<Self, CheckpointError> {
         let saved = Holdings::decode(&files.read_blocks(HOLDINGS_FILE_NUMBER, 0..2)?);
-        let fingerprint = archive.as_ref().map_or(0, |archive| {
-            let hash = blake3::hash(archive.get_location().as_bytes());
-            u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) | 1
+        let (fingerprint, local_fingerprint) = archive.as_ref().map_or((0, 0), |it| {
+            (compute_fingerprint(&it.get_location()), compute_fingerprint(&it.get_local_address()))
         });
         let mut holdings = saved.1.clone();
-        if holdings.archive.fingerprint != fingerprint {
+        if holdings.archive.fingerprint != fingerprint
+            || ![0, local_fingerprint].contains(&holdings.archive.local_fingerprint)
+        {
             holdings.archive = ArchiveHoldings { fingerprint, ..Default::default() };
         }
+        holdings.archive.local_fingerprint = local_fingerprint;
         let lost: Vec<u64> =
             holdings.lost.iter().cloned().flatten().take(MAX_DAMAGED_COUNT).collect();
         let mut state = SharedState { holdings, ..Default::default() };
@@ -431,5 +449,21 @@ impl ChunkStore for TieredStore {
 
     fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
         self.chunks.retain_chunks(retained)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_of_another_object_does_not_settle_a_failed_one() {
+        let [first, second] = [1, 2].map(|number| SegmentId { number, hash: [0; 16], size: 1 });
+        let mut state = SharedState::default();
+        state.record_archive_read(first, true);
+        state.record_archive_read(second, false);
+        assert!(state.may_be_archived(1) && !state.may_be_archived(2));
+        state.record_archive_read(first, false);
+        assert!(!state.may_be_archived(1));
     }
 }

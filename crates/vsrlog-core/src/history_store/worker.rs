@@ -289,7 +289,7 @@ impl HistoryWorker {
     /// Records that the peers have lost a piece of segment `number`, unless the archive may have it.
     fn record_loss(&mut self, number: u64) {
         let state = &mut *self.store.lock_state();
-        let has_archive_failed = self.store.archive.is_some() && state.has_archive_failed;
+        let has_archive_failed = self.store.archive.is_some() && state.may_be_archived(number);
         if !has_archive_failed && number >= state.holdings.start.number {
             if let Some(entry) = self.incomplete_segment.take_if(|it| it.id.number == number) {
                 state.holdings.insert_local(entry.range);

@@ -41,6 +41,7 @@ pub fn prune_backups(
     let retained: HashSet<_> = retained.into_iter().map(|id| contents.get_name(id)).collect();
     let prefixes = storage.list_children(CHUNK_PREFIX)?;
     run_in_parallel(prefixes.into_iter().map(Ok::<_, BackupError>), |prefix| {
+        storage.delete_staged_files(&prefix, |_| true)?;
         let mut names = storage.list_children(&prefix)?;
         names.retain(|name| !retained.contains(name) && parse_generation(name) < generation);
         if !names.is_empty() {

@@ -7,6 +7,16 @@ use url::Url;
 /// The keys that the query of an `s3://` URL may have. Credentials are not among them, because URLs are
 /// logged, and are part of the configuration that clients and backups hold.
 const S3_QUERY_KEYS: [&str; 2] = ["endpoint", "region"];
+/// The variables by which `object_store` selects the server of a bucket.
+const ENDPOINT_VARIABLES: [&str; 7] = [
+    "AWS_ENDPOINT",
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",
+    "AZURE_ENDPOINT",
+    "AZURE_STORAGE_ACCOUNT_NAME",
+    "AZURE_STORAGE_ENDPOINT",
+    "GOOGLE_BASE_URL",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Location {
@@ -53,6 +63,21 @@ impl Location {
         }
         object_store::path::Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
         Ok(Self::Bucket(url))
+    }
+
+    /// Returns the URL's `endpoint`, without a user or a password.
+    pub(crate) fn find_endpoint(&self) -> Option<String> {
+        let Self::Bucket(url) = self else { return None };
+        let endpoint = Url::parse(&url.query_pairs().find(|(key, _)| key == "endpoint")?.1).ok()?;
+        Some(endpoint[url::Position::BeforeHost..url::Position::AfterPath].to_owned())
+    }
+
+    /// Returns the values of the environment variables that select this location's server.
+    pub(crate) fn read_endpoint_variables(&self) -> String {
+        if matches!(self, Self::Directory(_)) || self.find_endpoint().is_some() {
+            return String::new();
+        }
+        ENDPOINT_VARIABLES.map(|name| std::env::var(name).unwrap_or_default()).join("\n")
     }
 
     /// Returns the path, or the URL without its query, for messages.

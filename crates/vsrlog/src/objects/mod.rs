@@ -9,6 +9,7 @@ mod conditional;
 mod location;
 mod lock;
 mod segments;
+mod staged_files;
 #[cfg(test)]
 mod tests;
 

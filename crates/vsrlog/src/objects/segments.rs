@@ -15,6 +15,8 @@ use crate::{Config, ConfigError};
 
 /// The number of digits of a segment's number that each level of a name has.
 const LEVEL_DIGIT_COUNTS: [usize; 3] = [6, 3, 3];
+/// The empty object below an archive's prefix that shows that the store is the right one.
+const MARKER_NAME: &str = "marker";
 
 #[derive(Clone)]
 pub(crate) struct SegmentObjects {
@@ -37,6 +39,10 @@ impl SegmentObjects {
         Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
     }
 
+    fn get_marker_name(&self) -> String {
+        format!("{}/{MARKER_NAME}", self.prefix)
+    }
+
     pub(crate) fn get_name(&self, id: SegmentId) -> String {
         let name = id.to_string();
         format!("{}/{}/{}/{name}", self.prefix, &name[..6], &name[6..9])
@@ -45,7 +51,8 @@ impl SegmentObjects {
     /// Returns `None` if the object is missing or damaged.
     pub(crate) fn read_content(&self, id: SegmentId) -> Result<Option<Bytes>, ObjectError> {
         let object = self.storage.read_object(&self.get_name(id))?;
-        Ok(object.and_then(|object| id.decode_object(&object)))
+        // Replicas read ranges, so they accept an object with further bytes.
+        Ok(object.and_then(|object| id.decode_object(object.get(..id.get_object_size() as usize)?)))
     }
 
     /// Writes the object, and reads it back.
@@ -66,6 +73,11 @@ impl SegmentObjects {
         let [first_digit_count, second_digit_count, _] = LEVEL_DIGIT_COUNTS;
         for (first, digits) in self.list_below(&self.prefix, "", first_digit_count, number)? {
             for (second, _) in self.list_below(&first, &digits, second_digit_count, number)? {
+                self.storage.delete_staged_files(&second, move |name| {
+                    name.get(..12)
+                        .and_then(|it| u64::from_str_radix(it, 16).ok())
+                        .is_some_and(|it| it < number)
+                })?;
                 let objects = self.list_below(&second, "", 12, number)?;
                 if !objects.is_empty() {
                     confirm()?;
@@ -108,10 +120,33 @@ impl From<ObjectError> for ArchiveError {
 
 impl Archive for SegmentObjects {
     fn get_location(&self) -> String {
-        self.storage.get_location().join_name(&self.prefix).display().to_string()
+        let location = self.storage.get_location();
+        let path = location.join_name(&self.prefix).display().to_string();
+        location.find_endpoint().map_or(path.clone(), |endpoint| format!("{path} at {endpoint}"))
+    }
+
+    fn get_local_address(&self) -> String {
+        self.storage.get_location().read_endpoint_variables()
+    }
+
+    fn check_marker(&self) -> Result<(), ArchiveError> {
+        let name = self.get_marker_name();
+        let reason = "it is missing, so this is not the cluster's archive; mount the archive or correct its \
+                      URL, or create that object if the archive is lost and this store replaces it";
+        let marker = self.storage.read_object(&name)?;
+        Ok(marker.map(drop).ok_or_else(|| self.storage.create_error("read", &name, reason))?)
+    }
+
+    fn create_marker(&self, may_be_empty: bool) -> Result<(), ArchiveError> {
+        let Err(error) = self.check_marker() else { return Ok(()) };
+        if !may_be_empty && self.storage.list_children(&self.prefix)?.is_empty() {
+            return Err(error);
+        }
+        Ok(self.storage.write_object(&self.get_marker_name(), Bytes::new())?)
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
+        self.check_marker()?;
         Ok(self.storage.write_object(&self.get_name(id), object)?)
     }
 
@@ -120,10 +155,15 @@ impl Archive for SegmentObjects {
         id: SegmentId,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        Ok(self.storage.read_range(&self.get_name(id), range)?)
+        let bytes = self.storage.read_range(&self.get_name(id), range)?;
+        if bytes.is_none() {
+            self.check_marker()?;
+        }
+        Ok(bytes)
     }
 
     fn delete_segments_before(&self, number: u64) -> Result<(), ArchiveError> {
+        self.check_marker()?;
         self.delete_before(number, &|| Ok(()))
     }
 }

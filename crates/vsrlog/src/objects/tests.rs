@@ -63,6 +63,7 @@ fn deletion_of_segments_crosses_prefixes_and_spares_later_ones_and_other_objects
     let directory = tempfile::tempdir().unwrap();
     let storage = Arc::new(open_directory(directory.path()));
     let segments = SegmentObjects::new(&storage, "history");
+    segments.create_marker(true).unwrap();
     let numbers = [0, 1, 0xfff, 0x1000, 0x1001, 0xff_ffff, 0x100_0000, 0x100_1000, (1 << 48) - 1];
     let get_name = |number| segments.get_name(SegmentId { number, ..SegmentId::default() });
     let other_names = ["history/abc", "history/000000/000/0", "history2/000000/000/000000000000-0"];
@@ -91,4 +92,28 @@ impl ObjectStorage {
         storage.backend = Backend::Bucket(Arc::new(object_store::memory::InMemory::new()));
         storage
     }
+}
+
+#[test]
+fn deletion_removes_the_staged_files_of_its_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    let segments = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "history");
+    let paths = [1, 2]
+        .map(|number| directory.path().join(format!("history/000000/000/{number:012x}-ab#1")));
+    std::fs::create_dir_all(paths[0].parent().unwrap()).unwrap();
+    paths.iter().for_each(|path| std::fs::write(path, "record").unwrap());
+    segments.delete_before::<ObjectError>(2, &|| Ok(())).unwrap();
+    assert_eq!(paths.map(|path| path.exists()), [false, true]);
+}
+
+/// Opening a bucket sends no request.
+#[cfg(feature = "cloud")]
+#[test]
+fn location_of_an_archive_has_its_endpoint_and_no_password() {
+    let [first, second] = [1, 2].map(|port| {
+        let url = format!("s3://bucket/a?endpoint=http://user:hidden@127.0.0.1:{port}");
+        let storage = ObjectStorage::open(&Location::parse(url.as_ref()).unwrap()).unwrap();
+        SegmentObjects::new(&Arc::new(storage), "cluster").get_location()
+    });
+    assert!(first != second && !first.contains("hidden"), "{first}");
 }

@@ -1,0 +1,83 @@
+//! Stores that are mistaken for the archive, and files in it that the product did not finish or write.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::archive_fixture::BUDGET_MIB;
+use crate::fixture::{TestCluster, expect_success, wait_until};
+use crate::store_fixture::TestStore;
+
+#[test]
+fn empty_mount_point_is_an_outage_also_after_a_restart() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(3, &store.url);
+    let processes = cluster.start_replicas();
+    let mut expected = cluster.append_history("a", 2 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+
+    let mount_point = Path::new(store.url.strip_prefix("file://").unwrap());
+    let volume = mount_point.with_extension("volume");
+    fs::rename(mount_point, &volume).unwrap();
+    fs::create_dir(mount_point).unwrap();
+    expected += &cluster.append_history("b", BUDGET_MIB as usize);
+    drop(processes);
+    let _processes = cluster.start_replicas();
+    expected += &cluster.append_history("c", BUDGET_MIB as usize);
+    wait_until("the status names the marker", || {
+        assert_eq!(mount_point.read_dir().unwrap().count(), 0);
+        cluster.run_client("status").contains("not the cluster's archive").then_some(())
+    });
+
+    fs::rename(volume, mount_point).unwrap();
+    cluster.wait_until_archived();
+    cluster.check_records(&expected);
+}
+
+#[test]
+fn archive_without_a_marker_is_adopted_and_ends_the_report_of_a_loss() {
+    let store = TestStore::create_in_directory();
+    let mut cluster = TestCluster::create_with_archive(3, &store.url);
+    let processes = cluster.start_replicas();
+    let expected = cluster.append_history("a", 3 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+    let mut objects = cluster.list_archived_objects(&store);
+    objects.retain(|_, size| *size > 0);
+    for name in objects.keys() {
+        store.write_object(&format!("moved/{name}"), &store.read_object(name).unwrap());
+    }
+    store.delete_object(objects.keys().nth(1).unwrap());
+    let has_loss = |history: &Value| history["lost_segment_count"] != 0;
+    wait_until("every replica reports the loss", || {
+        for replica in 0..3 {
+            cluster
+                .build_command(&format!("tail --replica {replica} --timeout-ms 1000"))
+                .output()
+                .unwrap();
+        }
+        cluster.list_history_statuses().iter().all(has_loss).then_some(())
+    });
+    let expected = expected + &cluster.append_history("b", 1);
+    drop(processes);
+
+    cluster.edit_config(|it| it.archive.as_mut().unwrap().url = store.join_url("moved"));
+    let _processes = cluster.start_replicas();
+    cluster.wait_until_archived();
+    wait_until("no replica reports a loss", || {
+        (!cluster.list_history_statuses().iter().any(has_loss)).then_some(())
+    });
+    cluster.check_records(&expected);
+}
+
+#[test]
+fn object_with_further_bytes_is_backed_up() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(1, &store.url);
+    let _processes = cluster.start_replicas();
+    cluster.append_history("a", 2 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+    let name = cluster.list_archived_objects(&store).into_keys().next().unwrap();
+    store.write_object(&name, &[store.read_object(&name).unwrap(), vec![b'\n']].concat());
+    expect_success(&mut cluster.build_backup_command(0, &cluster.get_directory().join("backups")));
+}
