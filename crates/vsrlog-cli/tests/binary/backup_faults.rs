@@ -305,3 +305,14 @@ fn damaged_entry_before_the_checkpoint_adds_a_gap() {
     assert!(report.contains(&format!("ops {damaged_op} to {}\n", checkpoint_op - 1)), "{report}");
     assert_eq!(fixture.restore_records(""), "first\nsecond\nthird\n");
 }
+
+#[test]
+fn verification_reports_no_file_that_a_concurrent_prune_has_deleted() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.trim_records(fixture.back_up_record("first") + 1);
+    fixture.back_up_record("second");
+    let repository = vsrlog::backup::Repository::open(&store.url).unwrap();
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    assert!(repository.verify_files().unwrap().damaged_paths.is_empty());
+}

@@ -88,14 +88,18 @@ impl HistoryWorker {
     fn mark_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
         let may_be_empty = {
             let holdings = &self.store.lock_state().holdings;
-            if holdings.archive.is_marked || !step.command.is_primary {
+            let (start, hint) = (holdings.start.number, step.command.archive_hint);
+            if holdings.archive.is_marked || !step.command.is_primary && hint.archived_end == 0 {
                 return Ok(StepOutcome::Idle);
             }
-            let (start, hint) = (holdings.start.number, step.command.archive_hint);
             holdings.archive.archived_end.number.max(hint.archived_end) <= start
                 && (holdings.is_local(start) || start >= step.command.root.count_segments())
         };
-        self.get_archive().create_marker(may_be_empty)?;
+        match step.command.is_primary {
+            true => self.get_archive().create_marker(may_be_empty)?,
+            false => self.get_archive().check_marker()?,
+        }
+        step.has_reached_archive = true;
         self.store.lock_state().holdings.archive.is_marked = true;
         Ok(StepOutcome::Idle)
     }

@@ -221,7 +221,7 @@ impl Repository {
             .ok_or_else(|| BackupError::Locked(self.storage.get_location().to_path()))
     }
 
-    fn read_from(
+    pub(super) fn read_from(
         storage: Arc<ObjectStorage>,
         lock: Option<WriterLock>,
     ) -> Result<Self, BackupError> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
-use vsrlog_core::history_store::{Archive, SegmentId, TieredStore};
+use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
@@ -123,7 +123,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             let result = self.write_directories(config, archive.as_ref());
             if let (Err(_), Some(archive)) = (&result, archive) {
                 // The error that caused the removal is the one to report.
-                let _ = archive.delete_segments_before(u64::MAX);
+                let _ = archive.delete_before::<BackupError>(u64::MAX, &|| Ok(()));
             }
             result.map(|last_entry| head = last_entry)
         })?;

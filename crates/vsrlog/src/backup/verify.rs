@@ -52,6 +52,13 @@ impl Repository {
         self.load_config()?;
         let ContentCheck { ids, damaged, intact_checkpoints, .. } =
             self.check_contents(&BTreeSet::new())?;
+        // A reader has no lock, so a concurrent prune may have deleted what this catalog names.
+        if !damaged.is_empty()
+            && let current = Self::read_from(std::sync::Arc::clone(&self.storage), None)?
+            && current.catalog != self.catalog
+        {
+            return current.verify_files();
+        }
         let mut intact = self.catalog.clone();
         intact.log_pieces.retain(|piece| !damaged.contains(&piece.id));
         intact.checkpoints = intact_checkpoints;

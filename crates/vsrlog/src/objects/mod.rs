@@ -8,6 +8,7 @@ mod cloud;
 mod conditional;
 mod location;
 mod lock;
+mod root_identity;
 mod segments;
 mod staged_files;
 #[cfg(test)]
@@ -15,7 +16,7 @@ mod tests;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ use vsrlog_transport::ThreadClass;
 
 pub(crate) use self::location::Location;
 pub(crate) use self::lock::WriterLock;
+use self::root_identity::RootIdentity;
 pub(crate) use self::segments::SegmentObjects;
 use crate::files::create_private_directory;
 
@@ -65,6 +67,8 @@ impl ObjectError {
 pub(crate) struct ObjectStorage {
     location: Location,
     backend: Backend,
+    /// The directory that a writer has locked. Every later call must act on that one.
+    locked_root: OnceLock<RootIdentity>,
     handle: Handle,
     call_permits: Arc<Semaphore>,
     /// The runtime, and a sender that is never sent on. Dropping it ends every waiting call.
@@ -120,6 +124,7 @@ impl ObjectStorage {
         Ok(Self {
             location: location.clone(),
             backend,
+            locked_root: OnceLock::new(),
             handle: runtime.handle().clone(),
             call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
             running: Mutex::new(Some((runtime, cancel_sender))),
@@ -220,9 +225,14 @@ impl ObjectStorage {
         let path = Path::parse(name).map_err(|error| self.create_error(operation, name, error))?;
         let ((sender, receiver), backend) = (crossbeam_channel::bounded(1), self.backend.clone());
         let permits = Arc::clone(&self.call_permits);
+        let root = self.locked_root.get().cloned();
         let task = self.handle.spawn(async move {
             if let Ok(_permit) = tokio::time::timeout(timeout, permits.acquire()).await {
-                let _ = sender.send(async { call(backend.open_store().await?, path).await }.await);
+                let call = async { call(backend.open_store().await?, path).await };
+                let _ = sender.send(match root {
+                    Some(root) => root.run_checked(call).await,
+                    None => call.await,
+                });
             }
         });
         let result = crossbeam_channel::select! {
@@ -265,6 +275,10 @@ impl Drop for ObjectStorage {
     fn drop(&mut self) {
         self.cancel_calls();
     }
+}
+
+fn convert_io_error(error: std::io::Error) -> object_store::Error {
+    object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }
 }
 
 fn allow_missing<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {

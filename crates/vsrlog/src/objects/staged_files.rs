@@ -4,7 +4,7 @@
 
 use std::{fs, io};
 
-use super::{Location, ObjectError, ObjectStorage, TIMEOUT};
+use super::{Location, ObjectError, ObjectStorage, TIMEOUT, convert_io_error};
 
 impl ObjectStorage {
     /// Deletes the staged files directly below `prefix` whose `NAME` is selected. A write that is still
@@ -30,10 +30,7 @@ impl ObjectStorage {
         };
         self.run_call("delete", prefix, TIMEOUT, |_, _| async move {
             let result = tokio::task::spawn_blocking(delete_files).await?.or_else(ignore_missing);
-            result.map_err(|error| object_store::Error::Generic {
-                store: "LocalFileSystem",
-                source: error.into(),
-            })
+            result.map_err(convert_io_error)
         })
     }
 }

@@ -117,3 +117,18 @@ fn location_of_an_archive_has_its_endpoint_and_no_password() {
     });
     assert!(first != second && !first.contains("hidden"), "{first}");
 }
+
+#[test]
+fn writer_fails_once_its_directory_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("mount");
+    let storage = Arc::new(open_directory(&path));
+    storage.create_directory().unwrap();
+    let _lock = WriterLock::acquire(&storage).unwrap().unwrap();
+    storage.write_object("first", Bytes::new()).unwrap();
+    std::fs::rename(&path, directory.path().join("volume")).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    let error = storage.write_object("second", Bytes::new()).unwrap_err().to_string();
+    assert!(error.contains("unmounted or replaced"), "{error}");
+    assert!(storage.read_object("first").is_err() && !path.join("second").exists());
+}

@@ -1,0 +1,13 @@
+# An upload recreated the root of a vanished archive
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The directory disappeared between the check and the write of one call. The replicas then used the
+new, empty one.
+
+**Cause.** `LocalFileSystem::put` creates missing parents.
+
+**Fix.** The marker of backup-1 is also checked after an object has been read back. Backups record that they have seen
+it, so a later primary does not adopt the stray object.
+
+**Test.** `empty_mount_point_is_an_outage_also_after_a_restart` covers the marker. No test forces the race itself.
