@@ -172,6 +172,14 @@ pub trait StateMachine {
         false
     }
 
+    /// Returns the last op of the write-ahead log that has data which the last finished or restored checkpoint
+    /// lacks, or 0. A replica whose log contains an op up to this one trims nothing, even if its disk fills.
+    ///
+    /// It is called at the start, and after each `finish_checkpoint` and `restore`.
+    fn get_last_required_op(&self) -> OpNumber {
+        OpNumber(0)
+    }
+
     /// Returns the highest version of the behavior that this binary implements.
     ///
     /// A cluster starts in version 1, and activates a higher one through its log once every replica

@@ -37,6 +37,7 @@ pub struct LogWriter {
     pool: Arc<SegmentPool>,
     rewrite_requests: RewriteRequests,
     max_log_size: u64,
+    last_required_op: OpNumber,
     tail: LogTail,
     max_history_run_count: usize,
     superblock: Superblock,
@@ -70,6 +71,7 @@ impl LogWriter {
             rewrite_requests,
             max_log_size: options.max_log_size,
             max_history_run_count: options.max_history_run_count,
+            last_required_op: OpNumber(0),
             tail: LogTail::default(),
             saved_trimmed_op: superblock.anchor.start.trimmed_op,
             saved_position: superblock.anchor.position,
@@ -143,11 +145,24 @@ impl LogWriter {
         }
     }
 
+    /// Suspends trimming while the log contains an op up to `op`. Only the entries after the checkpoint then
+    /// count against `max_log_size`. It is not stored, so call it before the first write of each boot.
+    pub fn set_last_required_op(&mut self, op: OpNumber) {
+        self.last_required_op = op;
+    }
+
+    fn has_required_ops(&self) -> bool {
+        self.superblock.anchor.start.trimmed_op < self.last_required_op
+    }
+
     /// Returns whether the WAL has reached `max_log_size` or the disk is full, and how often the disk needs a
     /// checkpoint. Writes still succeed for a while in either case.
     pub fn get_space(&self) -> LogSpace {
+        // No checkpoint shortens a required log, and the requests that release it must be admitted.
+        let log_size =
+            if self.has_required_ops() { self.tail.stored_bytes } else { self.get_log_size() };
         LogSpace {
-            is_log_full: self.get_log_size() >= self.max_log_size,
+            is_log_full: log_size >= self.max_log_size,
             disk: if self.is_disk_full { DiskState::Exhausted } else { self.pool.get_disk_state() },
             max_checkpoint_interval_bytes: self.pool.space.get_max_checkpoint_interval(self.tail),
         }
@@ -289,7 +304,13 @@ impl LogWriter {
 
     /// Trims the log in memory, without retention if space is short. Returns whether it did.
     fn record_trim(&mut self) -> bool {
-        let retention = if self.has_space() { self.pool.space.get_log_retention() } else { 0 };
+        let retention = if self.has_required_ops() {
+            u64::MAX
+        } else if self.has_space() {
+            self.pool.space.get_log_retention()
+        } else {
+            0
+        };
         let (start, index) = (&mut self.superblock.anchor.start, &self.reader.index);
         let is_trimmed = start.trim_log(index.lock_shared().get_finished_segments(), retention);
         if is_trimmed {

@@ -4,8 +4,13 @@
 //! reads it and submits it. An import has the first transfer of each op, which gives the op's timestamp,
 //! and each transfer of which the checkpoint lacks more.
 
+use std::io;
+use std::time::Duration;
+
 use foldhash::HashSet;
-use vsrlog::{ApplyContext, CallError, ClientError, OpNumber, Record, StateMachine, Subscription};
+use vsrlog::{
+    ApplyContext, CallError, Client, ClientError, OpNumber, Record, StateMachine, Subscription,
+};
 
 use super::{LedgerClient, LedgerError};
 use crate::decisions::{ExportedTransfer, TransferState};
@@ -15,14 +20,75 @@ use crate::results::TransferResult;
 use crate::wire::history::{ExportRange, Import, ImportStatus};
 use crate::wire::{MAX_BATCH_SIZE, Operation, Write, decode_reply, decode_results, encode_request};
 
-/// The largest encoding of an imported transfer, and its share of the rest of the request.
+/// The largest encoding of an imported transfer.
 const MAX_IMPORTED_SIZE: usize = 96;
-/// Bounds the memory of a replay to about 2 GB.
-const MAX_REPLAYED_TRANSFER_COUNT: u64 = 32_000_000;
+/// Bounds the rest of a request, with the headers of its columns.
+const MAX_HEADER_SIZE: usize = 512;
+/// Bounds the memory of a replay that no operator has asked for to about 2 GB.
+const MAX_AUTOMATIC_REPLAY_COUNT: u64 = 32_000_000;
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+enum LogBatch {
+    Requests(Vec<Record>),
+    /// No member retains the ops from the position of the subscription until this one.
+    TrimmedBefore(OpNumber),
+}
+
+/// Reads the next requests. A subscription reports a trim once the replicas that answer have trimmed, so each member
+/// must confirm it.
+async fn read_batch(
+    client: &Client,
+    subscription: &mut Subscription,
+) -> Result<LogBatch, LedgerError> {
+    let mut lowest_op = match subscription.next_batch().await {
+        Err(ClientError::Call(CallError::Trimmed { first_op })) => first_op,
+        requests => return Ok(LogBatch::Requests(requests?)),
+    };
+    let op = subscription.get_position().op;
+    for replica in client.get_membership().await?.iter_replicas() {
+        let mut pinned = client.subscribe(op).with_replica(replica);
+        // A subscription waits without a limit for a replica that answers but has not reached `op`.
+        let result = match client.read_at(Some(replica), op, encode_status_query()).await {
+            Ok(_) | Err(ClientError::Call(CallError::LostHistory { .. })) => {
+                pinned.next_batch().await
+            }
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(requests) => {
+                *subscription = client.subscribe(pinned.get_position());
+                return Ok(LogBatch::Requests(requests));
+            }
+            Err(ClientError::Call(CallError::Trimmed { first_op })) => {
+                lowest_op = lowest_op.min(first_op)
+            }
+            Err(error) => {
+                return Err(LedgerError::LogUnavailable { replica, op, cause: error.into() });
+            }
+        }
+    }
+    Ok(LogBatch::TrimmedBefore(lowest_op))
+}
+
+/// Needs no timer of a runtime, because any executor may poll a client's futures.
+async fn sleep_for(duration: Duration) {
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || {
+        std::thread::sleep(duration);
+        drop(sender);
+    });
+    let _ = receiver.await;
+}
+
+fn encode_status_query() -> Vec<u8> {
+    encode_request::<u8>(Operation::GetImportStatus, &[])
+}
 
 /// Recomputes the results that release 0.1.0 has discarded, from a log that is retained from its start.
 struct Replay {
     subscription: Subscription,
+    requests: std::vec::IntoIter<Record>,
+    max_transfer_count: u64,
     ledger: Ledger,
     /// The last op that was applied, and its reply.
     latest: (OpNumber, Vec<u8>),
@@ -32,18 +98,27 @@ impl Replay {
     /// Returns the results of the `transfer_count` transfers of `op`, unless the log does not allow that.
     async fn compute_results(
         &mut self,
+        client: &Client,
         op: OpNumber,
         transfer_count: usize,
     ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
         while self.latest.0 < op {
-            if self.ledger.get_summary().transfer_count > MAX_REPLAYED_TRANSFER_COUNT {
-                return Ok(None);
+            if self.ledger.get_summary().transfer_count > self.max_transfer_count {
+                let message = format!(
+                    "an automatic import replays at most {} transfers",
+                    self.max_transfer_count
+                );
+                return Err(LedgerError::Replay(
+                    io::Error::new(io::ErrorKind::OutOfMemory, message).into(),
+                ));
             }
-            let Record { position, timestamp, body, .. } =
-                match self.subscription.next_record().await {
-                    Err(ClientError::Call(CallError::Trimmed { .. })) => return Ok(None),
-                    record => record?,
-                };
+            let Some(Record { position, timestamp, body, .. }) = self.requests.next() else {
+                match read_batch(client, &mut self.subscription).await? {
+                    LogBatch::Requests(requests) => self.requests = requests.into_iter(),
+                    LogBatch::TrimmedBefore(_) => return Ok(None),
+                }
+                continue;
+            };
             let mut context = ApplyContext::new(position.op, timestamp);
             context.format = FIRST_FORMAT;
             self.latest = (position.op, self.ledger.apply(&context, &body));
@@ -56,6 +131,9 @@ impl Replay {
 struct Importer<'a> {
     client: &'a LedgerClient,
     status: ImportStatus,
+    /// A replica that has applied this op has finished the last checkpoint of the first format.
+    min_lookup_op: OpNumber,
+    max_replay_count: u64,
     /// The first op of the next request, and its transfers so far.
     first_op: u64,
     transfers: Vec<ExportedTransfer>,
@@ -76,8 +154,6 @@ impl Importer<'_> {
     }
 
     async fn import_log(&mut self) -> Result<(), LedgerError> {
-        // This fails before any work if the client is not an operator.
-        self.submit_transfers(self.first_op - 1).await?;
         let (client, last_op) = (&self.client.client, self.status.last_op);
         let mut subscription = client.subscribe(OpNumber(self.first_op));
         loop {
@@ -85,14 +161,13 @@ impl Importer<'_> {
             if next_op > last_op {
                 return self.submit_transfers(last_op).await;
             }
-            match subscription.next_batch().await {
-                Ok(requests) => self.import_requests(&requests).await?,
-                Err(ClientError::Call(CallError::Trimmed { first_op })) => {
+            match read_batch(client, &mut subscription).await? {
+                LogBatch::Requests(requests) => self.import_requests(&requests).await?,
+                LogBatch::TrimmedBefore(first_op) => {
                     self.submit_transfers(next_op - 1).await?;
                     self.first_op = first_op.0.min(last_op + 1);
                     subscription = client.subscribe(first_op);
                 }
-                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -113,19 +188,24 @@ impl Importer<'_> {
         let mut states = Vec::with_capacity(submitted.len());
         for batch in submitted.chunks(MAX_BATCH_SIZE) {
             let ids: Vec<_> = batch.iter().map(|item| item.transfer.id).collect();
-            let lookup = self.client.read_transfers(&ids, Some(OpNumber(self.status.last_op)));
+            let lookup = self.client.read_transfers(&ids, Some(self.min_lookup_op));
             states.extend(lookup.await?.results);
         }
         let mut states = &states[..];
-        let max_count =
-            (self.client.client.get_max_request_bytes() / MAX_IMPORTED_SIZE).min(MAX_BATCH_SIZE);
+        let max_size = self.client.client.get_max_request_bytes().saturating_sub(MAX_HEADER_SIZE);
+        let max_count = (max_size / MAX_IMPORTED_SIZE).clamp(1, MAX_BATCH_SIZE);
         for items in submitted.chunk_by(|first, second| first.op == second.op) {
             let item_states = states.split_off(..items.len()).expect("each item has a state");
             let transfers = self.select_transfers(items, item_states).await?;
             if self.transfers.len() + transfers.len() > max_count {
                 self.submit_transfers(items[0].op.0 - 1).await?;
             }
-            self.transfers.extend(transfers);
+            for (index, part) in transfers.chunks(max_count).enumerate() {
+                if index > 0 {
+                    self.submit_transfers(items[0].op.0 - 1).await?;
+                }
+                self.transfers.extend(part);
+            }
         }
         Ok(())
     }
@@ -180,10 +260,16 @@ impl Importer<'_> {
             let ledger =
                 Ledger::with_limits(limits).map_err(|error| LedgerError::Replay(error.into()))?;
             let subscription = self.client.client.subscribe(OpNumber(1));
-            self.replay = Some(Replay { subscription, ledger, latest: Default::default() });
+            self.replay = Some(Replay {
+                subscription,
+                requests: Default::default(),
+                max_transfer_count: self.max_replay_count,
+                ledger,
+                latest: Default::default(),
+            });
         }
         let replay = self.replay.as_mut().expect("it was created");
-        let results = replay.compute_results(op, transfer_count).await?;
+        let results = replay.compute_results(&self.client.client, op, transfer_count).await?;
         self.can_replay = results.is_some();
         Ok(results)
     }
@@ -200,33 +286,82 @@ impl LedgerClient {
     /// timestamps, the fields of invalid transfers, and transfers that had left the id window.
     ///
     /// Returns whether anything remained to be done, in which case it needs the operator's role. It
-    /// continues an earlier attempt, and several clients may run it at once.
+    /// continues an earlier attempt, and several clients may run it at once. It ends with a checkpoint, before which
+    /// no replica trims its log. To recompute discarded results, it needs about 60 bytes of memory per transfer.
     pub async fn import_log(&self) -> Result<bool, LedgerError> {
-        let query = encode_request::<u8>(Operation::GetImportStatus, &[]);
-        let reply = self.start_read(query, None).await?;
-        let status: ImportStatus = decode_reply(&reply.body, 1, Some)?.1[0];
-        if status.next_op > status.last_op {
-            return Ok(false);
-        }
-        let mut importer = Importer {
-            client: self,
-            status,
-            first_op: status.next_op,
-            transfers: Vec::new(),
-            replay: None,
-            can_replay: true,
-            discarded_ids: HashSet::default(),
-        };
-        importer.import_log().await.map(|()| true)
+        self.run_import(u64::MAX).await
     }
 
-    /// Like [`LedgerClient::import_log`], but does nothing without the operator's role.
+    /// Like [`LedgerClient::import_log`], but fails with [`LedgerError::Replay`] before it needs more than about
+    /// 2 GB of memory. Use it in the process of a replica.
+    pub async fn import_log_with_bounded_memory(&self) -> Result<bool, LedgerError> {
+        self.run_import(MAX_AUTOMATIC_REPLAY_COUNT).await
+    }
+
+    /// Imports for a read, which also works without that. Returns whether it has completed an import.
     pub(super) async fn try_import_log(&self) -> Result<bool, LedgerError> {
-        match self.import_log().await {
-            Err(LedgerError::Client(ClientError::Call(CallError::NotPermitted { .. }))) => {
-                Ok(false)
-            }
+        match self.import_log_with_bounded_memory().await {
+            Err(
+                LedgerError::Client(ClientError::Call(CallError::NotPermitted { .. }))
+                | LedgerError::LogUnavailable { .. }
+                | LedgerError::Replay(_),
+            ) => Ok(false),
             result => result,
+        }
+    }
+
+    async fn run_import(&self, max_replay_count: u64) -> Result<bool, LedgerError> {
+        let (_, status) = self.read_import_status().await?;
+        if status.last_required_op == 0
+            || (status.last_op == 0 && status.is_writing_checkpoint == 0)
+        {
+            return Ok(false);
+        }
+        let empty_import =
+            Import { ops: ExportRange { first_op: 1, last_op: 0 }, transfers: Vec::new() };
+        // This fails before any work if the client is not an operator.
+        self.submit_edit(empty_import.encode()).await?;
+        self.wait_for_checkpoint(|status| status.last_required_op != u64::MAX).await?;
+        // A replica applies an op after a `Checkpoint` entry only when it has finished all earlier checkpoints.
+        self.submit_edit(empty_import.encode()).await?;
+        let (min_lookup_op, status) = self.read_import_status().await?;
+        if status.next_op <= status.last_op {
+            let mut importer = Importer {
+                client: self,
+                status,
+                min_lookup_op,
+                max_replay_count,
+                first_op: status.next_op,
+                transfers: Vec::new(),
+                replay: None,
+                can_replay: true,
+                discarded_ids: HashSet::default(),
+            };
+            importer.import_log().await?;
+        }
+        self.wait_for_checkpoint(|status| status.last_required_op == 0).await.map(|()| true)
+    }
+
+    /// Returns the status, and the op of the state from which it was read.
+    async fn read_import_status(&self) -> Result<(OpNumber, ImportStatus), LedgerError> {
+        let reply = self.start_read(encode_status_query(), None).await?;
+        Ok((reply.op, decode_reply(&reply.body, 1, Some)?.1[0]))
+    }
+
+    /// Requests checkpoints until the status satisfies `predicate`.
+    async fn wait_for_checkpoint(
+        &self,
+        predicate: fn(&ImportStatus) -> bool,
+    ) -> Result<(), LedgerError> {
+        loop {
+            let (_, status) = self.read_import_status().await?;
+            if predicate(&status) {
+                return Ok(());
+            }
+            if status.is_writing_checkpoint == 0 {
+                self.client.request_checkpoint().await?;
+            }
+            sleep_for(CHECKPOINT_POLL_INTERVAL).await;
         }
     }
 }

@@ -74,9 +74,21 @@ pub enum LedgerError {
         /// The error of the lookup.
         cause: Box<LedgerError>,
     },
-    /// [`LedgerClient::import_log`] could not create the ledger on which it replays the log.
+    /// [`LedgerClient::import_log`] has no memory for the ledger on which it replays the log.
     #[error("cannot replay the log: {0}")]
     Replay(Arc<io::Error>),
+    /// [`LedgerClient::import_log`] stopped before an op that only a member which does not answer may retain.
+    #[error(
+        "replica {replica} may retain op {op} of the log of release 0.1.0, and does not return it; start, replace or remove that replica, and repeat the import: {cause}"
+    )]
+    LogUnavailable {
+        /// The member.
+        replica: ReplicaId,
+        /// The op.
+        op: OpNumber,
+        /// The error of the read.
+        cause: Box<ClientError>,
+    },
 }
 
 impl LedgerError {
@@ -88,6 +100,7 @@ impl LedgerError {
             | Self::IncompleteHistory { .. }
             | Self::FutureTime { .. }
             | Self::Replay(_)
+            | Self::LogUnavailable { .. }
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::OldIdLookup { .. } => Execution::Executed,
             Self::Client(error) => error.get_execution(),

@@ -38,8 +38,8 @@ pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId)
                 match repeat_import(&config) {
                     Ok(()) => tracing::info!("the log of release 0.1.0 is imported"),
                     Err(error) => tracing::warn!(
-                        "cannot import the log of release 0.1.0: {error}; run `fernhollow import-log` \
-                         before the log is trimmed, or its timestamps are lost"
+                        "cannot import the log of release 0.1.0: {error}; run `fernhollow import-log`, \
+                         because the log is not trimmed until then"
                     ),
                 }
             });
@@ -53,15 +53,20 @@ fn repeat_import(config: &Config) -> anyhow::Result<()> {
     loop {
         let result = runtime.block_on(async {
             let client = LedgerClient::connect(config).await?;
-            let result = client.import_log().await;
+            let result = client.import_log_with_bounded_memory().await;
             client.get_log_client().close().await;
             result
         });
         match result {
             Err(LedgerError::Client(
                 ClientError::Unreachable { .. }
+                | ClientError::NoPrimary { .. }
                 | ClientError::Call(CallError::Timeout { .. } | CallError::SessionExpired),
             )) => thread::sleep(RETRY_DELAY),
+            Err(error @ LedgerError::LogUnavailable { .. }) => {
+                tracing::warn!("{error}");
+                thread::sleep(RETRY_DELAY);
+            }
             result => return Ok(result.map(drop)?),
         }
     }

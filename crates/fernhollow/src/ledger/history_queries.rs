@@ -169,6 +169,8 @@ impl Ledger {
                     last_op: self.journal.get_first_format_last_op(),
                     max_account_count: self.limits.max_account_count.into(),
                     id_budget: self.limits.id_budget,
+                    last_required_op: self.journal.get_last_required_op(),
+                    is_writing_checkpoint: self.written_journal.is_some().into(),
                 };
                 create_job(view, move |view| Ok(encode_item(view.time, status.as_bytes())))
             }

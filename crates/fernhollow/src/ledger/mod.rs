@@ -42,7 +42,7 @@ use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
 use crate::table::IdHasher;
-use crate::wire::history::HistoryWrite;
+use crate::wire::history::{HistoryWrite, Import};
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
@@ -56,6 +56,9 @@ const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 const CHECKPOINT_RECORD_COUNT: usize = 7_500_000;
 /// A ledger with fewer accounts reserves proportionally less working memory.
 const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
+/// An import lets the replicas trim their logs, so it may spend the reserve of a full disk. One with more transfers
+/// per op copies whole batches, and could leave no space for a deletion.
+const MAX_RESERVE_TRANSFERS_PER_OP: u64 = 100;
 
 /// The bounds of a ledger. They affect results, so every replica of a cluster must start with the same
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
@@ -232,11 +235,18 @@ impl StateMachine for Ledger {
         name::check_data(data)
     }
 
+    fn get_last_required_op(&self) -> OpNumber {
+        OpNumber(self.journal.get_last_required_op())
+    }
+
     fn frees_space(request: &[u8]) -> bool {
-        matches!(
-            Write::decode_supported(request, true),
-            Ok(Write::History(HistoryWrite::Delete(_) | HistoryWrite::LegacyDelete(_)))
-        )
+        match Write::decode_supported(request, true) {
+            Ok(Write::History(HistoryWrite::Import(Import { ops, transfers }))) => {
+                let op_count = ops.last_op.saturating_sub(ops.first_op).saturating_add(1);
+                transfers.len() as u64 / op_count <= MAX_RESERVE_TRANSFERS_PER_OP
+            }
+            write => matches!(write, Ok(Write::History(_))),
+        }
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {

@@ -130,6 +130,11 @@ define_records! {
         max_account_count: u64,
         /// The ledger's `id_budget`.
         id_budget: u64,
+        /// The last op of the log that the replica keeps for an import: `u64::MAX` while `last_op` may still
+        /// increase, and 0 once a checkpoint has the whole import.
+        last_required_op: u64,
+        /// 1 while the replica writes a checkpoint.
+        is_writing_checkpoint: u64,
     }
 }
 
@@ -307,7 +312,8 @@ impl ExportPage {
 pub struct Import {
     /// The ops that it covers. It may cover none.
     pub ops: ExportRange,
-    /// At most [`MAX_BATCH_SIZE`] transfers of those ops, in order.
+    /// At most [`MAX_BATCH_SIZE`] transfers, in order: of those ops, and then some of the next op, which the
+    /// ledger keeps until an import covers that op.
     pub transfers: Vec<ExportedTransfer>,
 }
 
@@ -330,7 +336,9 @@ impl Import {
         let transfers = decode_decisions(rest, transfer_count as usize)?;
         let is_valid = transfers
             .is_sorted_by(|first, second| first.get_position() < second.get_position())
-            && transfers.iter().all(|it| (ops.first_op..=ops.last_op).contains(&it.op.0));
+            && transfers
+                .iter()
+                .all(|it| (ops.first_op..=ops.last_op.saturating_add(1)).contains(&it.op.0));
         is_valid.then_some(Self { ops, transfers })
     }
 }

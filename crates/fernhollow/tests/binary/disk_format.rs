@@ -6,9 +6,11 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use fernhollow::{LedgerClient, LedgerError};
 use serde_json::Value;
-use vsrlog::read_log;
+use vsrlog::{ReplicaId, Wait, read_log};
 
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
 
@@ -84,7 +86,7 @@ fn plain_log_refuses_a_ledger_of_either_format_and_changes_nothing() {
     cluster.edit_config(|config| config.cluster_id = cluster_id);
     for expected in ["another program's data", "belongs to the state machine \"fernhollow\""] {
         let checksums = crate::fixture::compute_checksums(&directory);
-        let (replica, log) = (vsrlog::ReplicaId(0), vsrlog::PlainLog::default());
+        let (replica, log) = (ReplicaId(0), vsrlog::PlainLog::default());
         let result = vsrlog::Replica::start(&cluster.config, replica, Default::default(), log);
         let error = result.unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
@@ -182,14 +184,76 @@ fn replica_imports_the_log_of_format_1_without_a_command() {
     assert_eq!(parse_lines(&cluster.run_client("export")), expected);
 }
 
-#[test]
-fn client_certificate_does_not_import_the_log_of_format_1() {
-    let (mut cluster, expected) = open_history_fixture("whole");
+/// Returns the previous configuration.
+fn remove_operator_key(cluster: &mut TestCluster) -> vsrlog::Config {
     let operator_config = cluster.config.clone();
     cluster.edit_config(|config| {
         config.operator_certificate = config.client_certificate.clone();
         config.operator_key = config.client_key.clone();
     });
+    operator_config
+}
+
+fn get_trimmed_op(cluster: &TestCluster) -> u64 {
+    cluster.get_status()["replicas"][0]["status"]["trimmed_op"].as_u64().unwrap()
+}
+
+#[test]
+fn log_of_format_1_is_trimmed_only_after_its_import() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    cluster.edit_config(|config| {
+        (config.protocol.checkpoint_interval_bytes, config.storage.log_retention_mib) = (3_000, 0);
+    });
+    let operator_config = remove_operator_key(&mut cluster);
+    for _ in 0..2 {
+        let _processes = cluster.start_replicas();
+        wait_until("two checkpoints are saved", || {
+            cluster.run_client("create-account 1");
+            let count = cluster.get_status()["replicas"][0]["status"]["checkpoint_count"].as_u64();
+            count.filter(|&count| count >= 2)
+        });
+        assert_eq!(get_trimmed_op(&cluster), 0);
+    }
+
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    cluster.run_client("import-log");
+    wait_until("the log is trimmed", || (get_trimmed_op(&cluster) > 0).then_some(()));
+    assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+}
+
+#[test]
+fn import_skips_no_op_that_a_stopped_member_may_retain() {
+    let (mut cluster, expected) = open_history_fixture("recent");
+    let operator_config = remove_operator_key(&mut cluster);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    let stopped = TestCluster::create(1);
+    let operator = vsrlog::Client::connect(&cluster.config.to_operator_config()).wait().unwrap();
+    operator
+        .add_standby(ReplicaId(1), Some(&stopped.config.replicas[0].address), 0)
+        .wait()
+        .unwrap();
+
+    let ledger = LedgerClient::new(operator.with_timeout(Duration::from_secs(5)));
+    let result = ledger.import_log().wait();
+    assert!(
+        matches!(result, Err(LedgerError::LogUnavailable { replica: ReplicaId(1), .. })),
+        "{result:?}"
+    );
+
+    operator.remove_standby(ReplicaId(1)).wait().unwrap();
+    cluster.run_client("import-log");
+    assert_eq!(
+        parse_lines(&cluster.run_client("export"))[2 * ROUND_SIZE..],
+        expected[2 * ROUND_SIZE..]
+    );
+}
+
+#[test]
+fn client_certificate_does_not_import_the_log_of_format_1() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let operator_config = remove_operator_key(&mut cluster);
     let _processes = cluster.start_replicas();
     expect_error(&mut cluster.build_client_command("import-log"), "operator");
     expect_error(&mut cluster.build_client_command("export"), "complete from op");

@@ -233,3 +233,79 @@ fn only_an_operator_imports_history() {
     assert_eq!(refusal, Err(ReplyError::Refused(Refusal::OperatorRequired)));
     ledger.apply_edit(&request).unwrap();
 }
+
+#[test]
+fn log_is_required_until_a_checkpoint_has_its_import_or_deletion() {
+    for is_deleted in [false, true] {
+        let (mut ledger, transfers) = create_old_ledger(1_000, 10);
+        ledger.restore_checkpoint();
+        assert_eq!(ledger.ledger.get_last_required_op().0, u64::MAX);
+
+        // The replay completes a checkpoint that release 0.1.0 had begun.
+        ledger.format = 1;
+        ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+        ledger.take_checkpoint();
+        assert_eq!(ledger.ledger.get_last_required_op().0, u64::MAX);
+
+        ledger.format = 2;
+        import_transfers(&mut ledger, [1, 41], &transfers);
+        check_in_each_state(&mut ledger, |it| assert!(it.ledger.get_last_required_op().0 >= 42));
+        if is_deleted {
+            ledger.delete_before_op(43);
+        } else {
+            import_transfers(&mut ledger, [42, 42], &[]);
+        }
+        assert_eq!(ledger.ledger.get_last_required_op().0, 42);
+        ledger.take_checkpoint();
+        check_in_each_state(&mut ledger, |it| assert_eq!(it.ledger.get_last_required_op().0, 0));
+    }
+}
+
+fn submit_import(
+    ledger: &mut TestLedger,
+    [first_op, last_op]: [u64; 2],
+    transfers: &[ExportedTransfer],
+) {
+    let import = Import { ops: ExportRange { first_op, last_op }, transfers: transfers.to_vec() };
+    ledger.apply_edit(&import.encode()).unwrap();
+}
+
+#[test]
+fn op_is_imported_in_overlapping_parts_across_a_restart() {
+    let (mut ledger, transfers) = create_old_ledger(DAY_MS / 10, 10);
+    let op = transfers[0].op.0;
+    submit_import(&mut ledger, [1, op - 1], &transfers[..3]);
+    submit_import(&mut ledger, [op, op - 1], &transfers[3..6]);
+    check_in_each_state(&mut ledger, |ledger| {
+        assert_eq!(ledger.lookup_transfer(transfers[0].transfer.id), TransferState::Deleted);
+    });
+    // A second client begins.
+    submit_import(&mut ledger, [1, 0], &[]);
+    submit_import(&mut ledger, [op, op - 1], &transfers[..4]);
+
+    submit_import(&mut ledger, [op, 41], &transfers[6..]);
+    submit_import(&mut ledger, [op, op - 1], &transfers[4..8]);
+    check_in_each_state(&mut ledger, |ledger| check_transfers(ledger, 1, &transfers));
+}
+
+#[test]
+fn lookup_finds_a_discarded_id_in_any_import() {
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    ledger.format = 1;
+    create_numbered_accounts(&mut ledger, 10);
+    let transfers: Vec<_> = (0..200)
+        .flat_map(|index| decide_transfers(&mut ledger, &[build_transfer(START_MS, index)]))
+        .collect();
+    ledger.now_ms += 2 * DAY_MS;
+    ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+    ledger.take_checkpoint();
+    ledger.format = 2;
+    for &transfer in &transfers {
+        submit_import(&mut ledger, [1, transfer.op.0], &[transfer]);
+    }
+    check_in_each_state(&mut ledger, |ledger| {
+        for &transfer in &transfers {
+            assert_eq!(ledger.lookup_transfer(transfer.transfer.id), transfer.into());
+        }
+    });
+}

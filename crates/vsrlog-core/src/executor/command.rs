@@ -72,6 +72,9 @@ pub enum ExecutorEvent {
     Validated { version: u32, results: BTreeMap<Checksum, bool> },
     /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
     FirstFormatFound,
+    /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op) has
+    /// a new value. Before the first such event, it counts as 0.
+    LastRequiredOpChanged(OpNumber),
     /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
     ReadAnswered { connection: ConnectionId, query_bytes: usize },
     /// A `SessionTick` entry was applied.

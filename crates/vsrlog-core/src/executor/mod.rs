@@ -73,6 +73,8 @@ pub struct Executor<S> {
     checkpoint: Checkpoint,
     /// Whether the last captured or restored state, or an entry after it, has the first format.
     has_first_format_data: bool,
+    /// The last value of [`StateMachine::get_last_required_op`], once a command has read it.
+    last_required_op: Option<OpNumber>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
     prepared: PreparedRequests,
@@ -91,6 +93,7 @@ impl<S: StateMachine> Executor<S> {
             context_op_gaps: &NO_GAPS,
             checkpoint: Checkpoint::new(store),
             has_first_format_data: false,
+            last_required_op: None,
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
@@ -114,6 +117,9 @@ impl<S: StateMachine> Executor<S> {
         command: ExecutorCommand,
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
+        if self.last_required_op.is_none() {
+            self.report_required_op(emit);
+        }
         match command {
             ExecutorCommand::Probe => {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
@@ -212,11 +218,11 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::FinishCheckpoint(ref manifest) => {
                 self.checkpoint.manifest = Arc::clone(manifest);
                 self.state_machine.finish_checkpoint();
-                emit(self.report_adopted());
+                self.report_adopted(emit);
             }
             ExecutorCommand::Restore(ref descriptor) => {
                 self.restore_state(descriptor, emit)?;
-                emit(self.report_adopted());
+                self.report_adopted(emit);
                 emit(self.state.report_applied());
             }
             ExecutorCommand::Resume | ExecutorCommand::Probe | ExecutorCommand::Validate { .. } => {
@@ -225,9 +231,17 @@ impl<S: StateMachine> Executor<S> {
         Ok(())
     }
 
-    fn report_adopted(&self) -> ExecutorOutput {
+    fn report_adopted(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
+        self.report_required_op(emit);
         let history = Arc::clone(&self.checkpoint.manifest.history);
-        ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history))
+        emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history)));
+    }
+
+    fn report_required_op(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
+        let op = self.state_machine.get_last_required_op();
+        if self.last_required_op.replace(op).unwrap_or_default() != op {
+            emit(ExecutorOutput::Event(ExecutorEvent::LastRequiredOpChanged(op)));
+        }
     }
 
     fn apply_entry(

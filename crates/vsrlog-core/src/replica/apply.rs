@@ -73,6 +73,7 @@ impl Replica {
                 }
             }
             // If this replica is no longer the primary, its successor gets the same report.
+            ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
             ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
             ExecutorEvent::RepliesRepeated { retry_count, answered } => {
                 self.handle_replies_repeated(retry_count, &answered)

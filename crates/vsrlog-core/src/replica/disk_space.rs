@@ -46,6 +46,8 @@ pub(super) struct DiskSpace {
     is_quorum_full: bool,
     /// The checkpoint interval that the disks have room for.
     max_interval_bytes: Option<u64>,
+    /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op).
+    pub(super) last_required_op: OpNumber,
 }
 
 impl DiskSpace {
@@ -166,7 +168,17 @@ impl Replica {
         (self.disk_space.full_since.is_some_and(|time| self.get_now() - time >= delay)
             && matches!(self.phase, Phase::Backup(_))
             && head_op > self.log.get_checkpoint().head.op
-            && !self.has_disk_room())
+            && !self.has_disk_room()
+            && !self.may_have_only_required_log())
         .then_some(head_op + 1)
+    }
+
+    /// Returns whether the state machine requires ops of this log that the primary may lack. A primary that has
+    /// trimmed beyond them has a checkpoint that no longer requires them.
+    fn may_have_only_required_log(&self) -> bool {
+        let last_op = self.disk_space.last_required_op.min(self.log.get_head().op);
+        let required_ops = self.describe_self().trimmed_op + 1..=last_op;
+        !required_ops.is_empty()
+            && self.find_primary_heartbeat().is_none_or(|it| required_ops.contains(&it.trimmed_op))
     }
 }

@@ -344,3 +344,24 @@ fn commands_that_precede_the_checkpoint_or_exceed_the_head_are_refused() {
         assert_eq!(fixture.restart_and_compare().checkpoint.head.op, OpNumber(30));
     }
 }
+
+#[test]
+fn required_ops_are_not_trimmed_and_do_not_fill_the_log() {
+    let max_log_size = 4 * SEGMENT_SIZE;
+    let mut fixture =
+        Fixture::new(StorageOptions { log_retention: 0, max_log_size, ..create_options() });
+    fixture.storage.writer.set_last_required_op(OpNumber(5));
+    append_records(&mut fixture, 40);
+    assert!(!fixture.storage.writer.has_space());
+    fixture.save_checkpoint(36).unwrap();
+    assert_eq!(get_trimmed_op(&fixture), 0);
+    assert!(fixture.storage.writer.has_space());
+
+    fixture.storage.writer.set_last_required_op(OpNumber(0));
+    fixture.run_idle_steps();
+    assert_eq!(get_trimmed_op(&fixture), 36);
+
+    fixture.storage.writer.set_last_required_op(OpNumber(36));
+    fixture.save_checkpoint(40).unwrap();
+    assert_eq!(get_trimmed_op(&fixture), 40);
+}

@@ -77,6 +77,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::restore", op, || self.inner.restore(checkpoint))
     }
 
+    fn get_last_required_op(&self) -> OpNumber {
+        self.inner.get_last_required_op()
+    }
+
     fn get_version(&self) -> u32 {
         self.inner.get_version()
     }
@@ -176,6 +180,9 @@ pub(super) fn run_executor(
                     job_store.cancel_calls();
                 }
                 ExecutorEvent::CheckpointAdopted(_) => store.set_restoring(false),
+                ExecutorEvent::LastRequiredOpChanged(op) => {
+                    context.disk_load.set_last_required_op(op)
+                }
                 // This thread returns the error, which is more specific than the protocol's.
                 ExecutorEvent::IncompatibleRequest { op, cause } => {
                     return fatal_error.set(Some(ReplicaError::IncompatibleRequest { op, cause }));

@@ -166,6 +166,7 @@ impl Replica {
         let transport_counters = transport.get_counters();
         let disk = disk.map_or_else(open_disk, Ok).map_err(to_error)?;
         let disk_load = Arc::new(DiskLoad::default());
+        disk_load.set_last_required_op(state_machine.get_last_required_op());
         let create_restore_pacer = || Pacer::with_fixed_rate(config.storage.restore_rate_mib_s);
         let disk = Arc::new(PacedDisk::new(disk, &lifecycle, create_restore_pacer()));
         let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };

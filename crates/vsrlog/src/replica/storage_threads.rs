@@ -44,6 +44,7 @@ pub(super) fn run_writer(
     let mut trimmed_op = writer.get_trimmed_op();
     let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
+        writer.set_last_required_op(disk_load.get_last_required_op());
         if trimmed_op != writer.get_trimmed_op() {
             trimmed_op = writer.get_trimmed_op();
             protocol.send_event(Event::LogTrimmed(trimmed_op));

@@ -62,6 +62,10 @@ impl StateMachine for NextVersion {
         Ledger::frees_space(request)
     }
 
+    fn get_last_required_op(&self) -> vsrlog::OpNumber {
+        self.0.get_last_required_op()
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

@@ -187,7 +187,8 @@ fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
             FIRST_FORMAT,
         )
     } else {
-        let value: Value = checkpoint.read_value()?;
+        let mut value: Value = checkpoint.read_value()?;
+        value.journal.update_last_required_op(&value.edits);
         let version = select_format_version(&value.edits);
         (value, version)
     };

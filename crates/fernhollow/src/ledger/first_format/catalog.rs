@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use foldhash::HashMap;
 use vsrlog::CheckpointError;
 
 use super::FirstFormatIds;
@@ -38,16 +39,28 @@ struct CatalogSlot {
 
 /// A cache that the reads of one replica share.
 #[derive(Clone, Default)]
-pub(in crate::ledger) struct SharedCatalog(Arc<Mutex<CatalogSlot>>);
+pub(in crate::ledger) struct SharedCatalog {
+    slot: Arc<Mutex<CatalogSlot>>,
+    /// The slices of id time in each import that a lookup has read, by its key.
+    id_slices: Arc<Mutex<HashMap<u128, Arc<[u64]>>>>,
+}
 
 impl SharedCatalog {
+    pub(super) fn find_id_slices(&self, import_key: u128) -> Option<Arc<[u64]>> {
+        self.id_slices.lock().unwrap_or_else(PoisonError::into_inner).get(&import_key).cloned()
+    }
+
+    pub(super) fn insert_id_slices(&self, import_key: u128, slices: Arc<[u64]>) {
+        self.id_slices.lock().unwrap_or_else(PoisonError::into_inner).insert(import_key, slices);
+    }
+
     /// Does one step of work, and returns the catalog of `ids` once it is finished.
     pub(super) fn advance_catalog(
         &self,
         source: &ChunkSource,
         ids: &FirstFormatIds,
     ) -> Result<Option<Arc<Catalog>>, CheckpointError> {
-        let mut slot = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut slot = self.slot.lock().unwrap_or_else(PoisonError::into_inner);
         if slot.last_op != ids.last_op {
             *slot = CatalogSlot { last_op: ids.last_op, ..CatalogSlot::default() };
         }

@@ -1,8 +1,9 @@
 //! Reads the records of the first format in the order of their ops, and completes them from imports.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use foldhash::HashSet;
 use vsrlog::{Bytes, CheckpointError};
 
 use super::catalog::Catalog;
@@ -18,8 +19,13 @@ use crate::wire::history::{ExportPage, ExportRange, Import, Progress};
 const PAGE_CHUNK_COUNT: usize = 3;
 /// A page ends with the op of this many records.
 const PAGE_RECORD_COUNT: usize = 1 << 16;
-/// The imports in which a lookup searches for one discarded id.
-const SEARCHED_IMPORT_COUNT: usize = 64;
+/// The resolution at which a replica caches the id times of an import.
+const ID_SLICE_MS: u64 = 16;
+
+/// Returns the distinct slices of id time that contain `ids`.
+fn collect_id_slices(ids: impl Iterator<Item = u128>) -> HashSet<u64> {
+    ids.map(|id| get_id_time_ms(id) / ID_SLICE_MS).collect()
+}
 
 /// Gives each of `transfers` its lost fields from `imported`, which is in order. An import never
 /// replaces a stored field.
@@ -75,22 +81,32 @@ impl JournalView {
         Ok(())
     }
 
-    /// Returns the imported transfers that have one of `ids`, which ascend. Imports have no index, so
-    /// it searches only those that follow the time of an id closely.
+    /// Returns the first imported transfer of each of `ids`, which ascend. Imports have no index, so the first
+    /// search of one caches its id times, and later ones read it only for those times.
     pub(in crate::ledger) fn find_imported_transfers(
         &self,
         ids: &[u128],
     ) -> Result<Vec<ExportedTransfer>, CheckpointError> {
-        let all_keys: Vec<_> = self.iter_import_keys(0).collect();
-        let mut keys = BTreeSet::new();
-        for time_ms in ids.iter().map(|&id| get_id_time_ms(id).saturating_sub(MAX_LEAD_MS)) {
-            let start = all_keys.partition_point(|&key| split_op_key(key).1 / 1_000_000 < time_ms);
-            keys.extend(all_keys[start..].iter().copied().take(SEARCHED_IMPORT_COUNT));
-        }
+        let start_ms = ids.first().map_or(0, |&id| get_id_time_ms(id).saturating_sub(MAX_LEAD_MS));
+        let slices = collect_id_slices(ids.iter().copied());
+        let mut missing_ids: HashSet<_> = ids.iter().copied().collect();
         let mut transfers = Vec::new();
-        for key in keys {
-            let imported = self.read_import(key)?.into_iter();
-            transfers.extend(imported.filter(|it| ids.binary_search(&it.transfer.id).is_ok()));
+        for key in
+            self.iter_import_keys(0).filter(|&key| split_op_key(key).1 / 1_000_000 >= start_ms)
+        {
+            let cached = self.catalog.find_id_slices(key);
+            if cached.as_ref().is_some_and(|it| !it.iter().any(|slice| slices.contains(slice))) {
+                continue;
+            }
+            let imported = self.read_import(key)?;
+            if cached.is_none() {
+                let slices = collect_id_slices(imported.iter().map(|it| it.transfer.id));
+                self.catalog.insert_id_slices(key, slices.into_iter().collect());
+            }
+            transfers.extend(imported.into_iter().filter(|it| missing_ids.remove(&it.transfer.id)));
+            if missing_ids.is_empty() {
+                break;
+            }
         }
         Ok(transfers)
     }

@@ -7,9 +7,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vsrlog::Bytes;
 
+use crate::decisions::ExportedTransfer;
 use crate::ledger::checkpoint::ChunkKind;
 use crate::ledger::history::{IdWindow, MAX_LEAD_MS, WINDOW_MS};
-use crate::wire::history::{DeletionRequest, HistoryCut, Import};
+use crate::wire::MAX_BATCH_SIZE;
+use crate::wire::history::{DeletionRequest, ExportRange, HistoryCut, Import};
 
 /// A write whose timestamp was below that of the write before.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -75,6 +77,9 @@ pub(in crate::ledger) struct HistoryEdits {
     deleted_times: Option<DeletedTimes>,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
+    /// An encoded [`Import`] with the first transfers of the op after `imported_ops`, or nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    partial_import: Vec<u8>,
     #[serde(skip)]
     pub(in crate::ledger) unsaved_imports: Vec<UnsavedImport>,
 }
@@ -195,6 +200,35 @@ impl HistoryEdits {
         ops.first_op = self.imported_ops.end;
         self.imported_ops.end = self.imported_ops.end.max(ops.last_op + 1);
         transfers.retain(|transfer| transfer.op.0 >= ops.first_op);
+        if let Some(Import { ops: partial_ops, transfers: mut merged }) =
+            Import::decode_item(&std::mem::take(&mut self.partial_import))
+            && partial_ops.first_op == ops.first_op
+        {
+            let last_position = merged.last().map(|it| it.get_position());
+            let count = transfers.partition_point(|it| it.op.0 == ops.first_op);
+            merged.extend(
+                transfers.drain(..count).filter(|it| Some(it.get_position()) > last_position),
+            );
+            merged.truncate(MAX_BATCH_SIZE);
+            self.store_import(write_op, partial_ops, merged);
+            ops.first_op += 1;
+        }
+        self.store_import(write_op, ops, transfers);
+    }
+
+    /// Makes those of `transfers` readable whose ops are in `imported_ops`, and keeps the others in `partial_import`.
+    fn store_import(
+        &mut self,
+        write_op: u64,
+        ops: ExportRange,
+        mut transfers: Vec<ExportedTransfer>,
+    ) {
+        let next_op = self.imported_ops.end;
+        let partial = transfers.split_off(transfers.partition_point(|it| it.op.0 < next_op));
+        if !partial.is_empty() {
+            let ops = ExportRange { first_op: next_op, last_op: next_op };
+            self.partial_import = Import { ops, transfers: partial }.encode_item();
+        }
         if let Some(last) = transfers.last() {
             let key = ChunkKind::Imports.compose_op_key(last.op.0, last.timestamp_ns);
             let body = Import { ops, transfers }.encode_item().into();

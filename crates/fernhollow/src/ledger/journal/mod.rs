@@ -57,6 +57,9 @@ pub(super) struct JournalState {
     /// Nearly all of the checkpoint's new ids have this time or a later one. A restore loads those times
     /// into the filter.
     late_start_ms: Option<u64>,
+    /// Derived from the checkpoint's edits. It is `None` until there is a checkpoint in the current format.
+    #[serde(skip)]
+    last_required_op: Option<u64>,
 }
 
 /// What a checkpoint adds to the journal.
@@ -83,6 +86,19 @@ impl JournalState {
     /// Returns the last op whose transfers are not in the journal because release 0.1.0 stored them.
     pub(super) fn get_first_format_last_op(&self) -> u64 {
         self.first_format.map_or(0, |ids| ids.last_op)
+    }
+
+    /// Returns the last op that an import needs from the log, or 0. It is `u64::MAX` while the log may still have
+    /// a `Checkpoint` entry of the first format, whose checkpoint drops the fields of further ops.
+    pub(super) fn get_last_required_op(&self) -> u64 {
+        self.last_required_op.unwrap_or(u64::MAX)
+    }
+
+    /// Records that the checkpoint has the current format and `edits`.
+    pub(super) fn update_last_required_op(&mut self, edits: &HistoryEdits) {
+        let last_op = self.get_first_format_last_op();
+        let is_pending = edits.imported_ops.end.max(edits.first_retained_op) <= last_op;
+        self.last_required_op = Some(if is_pending { last_op } else { 0 });
     }
 
     pub(super) fn may_be_released(&self, id_time_ms: u64) -> bool {
@@ -145,6 +161,7 @@ impl JournalState {
                 writer.write_chunk(import.key, &import.body)?;
             }
         }
+        self.update_last_required_op(edits);
         Ok(())
     }
 }

@@ -32,6 +32,7 @@ pub(in crate::replica) struct DiskLoad {
     is_checkpoint_urgent: AtomicBool,
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
+    last_required_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
 }
 
@@ -39,6 +40,14 @@ impl DiskLoad {
     /// Returns an op up to which the log is both synced and committed.
     pub(in crate::replica) fn get_synced_commit(&self) -> OpNumber {
         OpNumber(self.synced_commit.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn get_last_required_op(&self) -> OpNumber {
+        OpNumber(self.last_required_op.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn set_last_required_op(&self, op: OpNumber) {
+        self.last_required_op.store(op.0, Ordering::Relaxed);
     }
 
     pub(in crate::replica) fn get_disk_status(&self) -> Option<DiskStatus> {
