@@ -47,6 +47,10 @@ pub enum StorageError {
     WrongStateMachine { stored: StateMachineName, expected: StateMachineName },
     #[error("the data directory holds another program's data, which {expected} cannot read")]
     UnrecognizedData { expected: StateMachineName },
+    #[error(
+        "the migration of the records of release 0.1.0 needs {required_bytes} free bytes, and the disk has {available_bytes}; nothing was changed, so add space, or trim records with that release"
+    )]
+    NoMigrationSpace { required_bytes: u64, available_bytes: u64 },
     #[error("the replica is a member in zone {stored}, but zone {expected} is configured")]
     WrongZone { stored: u8, expected: u8 },
     #[error(transparent)]

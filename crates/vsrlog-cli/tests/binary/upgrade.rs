@@ -3,11 +3,11 @@
 
 use std::process::Command;
 
-use vsrlog::{ArchiveConfig, read_log};
+use vsrlog::{ArchiveConfig, PlainLog, Replica, ReplicaId, read_log};
 
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
-use crate::fixture::{TestCluster, expect_success};
+use crate::fixture::{TestCluster, compute_checksums, expect_success};
 use crate::store_fixture::TestStore;
 
 pub(crate) const FIXTURE_PATH: &str =
@@ -51,4 +51,25 @@ fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
     assert!(restore(" --to-op 14") == expected[..1_500 << 10]);
     expect_success(&mut build_url_command("backup prune --keep 1", &backups));
     assert!(restore("") == expected);
+}
+
+#[test]
+fn upgrade_without_space_for_the_migration_is_refused_and_changes_nothing() {
+    let (mut cluster, disks) = TestCluster::create_on_small_disks(&[64]);
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(disks[0].get_path()).arg("replica-0"));
+    let directory = disks[0].get_path().join("replica-0");
+    let cluster_id = read_log(&directory).unwrap().get_identity().unwrap().cluster;
+    cluster.edit_config(|config| {
+        (config.cluster_id, config.replicas[0].data_directory) = (cluster_id, directory.clone());
+    });
+    disks[0].fill().unwrap();
+
+    let checksums = compute_checksums(&directory);
+    let result =
+        Replica::start(&cluster.config, ReplicaId(0), Default::default(), PlainLog::default());
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("the migration of the records of release 0.1.0 needs"), "{error}");
+    assert_eq!(compute_checksums(&directory), checksums);
 }

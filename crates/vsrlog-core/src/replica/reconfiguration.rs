@@ -173,6 +173,7 @@ impl Replica {
         }
         let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
             .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
+            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::AddedTieBreakers)))
             .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
             .or_else(|| {
                 self.propose_rollback_tolerance()
@@ -253,6 +254,13 @@ impl Replica {
             voters.take(if delay_ms == 0 { 0 } else { max_count }),
             MemberRole::Demoted,
         )
+    }
+
+    /// Release 0.1.0 demoted voters without giving them a joint vote.
+    fn propose_tie_breakers(&self) -> Option<Membership> {
+        let (members, version) = (self.membership.get_members(), self.membership.get_version());
+        (self.membership.get_tie_breakers() != select_tie_breakers(members))
+            .then(|| self.check_change(members.to_vec(), version, false).ok())?
     }
 
     /// A silent member holds the version back, because it may be running the old binary.

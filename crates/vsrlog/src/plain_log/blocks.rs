@@ -77,6 +77,13 @@ pub(super) fn write_blocks(
     Ok(())
 }
 
+/// Returns the free bytes that the migration of `checkpoint` needs: for the copy of one step, for the blocks of the
+/// previous step until they are freed, and for the reserve and the log.
+pub(crate) fn compute_migration_space(checkpoint: &Checkpoint) -> u64 {
+    let queue_bytes: usize = checkpoint.iter_chunks(0..=u128::MAX).map(|(_, size)| size).sum();
+    3 * queue_bytes.min(MIGRATION_BYTES) as u64
+}
+
 /// Returns one span per block of a checkpoint of the first format, whose keys describe its blocks.
 pub(super) fn list_first_format_spans(checkpoint: &Checkpoint) -> Vec<Span> {
     let mut spans = Vec::new();

@@ -19,6 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::OpNumber;
 
+pub(crate) use self::blocks::compute_migration_space;
 pub use self::client::{Append, LogClient};
 pub use self::state_machine::PlainLog;
 

@@ -10,6 +10,8 @@ use vsrlog_core::state_machine::{StateMachine, StoredData};
 use vsrlog_core::types::StateMachineName;
 use vsrlog_storage::{DirectoryMetadata, Disk, LogIterator, StorageError};
 
+use crate::plain_log::{PlainLog, compute_migration_space};
+
 const MAX_SAMPLED_REQUEST_COUNT: usize = 1000;
 /// Clients could send anything, so one request in this many suffices.
 const MAX_REQUESTS_PER_RECOGNIZED: usize = 3;
@@ -26,9 +28,43 @@ pub(super) fn check_unnamed_directory<S: StateMachine>(
     }
     let is_recognized = match judge_checkpoint(&metadata, state_machine) {
         Some(is_recognized) => is_recognized,
-        None => judge_requests(disk, state_machine)?,
+        None => judge_requests(Arc::clone(&disk), state_machine)?,
     };
-    is_recognized.then_some(()).ok_or(StorageError::UnrecognizedData { expected: name })
+    if !is_recognized {
+        return Err(StorageError::UnrecognizedData { expected: name });
+    }
+    check_migration_space(&*disk, &metadata)
+}
+
+/// Fails if the next checkpoints have no space to move the blocks of a plain log. No trim could help then, because
+/// it takes effect only in a later checkpoint.
+fn check_migration_space(
+    disk: &dyn Disk,
+    metadata: &DirectoryMetadata,
+) -> Result<(), StorageError> {
+    let required_bytes = open_checkpoint(metadata)
+        .filter(|checkpoint| {
+            PlainLog::default().check_data(StoredData::Checkpoint(checkpoint)).is_ok()
+        })
+        .map_or(0, |checkpoint| compute_migration_space(&checkpoint));
+    let space = disk.measure_space().map_err(|cause| StorageError::Io {
+        operation: "measure",
+        name: "the data directory".to_owned(),
+        cause,
+    })?;
+    if space.available_bytes < required_bytes {
+        return Err(StorageError::NoMigrationSpace {
+            required_bytes,
+            available_bytes: space.available_bytes,
+        });
+    }
+    Ok(())
+}
+
+/// Returns `None` if there is no checkpoint of a state machine, or if its manifest is damaged.
+fn open_checkpoint(metadata: &DirectoryMetadata) -> Option<Checkpoint> {
+    let manifest = metadata.checkpoint.find_manifest()?;
+    Checkpoint::open(Arc::clone(&metadata.chunks), manifest).ok().filter(Checkpoint::has_state)
 }
 
 /// Returns `None` if there is no checkpoint of a state machine, or if it is damaged.
@@ -36,11 +72,7 @@ fn judge_checkpoint(
     metadata: &DirectoryMetadata,
     state_machine: &mut impl StateMachine,
 ) -> Option<bool> {
-    let manifest = metadata.checkpoint.find_manifest()?;
-    let checkpoint = Checkpoint::open(Arc::clone(&metadata.chunks), manifest).ok()?;
-    if !checkpoint.has_state() {
-        return None;
-    }
+    let checkpoint = open_checkpoint(metadata)?;
     match state_machine.check_data(StoredData::Checkpoint(&checkpoint)) {
         Ok(()) => Some(true),
         Err(CheckpointError::Fatal(_)) => Some(false),
@@ -48,9 +80,9 @@ fn judge_checkpoint(
     }
 }
 
-fn judge_requests(
+fn judge_requests<S: StateMachine>(
     disk: Arc<dyn Disk>,
-    state_machine: &mut impl StateMachine,
+    state_machine: &mut S,
 ) -> Result<bool, StorageError> {
     let log = match LogIterator::open(disk) {
         Err(StorageError::NotFormatted) => return Ok(true),
@@ -63,8 +95,12 @@ fn judge_requests(
     let (mut request_count, mut recognized_count) = (0, 0);
     for request in requests.take(MAX_SAMPLED_REQUEST_COUNT) {
         request_count += 1;
-        let result = state_machine.check_data(StoredData::Request(request.get_body()));
-        recognized_count += usize::from(result.is_ok());
+        let get_data = || StoredData::Request(request.get_body());
+        // A state machine without a validator accepts any request.
+        let is_foreign =
+            !S::supports_first_format() && PlainLog::default().check_data(get_data()).is_ok();
+        recognized_count +=
+            usize::from(!is_foreign && state_machine.check_data(get_data()).is_ok());
     }
     Ok(request_count <= recognized_count * MAX_REQUESTS_PER_RECOGNIZED)
 }

@@ -160,13 +160,7 @@ async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_i
         .await;
         cluster.stop_all_replicas().unwrap();
         let directory = create_directory();
-        let (backup, target) = (directory.path().join("backup"), directory.path().join("new"));
-        let source = cluster.get_data_directory(FIRST);
-        create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
-        convert_to_first_format(&backup);
-        let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
-        let repository = Repository::open(backup).unwrap();
-        let (config, _) = restore_backup(&repository, None, target, &locations).unwrap();
+        let config = restore_without_name(&cluster, directory.path());
         expect_refusal(&config, PlainLog::default(), "another program's data");
         if has_checkpoint {
             expect_refusal(&config, RequestCounter::default(), "another program's data");
@@ -178,6 +172,18 @@ async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_i
         drop(replica.unwrap());
         expect_refusal(&config, Sum::<1>::default(), "belongs to the state machine \"sum\"");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unnamed_plain_log_is_refused_by_a_state_machine_without_a_validator() {
+    let mut cluster = TestCluster::start(1, PlainLog::default).unwrap();
+    LogClient::new(cluster.connect_client().await.unwrap()).append("record").await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    let directory = create_directory();
+    let config = restore_without_name(&cluster, directory.path());
+
+    expect_refusal(&config, RequestCounter::default(), "another program's data");
+    drop(Replica::start(&config, FIRST, Default::default(), PlainLog::default()).unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -262,4 +268,15 @@ fn convert_to_first_format(directory: &std::path::Path) {
     for name in ["catalog-copy", "state-machine"] {
         fs::remove_file(directory.join(name)).unwrap();
     }
+}
+
+/// Copies the stopped `cluster` to a new one in `directory`, whose data directory has no name.
+fn restore_without_name<S>(cluster: &TestCluster<S>, directory: &Path) -> Config {
+    let (backup, target) = (directory.join("backup"), directory.join("new"));
+    let source = cluster.get_data_directory(FIRST);
+    create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
+    convert_to_first_format(&backup);
+    let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
+    let repository = Repository::open(backup).unwrap();
+    restore_backup(&repository, None, target, &locations).unwrap().0
 }

@@ -10,6 +10,8 @@ use vsrlog::{
     FatalError, InvalidMembership, OperatorError, ReplicaError, ReplicaId, ReplicaOptions,
     Snapshot, StateMachine,
 };
+use vsrlog_core::quorum::{MemberRole, MembershipRecord};
+use vsrlog_storage::{FileDisk, format_directory};
 
 use crate::fixture::*;
 
@@ -177,6 +179,35 @@ async fn primary_may_fail_after_a_lost_zone_is_demoted() {
     cluster.start_stopped_replicas().unwrap();
     wait_for_voters(&cluster, &[0, 1, 2, 3, 4, 5]).await;
     load.stop_and_verify(&[2, 5].map(ReplicaId)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zone_that_was_demoted_without_a_joint_vote_gets_one() {
+    let mut cluster = create_cluster(6);
+    for replica in (0..6).map(ReplicaId) {
+        let directory = cluster.get_data_directory(replica);
+        let mut identity = vsrlog::read_log(directory).unwrap().get_identity().unwrap().clone();
+        let mut record = MembershipRecord::from(identity.membership);
+        [2, 5].into_iter().for_each(|index| record.members[index].role = MemberRole::Demoted);
+        identity.membership = record.try_into().unwrap();
+        std::fs::remove_dir_all(directory).unwrap();
+        let disk = FileDisk::open(directory).unwrap();
+        format_directory(&disk, &identity, Default::default()).unwrap();
+    }
+    [0, 1, 3, 4].into_iter().for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
+    wait_until("an epoch with tie-breakers has started", || {
+        cluster.iter_replicas().map(|(_, replica)| replica.get_status()).all(|status| {
+            status.membership.get_tie_breakers().count_replicas() == 2
+                && status.head.epoch == status.membership.get_epoch()
+        })
+    })
+    .await;
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 1).await;
+
+    [0, 3].into_iter().for_each(|id| cluster.stop_replica(ReplicaId(id)).unwrap());
+    [2, 5].into_iter().for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
+    commit_requests(&client, 1, 1).await;
 }
 
 /// Answers with the active version.
