@@ -79,3 +79,19 @@ fn outvoted_replica_stops() {
         assert!(cluster.is_running(A) && cluster.is_running(C));
     }
 }
+
+#[test]
+fn chunk_that_is_damaged_on_every_replica_is_rewritten_from_memory() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.wait_for_convergence();
+    let manifest = cluster.get_status(A).checkpoint.manifest;
+    assert!([A, B, C].into_iter().all(|replica| cluster.corrupt_chunk_on_disk(replica, manifest)));
+
+    for replica in [C, B, A] {
+        cluster.restart_replica(replica);
+        cluster.wait_for_convergence();
+        assert_eq!(cluster.list_damaged_chunks(replica), []);
+    }
+}

@@ -50,7 +50,7 @@ impl FieldChunk {
         index: usize,
     ) -> Result<Self, CheckpointError> {
         let key = compose_chunk_key(index);
-        let bytes = checkpoint.read_chunk(key)?;
+        let bytes = checkpoint.read_pinned_chunk(key)?;
         let row_count = CHUNK_ACCOUNTS.min(account_count - index * CHUNK_ACCOUNTS);
         let (layout, _) = FieldLayout::split_chunk(&bytes)
             .filter(|(layout, rows)| {
@@ -152,7 +152,7 @@ impl FieldTable {
             (!self.last_fields.is_empty()).then(|| FieldChunk::pack_fields(&self.last_fields));
         let chunks = self.full_chunks.iter().chain(&last_chunk).enumerate();
         (chunks.skip(stored_count / CHUNK_ACCOUNTS)).try_for_each(|(index, chunk)| {
-            writer.write_chunk(compose_chunk_key(index), &chunk.bytes)
+            writer.write_pinned_chunk(compose_chunk_key(index), chunk.bytes.clone())
         })
     }
 }

@@ -492,6 +492,21 @@ fn snapshot_that_outlives_a_restore_does_not_affect_the_ledger() {
 }
 
 #[test]
+fn snapshot_and_restore_pin_every_chunk_except_the_id_index() {
+    let mut ledger = TestLedger::new();
+    ledger.create_transfer(build_transfer(START_MS, 0));
+    ledger.take_checkpoint();
+    let written = std::mem::take(&mut *ledger.store.pinned_chunks.lock().unwrap());
+    let chunks = ledger.checkpoint.get_manifest().iter_chunks();
+    assert_eq!(chunks.filter(|id| !written.contains(id)).count(), 1);
+
+    ledger.restore_checkpoint();
+
+    let restored = ledger.store.pinned_chunks.lock().unwrap();
+    assert_eq!(restored.intersection(&written).count(), 3, "expected the value, fields and totals");
+}
+
+#[test]
 fn chunk_with_an_invalid_format_is_a_fatal_error() {
     let mut ledger = TestLedger::new();
     let transfer = build_transfer(START_MS, 0);

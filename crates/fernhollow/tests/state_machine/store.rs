@@ -20,6 +20,7 @@ pub(crate) struct StoreCounters {
 pub(crate) struct TestStore {
     chunks: MemoryChunkStore,
     counters: Mutex<StoreCounters>,
+    pub(crate) pinned_chunks: Mutex<BTreeSet<ChunkId>>,
     released_segments: Mutex<BTreeSet<ChunkId>>,
     /// Bit `i` is set if the read or write after the next `i` fails.
     failure_mask: Mutex<u64>,
@@ -96,6 +97,11 @@ impl ChunkStore for TestStore {
             ranges.iter().filter(|(id, _)| released_segments.contains(id)).count();
         counters.read_bytes += ranges.iter().map(|(_, range)| range.len()).sum::<usize>();
         Ok(self.chunks.read_ranges(ranges).expect("the latest checkpoint has all of its chunks"))
+    }
+
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        assert_eq!(id.size, bytes.len() as u64);
+        self.pinned_chunks.lock().unwrap().insert(id);
     }
 
     fn sync_chunks(&self) -> Result<(), CheckpointError> {

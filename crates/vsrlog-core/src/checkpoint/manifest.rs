@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
@@ -48,7 +49,7 @@ impl Manifest {
         let (mut own_chunks, history) = Self::load_root(store, root)?;
         let mut entries = BTreeMap::new();
         for &id in &own_chunks {
-            entries.extend(decode_chunk::<Page>(&store.read_chunk(id)?, id)?);
+            entries.extend(decode_chunk::<Page>(&read_pinned_bytes(store, id)?, id)?);
         }
         own_chunks.push(root);
         let manifest = Self { entries, history, own_chunks };
@@ -61,7 +62,7 @@ impl Manifest {
         store: &dyn ChunkStore,
         root: ChunkId,
     ) -> Result<(Vec<ChunkId>, Arc<HistoryRoot>), CheckpointError> {
-        let bytes = store.read_chunk(root)?;
+        let bytes = read_pinned_bytes(store, root)?;
         let (version, pages): (u32, Vec<ChunkId>) = match decode_chunk(&bytes, root)? {
             FIRST_MANIFEST_VERSION..=MANIFEST_VERSION => decode_chunk(&bytes, root)?,
             version => {
@@ -86,13 +87,13 @@ impl Manifest {
         };
         self.own_chunks = (entries.chunk_by(|(_, id), _| continues_page(id)))
             .flat_map(|page| page.chunks(MAX_PAGE_ENTRIES))
-            .map(|page| store_bytes(store, &encode_value(page)?))
+            .map(|page| store_pinned_bytes(store, encode_value(page)?.into()))
             .collect::<Result<_, _>>()?;
         let bytes = match *self.history == HistoryRoot::default() {
             true => encode_value(&(FIRST_MANIFEST_VERSION, &self.own_chunks))?,
             false => encode_value(&(MANIFEST_VERSION, &self.own_chunks, &self.history))?,
         };
-        let root = store_bytes(store, &bytes)?;
+        let root = store_pinned_bytes(store, bytes.into())?;
         self.own_chunks.push(root);
         Ok(root)
     }
@@ -112,6 +113,24 @@ pub(super) fn store_bytes(
     let id = ChunkId::compute(bytes);
     store.write_chunk(id, bytes)?;
     Ok(id)
+}
+
+pub(super) fn store_pinned_bytes(
+    store: &dyn ChunkStore,
+    bytes: Bytes,
+) -> Result<ChunkId, CheckpointError> {
+    check_chunk_size(&bytes)?;
+    let id = ChunkId::compute(&bytes);
+    store.pin_chunk(id, bytes.clone());
+    store.write_chunk(id, &bytes)?;
+    Ok(id)
+}
+
+pub(super) fn read_pinned_bytes(
+    store: &dyn ChunkStore,
+    id: ChunkId,
+) -> Result<Bytes, CheckpointError> {
+    store.read_chunk(id).inspect(|bytes| store.pin_chunk(id, bytes.clone()))
 }
 
 pub(crate) fn check_chunk_size(bytes: &[u8]) -> Result<(), CheckpointError> {

@@ -12,6 +12,7 @@
 pub mod block;
 mod checkpointer;
 mod manifest;
+mod mirror;
 mod reader;
 mod section;
 mod store;
@@ -21,6 +22,7 @@ mod writer;
 pub use checkpointer::{CheckpointJob, Checkpointer, CheckpointerEvent};
 pub use manifest::Manifest;
 pub(crate) use manifest::{Section, check_chunk_size};
+pub use mirror::MirroredChunkStore;
 pub use reader::Checkpoint;
 use serde::{Deserialize, Serialize};
 pub use store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, MemoryChunkStore};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::manifest::{Manifest, Section};
+use super::manifest::{Manifest, Section, read_pinned_bytes};
 use super::store::{CheckpointError, ChunkId, ChunkStore};
 use crate::history_store::NodeCache;
 
@@ -63,6 +63,12 @@ impl Checkpoint {
     /// Reads the chunk under `key`, which must exist.
     pub fn read_chunk(&self, key: u128) -> Result<Bytes, CheckpointError> {
         self.store.read_chunk(self.find_chunk(key)?)
+    }
+
+    /// Does the same, and keeps the bytes in memory as long as the chunk exists, so that the replica can
+    /// repair it without a peer. The result shares that memory.
+    pub fn read_pinned_chunk(&self, key: u128) -> Result<Bytes, CheckpointError> {
+        read_pinned_bytes(&*self.store, self.find_chunk(key)?)
     }
 
     /// Reads a range of bytes from each of several chunks, in parallel. The cost of a range depends

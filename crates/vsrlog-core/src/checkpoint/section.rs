@@ -5,10 +5,11 @@
 
 use std::any::type_name;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::manifest::{Section, store_bytes};
+use super::manifest::{Section, read_pinned_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
 use super::writer::CheckpointWriter;
@@ -30,7 +31,8 @@ impl CheckpointWriter<'_> {
         };
         self.manifest.entries.retain(|&(other, _), _| other != section);
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-            let id = store_bytes(&*self.get_previous().store, piece)?;
+            let id =
+                store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(piece))?;
             self.manifest.entries.insert((section, key), id);
         }
         Ok(())
@@ -73,7 +75,7 @@ impl Checkpoint {
     ) -> Result<T, CheckpointError> {
         let mut bytes = Vec::new();
         for (_, id) in self.iter_section(section, 0..=u128::MAX) {
-            bytes.extend_from_slice(&self.store.read_chunk(id)?);
+            bytes.extend_from_slice(&read_pinned_bytes(&*self.store, id)?);
         }
         let decode = if self.has_first_format(section) { decode_postcard } else { decode_state };
         decode(&bytes).map_err(|cause| {

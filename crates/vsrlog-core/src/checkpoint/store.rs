@@ -94,6 +94,12 @@ pub trait ChunkStore: Send + Sync {
     /// chunk can be read on return.
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError>;
 
+    /// Keeps `bytes`, whose name is `id`, in memory until that chunk is freed, if the store can
+    /// [repair](super::MirroredChunkStore) the chunk from there. Does no I/O.
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        let _ = (id, bytes);
+    }
+
     /// Reads a range of bytes from each of several chunks, in parallel where that is faster. Every
     /// range is within its chunk.
     fn read_ranges(

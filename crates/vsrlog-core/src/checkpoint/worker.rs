@@ -103,10 +103,9 @@ impl ChunkWorker {
                 let body = separate_fatal(result)?.ok().map(Body::new);
                 ChunkEvent::Served { replica, id, body }
             }
-            ChunkCommand::Reread { id } => ChunkEvent::Reread {
-                id,
-                is_intact: separate_fatal(self.store.read_chunk(id))?.is_ok(),
-            },
+            ChunkCommand::Reread { id } => {
+                ChunkEvent::Reread { id, is_intact: separate_fatal(self.verify_chunk(id))?.is_ok() }
+            }
             ChunkCommand::Store { id, bytes, is_repair } => {
                 let is_valid = id.matches_bytes(&bytes);
                 let is_stored =
@@ -133,7 +132,7 @@ impl ChunkWorker {
             ChunkCommand::Scrub { manifest, previous } => {
                 match separate_fatal(self.find_next_chunk(manifest, previous))? {
                     Ok(Some(id)) => {
-                        let damaged = separate_fatal(self.store.read_chunk(id))?.err().flatten();
+                        let damaged = separate_fatal(self.verify_chunk(id))?.err().flatten();
                         ChunkEvent::Scrubbed { manifest, id: Some(id), damaged }
                     }
                     result => {
@@ -142,6 +141,13 @@ impl ChunkWorker {
                 }
             }
         })
+    }
+
+    /// Fails also for a chunk that can be read only from memory, because the disk has no space for it.
+    fn verify_chunk(&self, id: ChunkId) -> Result<(), CheckpointError> {
+        self.store.read_chunk(id)?;
+        let is_on_disk = id.is_piece() || self.store.contains_chunk(id);
+        is_on_disk.then_some(()).ok_or(CheckpointError::Unavailable(id))
     }
 
     fn store_chunk(

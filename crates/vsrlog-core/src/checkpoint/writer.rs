@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::manifest::{Manifest, Section, store_bytes};
+use super::manifest::{Manifest, Section, store_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
 use crate::format::CURRENT_FORMAT;
@@ -86,6 +87,15 @@ impl<'a> CheckpointWriter<'a> {
     /// bytes.
     pub fn write_chunk(&mut self, key: u128, bytes: &[u8]) -> Result<(), CheckpointError> {
         let id = store_bytes(&*self.previous.store, bytes)?;
+        self.manifest.entries.insert((Section::Chunks, key), id);
+        Ok(())
+    }
+
+    /// Does the same, and keeps `bytes` in memory as long as the chunk exists, so that the replica can
+    /// repair it without a peer. Use it for the chunks that `restore` reads with
+    /// [`Checkpoint::read_pinned_chunk`].
+    pub fn write_pinned_chunk(&mut self, key: u128, bytes: Bytes) -> Result<(), CheckpointError> {
+        let id = store_pinned_bytes(&*self.previous.store, bytes)?;
         self.manifest.entries.insert((Section::Chunks, key), id);
         Ok(())
     }

@@ -424,6 +424,10 @@ impl ChunkStore for TieredStore {
         }
     }
 
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        self.chunks.pin_chunk(id, bytes);
+    }
+
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],

@@ -150,6 +150,10 @@ impl ChunkStore for ObservedStore {
         self.store.write_chunk(id, bytes)
     }
 
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        self.store.pin_chunk(id, bytes);
+    }
+
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],

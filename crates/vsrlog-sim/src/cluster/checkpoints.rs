@@ -99,8 +99,17 @@ impl Cluster {
         chunks
     }
 
-    /// Inverts a bit of chunk `id` on the disk of `replica`. Returns false if it is not there.
+    /// Damages chunk `id` on the disk of `replica` and in its memory. Returns false if the disk lacks it.
     pub fn corrupt_chunk(&mut self, replica: ReplicaId, id: ChunkId) -> bool {
+        let is_stored = self.corrupt_chunk_on_disk(replica, id);
+        if is_stored && let Some(process) = &self.hosts[replica.to_index()].process {
+            process.tiers.store.pin_chunk(id, "damaged".into());
+        }
+        is_stored
+    }
+
+    /// Inverts a bit of chunk `id` on the disk of `replica`. Returns false if it is not there.
+    pub fn corrupt_chunk_on_disk(&mut self, replica: ReplicaId, id: ChunkId) -> bool {
         let blocks = match &self.hosts[replica.to_index()].process {
             Some(process) => process.storage.chunks.locate_chunk(id),
             None => self.open_disk_copy(replica).chunks.locate_chunk(id),

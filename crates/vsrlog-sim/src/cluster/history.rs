@@ -6,6 +6,7 @@ use std::sync::{Arc, MutexGuard};
 
 use vsrlog_core::DeferredRead;
 use vsrlog_core::ExecutorOutput;
+use vsrlog_core::checkpoint::MirroredChunkStore;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkEvent};
 use vsrlog_core::history_store::{HistoryCommand, SegmentId, TieredStore};
 use vsrlog_core::types::{Epoch, ReplicaId};
@@ -185,7 +186,9 @@ impl Cluster {
         let files = Arc::new(ObservedFiles { files: Arc::clone(&storage.segments), activity });
         let has_archive = self.options.history.is_some_and(|it| it.has_archive);
         let client = has_archive.then(|| Arc::clone(&archive) as _);
-        let store = TieredStore::open(storage.chunks.clone(), files, client);
+        // The cells have no copy in memory, so their repair needs a peer.
+        let chunks = Arc::new(MirroredChunkStore::new(storage.chunks.clone(), 0, drop));
+        let store = TieredStore::open(chunks, files, client);
         let store = Arc::new(store.map_err(|_| BootFailure::DeviceError)?);
         Ok(Tiers { store, archive, evicted_end: 0 })
     }

@@ -194,6 +194,7 @@ impl Replica {
         } = read_retry::retry_while_unreadable(read_retry::READ_RETRY_INTERVAL, open_storage)
             .map_err(to_error)?;
         disk.stop_pacing();
+        let chunks = chunks::mirror_chunks(replica, chunks);
         let store = TieredStore::open(chunks, segments, archive.clone().map(|it| it as _))
             .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
         let store = Arc::new(store);

@@ -250,6 +250,27 @@ async fn scrubber_repairs_a_chunk_that_nobody_reads() {
 }
 
 #[tokio::test]
+async fn chunk_that_is_damaged_on_every_replica_is_rewritten_from_memory() {
+    for replica_count in [1, 3] {
+        let mut cluster = BlobCluster::create_cluster(replica_count);
+        cluster.get_config_mut().protocol.scrub_interval_ms = 10;
+        let mut test = BlobCluster::start_from(cluster).await;
+        test.client.put_blobs(0..5).await;
+        test.trim_logs().await;
+        test.finish_transfers().await;
+        let replicas = (0..replica_count).map(ReplicaId);
+
+        replicas.clone().for_each(|id| test.damage_blob(id, 3));
+
+        let is_repaired = || replicas.clone().all(|id| !test.find_blob_blocks(id, 3).is_empty());
+        wait_until("the chunk is repaired", is_repaired).await;
+        test.cluster.stop_all_replicas().unwrap();
+        test.start_stopped_replicas();
+        test.assert_blobs().await;
+    }
+}
+
+#[tokio::test]
 async fn restore_waits_for_damaged_chunks_instead_of_starting_over() {
     let mut test = BlobCluster::start(3).await;
     test.client.put_blobs(0..40).await;

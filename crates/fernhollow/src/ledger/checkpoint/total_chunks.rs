@@ -6,7 +6,7 @@
 
 use std::io;
 
-use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
+use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 use zerocopy::FromZeros;
 
 use super::build_format_error;
@@ -131,7 +131,8 @@ impl TotalWriter {
                 group.remove_runs(writer, run);
             }
             for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-                writer.write_chunk(group.compose_key(run, suffix), chunk)?;
+                let key = group.compose_key(run, suffix);
+                writer.write_pinned_chunk(key, Bytes::copy_from_slice(chunk))?;
             }
             if is_whole {
                 keep_run(writer, index, &bytes)?;
@@ -254,7 +255,7 @@ fn decode_stored_runs(
     for run in first_run..group.list_run_sizes(checkpoint).len() {
         bytes.clear();
         for (key, _) in checkpoint.iter_chunks(group.get_run_keys(run, 0)) {
-            bytes.extend_from_slice(&checkpoint.read_chunk(key)?);
+            bytes.extend_from_slice(&checkpoint.read_pinned_chunk(key)?);
         }
         decode_run(&bytes, &mut add_increment)
             .ok_or_else(|| build_format_error(group.compose_key(run, 0)))?;

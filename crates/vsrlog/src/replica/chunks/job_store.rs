@@ -152,6 +152,10 @@ impl ChunkStore for JobStore {
         if is_sent { Ok(()) } else { self.finish_writes().map(drop) }
     }
 
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        self.job.store.pin_chunk(id, bytes);
+    }
+
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],

@@ -17,8 +17,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use vsrlog_core::checkpoint::{CheckpointError, ChunkEvent, ChunkId, ChunkStore};
+use vsrlog_core::checkpoint::{
+    CheckpointError, ChunkEvent, ChunkId, ChunkStore, MirroredChunkStore,
+};
 use vsrlog_core::history_store::{SegmentId, TieredStore};
+use vsrlog_core::types::ReplicaId;
 
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
@@ -34,6 +37,15 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Reads of the history from this size on are paced. Smaller ones are lookups, which cost little bandwidth.
 const MIN_PACED_BYTES: usize = 64 << 10;
+/// The memory for copies of chunks that the state machine has not pinned.
+const MAX_UNPINNED_COPY_BYTES: u64 = 128 << 20;
+
+/// Returns a store that repairs the chunks of `disk` from copies in memory.
+pub(super) fn mirror_chunks(replica: ReplicaId, disk: Arc<dyn ChunkStore>) -> Arc<dyn ChunkStore> {
+    Arc::new(MirroredChunkStore::new(disk, MAX_UNPINNED_COPY_BYTES, move |chunk| {
+        tracing::warn!(replica = replica.0, %chunk, "rewrote a damaged chunk from memory");
+    }))
+}
 
 /// What all [`ManagedStore`]s of a replica share.
 pub(super) struct StoreContext {
@@ -179,6 +191,10 @@ impl ChunkStore for ManagedStore {
         self.context.store.write_chunk(id, bytes)
     }
 
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        self.context.store.pin_chunk(id, bytes);
+    }
+
     fn read_ranges(
         &self,
         ranges: &[(ChunkId, Range<usize>)],
@@ -219,7 +235,7 @@ mod tests {
     use std::sync::Barrier;
 
     use vsrlog_core::history_store::{Archive, ArchiveError};
-    use vsrlog_core::types::{OpNumber, ReplicaId};
+    use vsrlog_core::types::OpNumber;
     use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
     use super::*;
