@@ -156,6 +156,9 @@ impl ChunkWorker {
         bytes: &[u8],
         is_repair: bool,
     ) -> Result<(), CheckpointError> {
+        if id.is_piece() && !is_repair {
+            return self.segments.store.write_transferred_piece(id, bytes);
+        }
         self.store.write_chunk(id, bytes)?;
         if id.is_piece() {
             return Ok(());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::holdings::{ArchiveHoldings, Holdings, Position};
 use super::piece::Piece;
 use super::segment::SegmentId;
+use super::staging::STAGED_FILE_FLAG;
 use super::store::SharedState;
 use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
 
@@ -166,9 +167,13 @@ impl HistoryWorker {
             return Ok(StepOutcome::Idle);
         }
         for number in numbers.take(MAX_PROBED_COUNT) {
+            let staged_size = self.store.files.get_size(number | STAGED_FILE_FLAG)?;
             let size = self.store.files.get_size(number)?;
             if size > 0 && self.restart_verification(number) {
                 break;
+            }
+            if staged_size > 0 {
+                self.store.files.delete_segment(number | STAGED_FILE_FLAG)?;
             }
             self.store.files.delete_segment(number)?;
             {

@@ -11,6 +11,7 @@ use super::archive::Archive;
 use super::holdings::{ArchiveHoldings, Holdings, Position};
 use super::piece::{Piece, PieceCache};
 use super::segment::SegmentId;
+use super::staging::{STAGED_FILE_FLAG, SegmentWriters};
 use crate::checkpoint::block::{BLOCK_SIZE, PAYLOAD_SIZE};
 use crate::checkpoint::{CheckpointError, ChunkId, ChunkStore};
 
@@ -146,11 +147,12 @@ pub struct TieredStore {
     pub(super) archive: Option<Arc<dyn Archive>>,
     state: Mutex<SharedState>,
     fetched_pieces: Mutex<PieceCache>,
+    pub(super) segment_writers: Mutex<SegmentWriters>,
     /// The last version of the holdings on disk, and its sequence number.
     saved_holdings: Mutex<(u64, Holdings)>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
 
@@ -191,7 +193,8 @@ impl TieredStore {
         lost.into_iter().for_each(|number| state.record_loss(number));
         let (state, fetched_pieces, saved_holdings) =
             (Mutex::new(state), Mutex::default(), Mutex::new(saved));
-        Ok(Self { chunks, files, archive, state, fetched_pieces, saved_holdings })
+        let segment_writers = Mutex::default();
+        Ok(Self { chunks, files, archive, state, fetched_pieces, segment_writers, saved_holdings })
     }
 
     /// Returns whether a reader of segment `number` should try the archive before it asks the peers.
@@ -208,7 +211,8 @@ impl TieredStore {
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         let object = id.encode_object(content);
-        self.allocate_segment(id, true)?;
+        lock(&self.segment_writers).begin_checkpoint_segment(id);
+        self.allocate_file(id, id.number, true)?;
         for part in Piece::cover_segment(id).iter_parts() {
             pace(part.get_size());
             self.files.write_blocks(
@@ -234,24 +238,27 @@ impl TieredStore {
         id: SegmentId,
         pace: PaceFn<'_>,
     ) -> Result<Vec<ChunkId>, CheckpointError> {
-        let is_new = self.files.get_size(id.number)? == 0;
-        self.allocate_segment(id, false)?;
+        let is_new = self.files.get_size(id.number)? == 0
+            && self.files.get_size(id.number | STAGED_FILE_FLAG)? == 0;
+        self.allocate_file(id, id.number, false)?;
+        self.install_staged_file(id, pace)?;
         match is_new {
             true => Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect()),
             false => self.list_missing_pieces(id, pace),
         }
     }
 
-    fn allocate_segment(
+    pub(super) fn allocate_file(
         &self,
         id: SegmentId,
+        file_number: u64,
         may_use_reserve: bool,
     ) -> Result<(), CheckpointError> {
         {
             let holdings = &mut self.lock_state().holdings;
             holdings.unlinked_end = holdings.unlinked_end.min(id.number);
         }
-        self.files.allocate_segment(id.number, id.get_object_size(), may_use_reserve)
+        self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve)
     }
 
     /// Reads the file of segment `id`, and returns the pieces that it lacks.
@@ -291,7 +298,8 @@ impl TieredStore {
         &self,
         piece: &Piece,
     ) -> Result<(Vec<u8>, Vec<Piece>), CheckpointError> {
-        let (mut bytes, mut invalid) = self.read_file(piece)?;
+        let (mut bytes, invalid) = self.read_file(piece)?;
+        let mut invalid = self.complete_from_staged_file(piece, &mut bytes, invalid)?;
         if !invalid.is_empty() {
             lock(&self.fetched_pieces).copy_into(piece, &mut bytes);
             invalid = piece.find_invalid_parts(&bytes);
@@ -364,11 +372,17 @@ impl TieredStore {
         (invalid_size < bytes.len()).then(|| bytes.into()).ok_or(CheckpointError::Unavailable(id))
     }
 
-    /// Keeps the intact blocks of a piece from a peer in memory, and in its segment's file if there is one.
-    fn write_piece(&self, piece: Piece, bytes: &[u8]) -> Result<(), CheckpointError> {
+    /// Keeps the intact blocks of a piece from a peer in memory, and in file `file_number` if that exists.
+    pub(super) fn write_piece(
+        &self,
+        piece: &Piece,
+        bytes: &[u8],
+        file_number: Option<u64>,
+    ) -> Result<(), CheckpointError> {
         for part in piece.find_valid_parts(bytes) {
             let bytes = piece.slice_part(bytes, &part);
-            match self.files.write_blocks(part.get_number(), part.blocks.start, bytes) {
+            let write_part = |number| self.files.write_blocks(number, part.blocks.start, bytes);
+            match file_number.map_or(Ok(()), write_part) {
                 Ok(()) | Err(CheckpointError::DiskFull) => {}
                 Err(error) => return Err(error),
             }
@@ -416,7 +430,7 @@ impl ChunkStore for TieredStore {
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
         if let Some(piece) = Piece::from_chunk_id(id) {
-            self.write_piece(piece, bytes)
+            self.write_piece(&piece, bytes, Some(piece.get_number()))
         } else if let Some(segment) = SegmentId::from_chunk_id(id) {
             self.write_segment(segment, bytes, &mut drop)
         } else {

@@ -82,7 +82,7 @@ impl SegmentTransfer {
                 self.complete.end = id.number + 1;
                 continue;
             }
-            let missing = self.store.prepare_copy(id, &mut drop)?;
+            let missing = self.store.prepare_transfer(id)?;
             if !missing.is_empty() {
                 let entry = self.history.find_segment(id.number)?;
                 self.later_bytes = entry.map_or(0, |it| root.end_offset - it.range.end.offset);

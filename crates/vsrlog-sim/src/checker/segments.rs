@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::history_store::{HOLDINGS_FILE_NUMBER, SegmentFiles, SegmentId};
+use vsrlog_core::history_store::{HOLDINGS_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles, SegmentId};
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::BLOCK_SIZE;
 
@@ -114,7 +114,9 @@ impl SegmentFiles for ObservedFiles {
             activity.unwritten_blocks.entry(number).or_insert_with(list_blocks);
         });
         self.files.allocate_segment(number, size, may_use_reserve)?;
-        self.record_activity(number, |activity| _ = activity.allocated_numbers.insert(number));
+        if number < STAGED_FILE_FLAG {
+            self.record_activity(number, |activity| _ = activity.allocated_numbers.insert(number));
+        }
         Ok(())
     }
 
@@ -134,8 +136,8 @@ impl SegmentFiles for ObservedFiles {
             let blocks = first_block..first_block + bytes.len() / BLOCK_SIZE;
             unwritten.retain(|index| !blocks.contains(index));
             if unwritten.is_empty() {
-                activity.owned_numbers.insert(number);
-                activity.once_owned_numbers.insert(number);
+                activity.owned_numbers.insert(number & !STAGED_FILE_FLAG);
+                activity.once_owned_numbers.insert(number & !STAGED_FILE_FLAG);
             }
         });
         self.files.write_blocks(number, first_block, bytes)
@@ -146,7 +148,7 @@ impl SegmentFiles for ObservedFiles {
     }
 
     fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
-        if self.files.get_size(number)? > 0 {
+        if number < STAGED_FILE_FLAG && self.files.get_size(number)? > 0 {
             self.record_activity(number, |activity| activity.freed_numbers.push(number));
         }
         self.record_activity(number, |activity| _ = activity.allocated_numbers.remove(&number));

@@ -8,7 +8,7 @@ use vsrlog_core::DeferredRead;
 use vsrlog_core::ExecutorOutput;
 use vsrlog_core::checkpoint::MirroredChunkStore;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkEvent};
-use vsrlog_core::history_store::{HistoryCommand, SegmentId, TieredStore};
+use vsrlog_core::history_store::{HistoryCommand, STAGED_FILE_FLAG, SegmentId, TieredStore};
 use vsrlog_core::types::{Epoch, ReplicaId};
 use vsrlog_storage::{Block, Disk, Storage, format_history_file_name};
 use zerocopy::IntoBytes;
@@ -95,11 +95,14 @@ impl Cluster {
         segments: &[SegmentId],
     ) -> Vec<SegmentId> {
         let image = (!segments.is_empty()).then(|| self.get_disk(replica).copy_image());
-        let is_intact = |id: &SegmentId| {
-            let file = image.as_ref().and_then(|image| read_file(image.get_memory(), id.number));
+        let is_in_file = |id: &SegmentId, number| {
+            let file = image.as_ref().and_then(|image| read_file(image.get_memory(), number));
             // A nondeterministic state machine may have left a longer file.
             let object = file.as_ref().and_then(|file| file.get(..id.get_object_size() as usize));
             object.is_some_and(|object| id.decode_object(object).is_some())
+        };
+        let is_intact = |id: &SegmentId| {
+            is_in_file(id, id.number) || is_in_file(id, id.number | STAGED_FILE_FLAG)
         };
         segments.iter().copied().filter(is_intact).collect()
     }

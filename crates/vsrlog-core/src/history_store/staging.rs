@@ -1,0 +1,119 @@
+//! Keeps a state transfer from overwriting the segments of the replica's own checkpoints.
+//!
+//! Files are named by number, and after a divergence a peer has other segments under the same numbers. A
+//! transfer fetches those into *staged* files, because it may be abandoned. Readers fall back on a staged file,
+//! which is safe because a block's checksum names its segment. The local lane moves its blocks to the
+//! segment's file once the saved checkpoint has that segment.
+
+use super::piece::Piece;
+use super::segment::SegmentId;
+use super::store::{PaceFn, TieredStore, lock};
+use crate::checkpoint::{CheckpointError, ChunkId};
+
+/// Is set in the number of a staged file, whose other bits are the number of its segment.
+pub const STAGED_FILE_FLAG: u64 = 1 << 63;
+
+/// The segments that the two writers of new files have last begun.
+#[derive(Default)]
+pub(super) struct SegmentWriters {
+    checkpoint_segment: Option<SegmentId>,
+    /// The segment of the transfer, and the number of the file that receives it.
+    transfer_target: Option<(SegmentId, u64)>,
+}
+
+impl SegmentWriters {
+    /// Reserves the file of `id` for a checkpoint job.
+    pub(super) fn begin_checkpoint_segment(&mut self, id: SegmentId) {
+        self.checkpoint_segment = Some(id);
+        self.transfer_target.take_if(|&mut (other, number)| number == id.number && other != id);
+    }
+}
+
+impl TieredStore {
+    /// Chooses and creates the file into which a transfer fetches segment `id`, and returns the missing pieces.
+    pub(super) fn prepare_transfer(&self, id: SegmentId) -> Result<Vec<ChunkId>, CheckpointError> {
+        let (mut missing, mut has_valid_block, mut has_content) = (Vec::new(), false, false);
+        for part in Piece::cover_segment(id).iter_parts() {
+            let mut bytes = self.files.read_blocks(id.number, part.blocks.clone())?;
+            has_valid_block = has_valid_block || !part.find_valid_parts(&bytes).is_empty();
+            has_content = has_content || bytes.iter().any(|&byte| byte != 0);
+            let invalid = part.find_invalid_parts(&bytes);
+            let invalid = self.complete_from_staged_file(&part, &mut bytes, invalid)?;
+            missing.extend(invalid.iter().map(Piece::to_chunk_id));
+        }
+        let last_segment = self.lock_state().holdings.last_segment;
+        let file_number = {
+            let writers = &mut *lock(&self.segment_writers);
+            let is_occupied = has_content && !has_valid_block
+                || !missing.is_empty() && last_segment.is_some_and(|it| it.number >= id.number)
+                || writers.checkpoint_segment.is_some_and(|it| it.number == id.number && it != id);
+            let file_number = if is_occupied { id.number | STAGED_FILE_FLAG } else { id.number };
+            writers.transfer_target = Some((id, file_number));
+            file_number
+        };
+        // Eviction verifies the object only of a segment whose own file exists.
+        self.allocate_file(id, id.number, false)?;
+        if file_number != id.number {
+            self.allocate_file(id, file_number, false)?;
+        }
+        Ok(missing)
+    }
+
+    /// Stores piece `id`, which only a transfer needs. It stays in memory unless its segment is the prepared one.
+    pub(crate) fn write_transferred_piece(
+        &self,
+        id: ChunkId,
+        bytes: &[u8],
+    ) -> Result<(), CheckpointError> {
+        let piece = Piece::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
+        // A checkpoint job must not take the file during the write.
+        let writers = lock(&self.segment_writers);
+        let target = (writers.transfer_target)
+            .filter(|&(segment, _)| Piece::new(segment, piece.blocks.clone()) == piece);
+        self.write_piece(&piece, bytes, target.map(|(_, file_number)| file_number))
+    }
+
+    /// Replaces the `invalid` blocks of `bytes`, which stand for `piece`, with those of the staged file.
+    /// Returns the blocks that are still invalid.
+    pub(super) fn complete_from_staged_file(
+        &self,
+        piece: &Piece,
+        bytes: &mut [u8],
+        invalid: Vec<Piece>,
+    ) -> Result<Vec<Piece>, CheckpointError> {
+        let file_number = piece.get_number() | STAGED_FILE_FLAG;
+        if invalid.is_empty() || self.files.get_size(file_number)? == 0 {
+            return Ok(invalid);
+        }
+        for part in invalid {
+            let staged = self.files.read_blocks(file_number, part.blocks.clone())?;
+            for valid in part.find_valid_parts(&staged) {
+                valid.copy_into(part.slice_part(&staged, &valid), piece, bytes);
+            }
+        }
+        Ok(piece.find_invalid_parts(bytes))
+    }
+
+    /// Moves the staged blocks of segment `id`, which belongs to the saved checkpoint, to its allocated file.
+    /// The staged file of another segment stays, because a transfer may need it.
+    pub(super) fn install_staged_file(
+        &self,
+        id: SegmentId,
+        pace: PaceFn<'_>,
+    ) -> Result<(), CheckpointError> {
+        let (file_number, mut has_valid_block) = (id.number | STAGED_FILE_FLAG, false);
+        if self.files.get_size(file_number)? == 0 {
+            return Ok(());
+        }
+        for part in Piece::cover_segment(id).iter_parts() {
+            pace(part.get_size());
+            let staged = self.files.read_blocks(file_number, part.blocks.clone())?;
+            for valid in part.find_valid_parts(&staged) {
+                let bytes = part.slice_part(&staged, &valid);
+                self.files.write_blocks(id.number, valid.blocks.start, bytes)?;
+                has_valid_block = true;
+            }
+        }
+        if has_valid_block { self.files.delete_segment(file_number) } else { Ok(()) }
+    }
+}
