@@ -76,6 +76,7 @@ fn create_samples() -> Vec<Message> {
             manifest: id,
         },
         pinned_manifest: id,
+        pinned_head: LogHead { op: OpNumber(7), ..LogHead::default() },
         reply_marks: [ReplyMark { op, checksum: 9 }; 2],
         unanimous_op: OpNumber(77),
         head_view: View(2),

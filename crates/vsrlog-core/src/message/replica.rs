@@ -194,6 +194,8 @@ define_wire_struct! {
         checkpoint: CheckpointDescriptor,
         /// The manifest of the checkpoint that the sender is fetching, or zero.
         pinned_manifest: ChunkId,
+        /// The head of that checkpoint, which is committed, or zero.
+        pinned_head: LogHead,
         /// Which segments of the history the sender holds.
         history: PackedHistorySummary,
         /// The size of the entries between two checkpoints that the sender's disk has room for, or zero if it

@@ -32,6 +32,7 @@ impl Replica {
         let head = self.log.get_head();
         let peer_count = self.membership.get_replication_quorum() - 1;
         let offer = self.find_offer();
+        let pinned = self.state_transfer.get_pinned_checkpoint();
         Heartbeat {
             boot_id: self.boot_id,
             sent_at: Instant(0),
@@ -50,7 +51,8 @@ impl Replica {
             processed_op: self.get_processed_op(),
             trimmed_op: self.log.get_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
-            pinned_manifest: self.state_transfer.get_pinned_manifest(),
+            pinned_manifest: pinned.manifest,
+            pinned_head: pinned.head,
             history: self.describe_history().into(),
             lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use super::log::Reader;
 use super::range_fetcher::{BLOCKED_LANE_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT};
 use super::{Phase, Replica, ResendTimer};
-use crate::entry::EntryRange;
+use crate::entry::{EntryRange, LogHead};
 use crate::message::{Fence, RequestRange};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, View};
 
@@ -88,10 +88,11 @@ impl Replica {
         let (history, head_op) = (self.log.get_history(), self.log.get_head().op);
         let committed_ops = self.peers.iter_linked().flat_map(|(_, heartbeat)| {
             let common_op = history.find_last_op(heartbeat.head_view, head_op);
-            let checkpoint = &heartbeat.checkpoint.head;
+            let find_op = |head: &LogHead| self.log.contains_entry(head).then_some(head.op);
             [
                 common_op.map(|op| op.min(heartbeat.commit)),
-                self.log.contains_entry(checkpoint).then_some(checkpoint.op),
+                find_op(&heartbeat.checkpoint.head),
+                find_op(&heartbeat.pinned_head),
             ]
         });
         if let Some(op) = committed_ops.flatten().max() {

@@ -87,8 +87,8 @@ impl StateTransfer {
         self.transfer.is_some()
     }
 
-    pub(super) fn get_pinned_manifest(&self) -> ChunkId {
-        self.transfer.as_ref().map(|transfer| transfer.checkpoint.manifest).unwrap_or_default()
+    pub(super) fn get_pinned_checkpoint(&self) -> CheckpointDescriptor {
+        self.transfer.as_ref().map(|transfer| transfer.checkpoint).unwrap_or_default()
     }
 
     pub(super) fn find_fetcher(&mut self) -> Option<&mut ChunkFetcher> {

@@ -193,6 +193,15 @@ fn failed_sync_during_the_rewrite_of_a_checkpoint_stops_the_replica() {
 
 #[test]
 fn new_primary_fetches_entries_whose_only_holder_has_missed_their_commit() {
+    elect_primary_behind_a_lost_checkpoint(&[&[F, A, E], &[F, B], &[F, D]]);
+}
+
+#[test]
+fn only_holder_of_entries_learns_of_their_commit_from_the_new_primary() {
+    elect_primary_behind_a_lost_checkpoint(&[&[F, A], &[F, E], &[F, B], &[F, D]]);
+}
+
+fn elect_primary_behind_a_lost_checkpoint(partitions: &[&[ReplicaId]]) {
     let mut options = ClusterOptions::default().with_checkpoints();
     options.protocol.max_history_views = 1;
     let (mut cluster, client) = start_with_options(options);
@@ -217,7 +226,7 @@ fn new_primary_fetches_entries_whose_only_holder_has_missed_their_commit() {
     }
     cluster.crash_replica(C);
 
-    cluster.partition_replicas(&[&[F, A, E], &[F, B], &[F, D]]);
+    cluster.partition_replicas(partitions);
 
     assert_eq!(cluster.wait_for_primary_after(cluster.get_status(A).view), F);
     assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
