@@ -1,0 +1,58 @@
+//! Segments of the history that every voter has lost.
+
+use vsrlog_sim::{A, ArchiveFaults, B, C, ClusterOptions, HistoryOptions, Stage};
+use vsrlog_storage::format_history_file_name;
+
+use crate::history::{commit_checkpoints, create_options, get_history};
+use crate::script::*;
+
+/// Skipping the request needs the agreement of all members, because one of them may have applied it.
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn request_that_needs_a_lost_segment_gets_a_result() {
+    let history = Some(HistoryOptions { resident_count: 2, ..Default::default() });
+    let options = ClusterOptions { zones: vec![0, 1, 2], history, ..Default::default() };
+    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    commit_checkpoints(&mut cluster, client, &[A, B, C], 2);
+    cluster.run_for_timeouts(16);
+    let number = cluster.list_segments(A).last().unwrap().number;
+    // Each call damages a random block.
+    for _ in 0..16 {
+        assert!([A, B, C].into_iter().all(|replica| cluster.corrupt_segment(replica, number)));
+    }
+
+    let call = cluster.submit_request(client);
+    cluster.run_for_timeouts(64);
+
+    assert!(cluster.get_result(call).is_some(), "the request has no result");
+}
+
+#[test]
+fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_lost() {
+    let options =
+        ClusterOptions { zones: vec![0], spare_zones: vec![0, 0], ..create_options(true) };
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_membership(&[A], &[B, C]);
+    cluster.wait_for_convergence();
+    cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
+    commit_checkpoints(&mut cluster, client, &[A, B, C], 30);
+    cluster.run_for_timeouts(16);
+    let segment = cluster.list_segments(A)[1];
+    cluster.isolate_replicas(&[B]);
+    // The archive lane of B is stalled, so only A can upload.
+    cluster.stall_stage(B, Stage::History);
+    for replica in [A, C] {
+        cluster.get_disk(replica).flip_bit(&format_history_file_name(segment.number), 100);
+    }
+    cluster.set_archive_faults(ArchiveFaults::default());
+    cluster.run_for_timeouts(128);
+    assert!(cluster.list_objects().contains(&(segment, false)));
+    assert_eq!(get_history(&cluster, A).lost_segment_count, 1);
+
+    cluster.resume_stage(B, Stage::History);
+    cluster.heal_links();
+    cluster.run_for_timeouts(256);
+
+    assert!(cluster.list_objects().contains(&(segment, true)));
+    assert_eq!(get_history(&cluster, A).lost_segment_count, 0);
+}
