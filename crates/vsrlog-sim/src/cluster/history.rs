@@ -253,7 +253,10 @@ impl Cluster {
         let incomplete =
             std::mem::take(&mut self.history_state.archive.lock_state().incomplete_uploads);
         for id in incomplete {
-            assert!(self.is_beyond_repair(id), "segment {id} is uploaded with wrong content");
+            assert!(
+                self.is_beyond_repair(id) || self.is_lost_by_quorum(id),
+                "segment {id} is uploaded with wrong content"
+            );
         }
         let list =
             self.protocol.checkpoints.get_segments(&self.protocol.get_saved_checkpoint(replica));
@@ -285,6 +288,17 @@ impl Cluster {
         let is_damaged = |&it: &ReplicaId| self.lock_file_activity(it).has_written(id.number);
         intact_count == 0
             || intact_count < membership.get_replication_quorum() && others.iter().any(is_damaged)
+    }
+
+    /// Returns whether R voters have written segment `id` and no longer hold it intact. They declare it
+    /// lost, although an unreachable member may still repair it.
+    fn is_lost_by_quorum(&self, id: SegmentId) -> bool {
+        let membership = self.get_membership();
+        let damaged = self.iter_replicas().filter(|&replica| {
+            self.lock_file_activity(replica).has_written(id.number)
+                && self.select_stored_segments(replica, &[id]).is_empty()
+        });
+        membership.count_voters(damaged) >= membership.get_replication_quorum()
     }
 
     /// Records that the disk of `replica` has been replaced with an old copy.
