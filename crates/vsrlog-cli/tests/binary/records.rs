@@ -197,3 +197,20 @@ fn append_names_its_records_when_the_output_fails() {
     let output = std::fs::File::create("/dev/full").unwrap();
     expect_error(cluster.build_client_command("append a").stdout(output), "appended 1 record");
 }
+
+#[test]
+fn concurrent_retention_commands_keep_both_limits() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    for round in 1..=40u64 {
+        let children =
+            [format!("--max-mib {round}"), format!("--max-age {round}m")].map(|option| {
+                let mut command = cluster.build_client_command(&format!("retention {option}"));
+                command.stdout(Stdio::null()).spawn().unwrap()
+            });
+        assert!(children.map(|mut child| child.wait().unwrap().success()) == [true; 2]);
+        let expected = format!("size limit: {} bytes\nage limit: {round}m\n", round << 20);
+        let output = cluster.run_client("retention");
+        assert!(output.ends_with(&expected), "round {round}: {output}");
+    }
+}

@@ -124,6 +124,12 @@ impl LogClient {
         self.submit_request(Request::SetRetention(retention)).await
     }
 
+    /// Like [`LogClient::set_retention`], but atomically keeps each current limit for which `retention`
+    /// has `None`.
+    pub async fn update_retention(&self, retention: Retention) -> Result<(), ClientError> {
+        self.submit_request(Request::UpdateRetention(retention)).await
+    }
+
     /// Passes through the coalescer, so that it follows the earlier appends. The request is its
     /// header, so a call that merges with it is the same idempotent request.
     async fn submit_request(&self, request: Request) -> Result<(), ClientError> {

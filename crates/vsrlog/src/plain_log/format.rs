@@ -33,6 +33,8 @@ pub(super) enum Request {
     CheckedTrim {
         first_op: OpNumber,
     },
+    /// Like `SetRetention`, but a limit of `None` keeps the current one.
+    UpdateRetention(Retention),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -171,7 +171,10 @@ impl StateMachine for PlainLog {
         matches!(
             decode_message(request),
             Some((
-                Request::Trim { .. } | Request::CheckedTrim { .. } | Request::SetRetention(_),
+                Request::Trim { .. }
+                    | Request::CheckedTrim { .. }
+                    | Request::SetRetention(_)
+                    | Request::UpdateRetention(_),
                 []
             ))
         )
@@ -194,6 +197,12 @@ impl StateMachine for PlainLog {
             }
             Some((Request::SetRetention(retention), [])) => {
                 self.summary.retention = retention;
+                Response::Done
+            }
+            Some((Request::UpdateRetention(Retention { max_bytes, max_age }), [])) => {
+                let retention = &mut self.summary.retention;
+                retention.max_bytes = max_bytes.or(retention.max_bytes);
+                retention.max_age = max_age.or(retention.max_age);
                 Response::Done
             }
             _ => Response::Malformed,

@@ -8,6 +8,8 @@ use vsrlog::{LogBounds, LogClient, OpNumber, Retention};
 use vsrlog_cli::ClientArguments;
 
 const NOT_FREED: &str = "the change has taken effect, but only a later checkpoint will free space";
+const BOUNDS_UNAVAILABLE: &str =
+    "the change has taken effect, but the read of the new bounds failed";
 
 #[derive(clap::Args)]
 pub(crate) struct TrimArguments {
@@ -44,7 +46,7 @@ pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
         );
         log.trim(first_op).await?;
         client.request_checkpoint().await.context(NOT_FREED)?;
-        Ok(log.get_bounds().await?)
+        log.get_bounds().await.context(BOUNDS_UNAVAILABLE)
     })?)
 }
 
@@ -60,13 +62,11 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if unlimited {
             log.set_retention(Retention::default()).await?;
         } else {
-            let current = log.get_bounds().await?.retention;
-            let max_bytes = max_mib.map(|mib| mib << 20).or(current.max_bytes);
-            log.set_retention(Retention { max_bytes, max_age: max_age.or(current.max_age) })
-                .await?;
+            let max_bytes = max_mib.map(|mib| mib << 20);
+            log.update_retention(Retention { max_bytes, max_age }).await?;
             client.request_checkpoint().await.context(NOT_FREED)?;
         }
-        Ok(log.get_bounds().await?)
+        log.get_bounds().await.context(BOUNDS_UNAVAILABLE)
     })?)
 }
 
