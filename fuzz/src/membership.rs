@@ -56,6 +56,7 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
                 epoch,
                 members,
                 allows_single_point_of_failure: false,
+                allows_fewer_copies: false,
                 allows_history_loss: false,
             };
             encode_command(&OperatorCommand::ChangeMembership(change)).to_vec()

@@ -135,6 +135,7 @@ impl Cluster<'_> {
             epoch,
             members,
             allows_single_point_of_failure: true,
+            allows_fewer_copies: false,
             allows_history_loss: false,
         };
         let command = match is_handover {

@@ -11,7 +11,7 @@ use vsrlog::backup::{
     BackupOptions, BackupVerification, Repository, create_backup, prune_backups,
     restore_backup_with_archive,
 };
-use vsrlog::{Client, Config, OpNumber, ReplicaStatus, Role, Standing, View};
+use vsrlog::{Client, Config, OpNumber, Role, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
@@ -163,7 +163,7 @@ async fn fetch_commit(
         {
             target.take_if(|(view, _)| *view != primary.view);
             let (view, op) = *target.get_or_insert((primary.view, primary.head.op));
-            if primary.commit >= op && is_view_confirmed(primary, &status) {
+            if primary.commit >= op && primary.is_confirmed_primary(status.iter_statuses()) {
                 return Ok((view, op));
             }
         }
@@ -176,19 +176,6 @@ async fn fetch_commit(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// Returns whether a replication quorum of verified replicas is still in the view and the epoch of
-/// `primary`. As for a linearizable read, no later view had then committed anything before they were asked.
-fn is_view_confirmed(primary: &ReplicaStatus, status: &ClusterStatus) -> bool {
-    let membership = &primary.membership;
-    let confirming = status.iter_statuses().filter(|it| {
-        (it.view, it.membership.get_epoch(), it.standing)
-            == (primary.view, membership.get_epoch(), Standing::Verified)
-    });
-    primary.standing == Standing::Verified
-        && membership.compute_weight(confirming.map(|it| it.id))
-            >= membership.get_replication_quorum()
 }
 
 fn run_verify(repository: &Repository) -> anyhow::Result<String> {

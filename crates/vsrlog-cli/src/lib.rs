@@ -44,6 +44,7 @@ mod handover;
 mod init;
 mod inspect;
 mod line_queue;
+mod locked_config;
 mod lost_quorum;
 mod member;
 mod output;

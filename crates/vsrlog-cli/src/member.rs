@@ -5,13 +5,14 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use vsrlog::{
-    ChangeRefusal, Client, ClientError, Config, MemberRole, OperatorError, ReplicaId,
+    CallError, ChangeRefusal, Client, ClientError, Membership, OperatorError, ReplicaId,
     ReplicaLocation, ReplicaStatus,
 };
 
 use crate::arguments::{ClientArguments, format_command};
+use crate::locked_config::LockedConfig;
 use crate::output::{format_list, format_mib};
 use crate::status::list_storage_notes;
 
@@ -79,8 +80,8 @@ pub struct IdArguments {
 
 #[derive(clap::Args)]
 pub struct CommonArguments {
-    /// Continue although fewer than three voters remain or one zone gets a majority of them, so that
-    /// one failure would stop the cluster. It implies --allow-fewer-copies.
+    /// Continue although fewer than three voters remain, one zone gets a majority of them or a commit
+    /// needs all of them, so that one failure would stop the cluster. It implies --allow-fewer-copies.
     #[arg(long, alias = "allow-zone-majority")]
     allow_single_point_of_failure: bool,
     /// Continue although a reply then proves fewer copies of a request, or copies in fewer zones.
@@ -94,10 +95,11 @@ pub struct CommonArguments {
     client: ClientArguments,
 }
 
-/// One command's connection and configuration.
+/// One command's connection and progress.
 struct Operator<'a> {
-    client: &'a Client,
-    config: Config,
+    client: Client,
+    /// The last membership that a quorum has confirmed.
+    membership: Membership,
     arguments: &'a CommonArguments,
 }
 
@@ -110,29 +112,28 @@ pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
     };
     let config = arguments.client.config.load_config()?;
     arguments.client.run_with_config(&config.to_operator_config(), async |client| {
-        let client = &match arguments.allow_history_loss {
-            true => client.with_history_loss_allowed(),
-            false => client.clone(),
-        };
-        let mut operator = Operator { client, config, arguments };
-        match command {
-            Command::Add { standby, location, .. } => {
-                let id = operator.add_standby(location, None).await?;
-                if !standby {
-                    operator.promote_after_copy(id).await?;
-                }
-            }
-            Command::Replace { id, location, .. } => {
-                operator.replace_member(ReplicaId(*id), location).await?;
-            }
-            Command::Remove(it) => operator.remove_members(&it.list_ids()).await?,
-            Command::Promote(it) => operator.change_voters(&it.list_ids(), &[]).await?,
-            Command::SetRollbackTolerance { count, .. } => {
-                drop(client.set_rollback_tolerance(*count).await?)
-            }
-            Command::Demote(it) => operator.change_voters(&[], &it.list_ids()).await?,
+        let mut client = client.clone();
+        if arguments.allow_history_loss {
+            client = client.with_history_loss_allowed();
         }
-        operator.print_membership().await
+        if arguments.allow_fewer_copies {
+            client = client.with_fewer_copies_allowed();
+        }
+        let membership = client.get_membership().await?;
+        let first_epoch = membership.get_epoch();
+        let mut operator = Operator { client, membership, arguments };
+        match operator.execute_command(command).await {
+            Ok(()) => print_membership(&operator.membership),
+            Err(error) if operator.membership.get_epoch() == first_epoch => Err(add_remedy(error)),
+            // The execution that a `CallError` states is that of the last step only.
+            Err(error) => match error.downcast_ref() {
+                Some(ClientError::Call(CallError::Timeout { .. })) => {
+                    Err(anyhow!("no reply before the deadline"))
+                }
+                _ => Err(add_remedy(error)),
+            }
+            .context("the command may have executed in part, and continues when it is run again"),
+        }
     })
 }
 
@@ -143,13 +144,40 @@ impl IdArguments {
 }
 
 impl Operator<'_> {
+    async fn execute_command(&mut self, command: &Command) -> anyhow::Result<()> {
+        match command {
+            Command::Add { standby, location, .. } => {
+                let id = self.add_standby(location, None).await?;
+                if *standby { Ok(()) } else { self.promote_after_copy(id).await }
+            }
+            Command::Replace { id, location, .. } => {
+                self.replace_member(ReplicaId(*id), location).await
+            }
+            Command::Remove(it) => self.remove_members(&it.list_ids()).await,
+            Command::Promote(it) => self.change_voters(&it.list_ids(), &[]).await,
+            Command::SetRollbackTolerance { count, .. } => {
+                self.membership = self.client.set_rollback_tolerance(*count).await?;
+                Ok(())
+            }
+            Command::Demote(it) => self.change_voters(&[], &it.list_ids()).await,
+        }
+    }
+
+    /// Locks the configuration file and then reads the membership, which is thus at least as new as the file.
+    async fn lock_config(&mut self) -> anyhow::Result<LockedConfig> {
+        let file = LockedConfig::load_file(self.arguments.client.config.get_file_path()).await?;
+        self.membership = self.client.get_membership().await?;
+        Ok(file)
+    }
+
     /// Returns the id of the standby at `location`, once it has caught up.
     async fn add_standby(
         &mut self,
         location: &LocationArguments,
         replaced: Option<ReplicaId>,
     ) -> anyhow::Result<ReplicaId> {
-        let (membership, address) = (self.client.get_membership().await?, &location.address);
+        let mut file = self.lock_config().await?;
+        let (membership, address) = (&self.membership, &location.address);
         let members = membership.get_members();
         let existing = members.iter().find(|member| member.address.as_ref() == Some(address));
         if let Some(id) = replaced.filter(|_| existing.is_none()) {
@@ -162,16 +190,19 @@ impl Operator<'_> {
         let listen_address = location.listen_address.clone();
         let location = ReplicaLocation { listen_address, ..ReplicaLocation::new(address, zone) };
         let path = self.arguments.client.config.get_file_path();
-        let id = self.config.add_replica(location, &membership, &path.with_file_name("."))?;
+        let id = file.config.add_replica(location, membership, &file.get_directory())?;
         ensure!(
             Some(id) != replaced && (existing.is_some() || !membership.contains(id)),
             "{address} is the address of replica {id}; to replace its disk or its machine and keep \
              the address, start it with an empty data directory"
         );
-        self.config.save(&path)?;
-        self.client.add_standby(id, Some(address), zone).await?;
-        let replica = &self.config.replicas[id.to_index()];
-        let files = [&path, &self.config.authority_certificate, &replica.certificate, &replica.key];
+        if let Some(old) = replaced {
+            check_replacement(membership, old, id)?;
+        }
+        self.membership = self.client.add_standby(id, Some(address), zone).await?;
+        let config = file.save_changes()?;
+        let replica = &config.replicas[id.to_index()];
+        let files = [&path, &config.authority_certificate, &replica.certificate, &replica.key];
         print_line(&format!(
             "Replica {id} is a member at {address}. Copy these files to its machine: {}\nRun there: {}",
             format_list(files.map(|path| path.display())),
@@ -191,7 +222,7 @@ impl Operator<'_> {
 
     /// Promotes the standby `id`. The timeout starts again while the promotion waits for its copy of the
     /// history and that copy advances.
-    async fn promote_after_copy(&self, id: ReplicaId) -> anyhow::Result<()> {
+    async fn promote_after_copy(&mut self, id: ReplicaId) -> anyhow::Result<()> {
         let mut last_missing_bytes = u64::MAX;
         while let Err(error) = self.change_voters(&[id], &[]).await {
             let refusal = error.downcast_ref().and_then(find_refusal);
@@ -215,34 +246,37 @@ impl Operator<'_> {
         location: &LocationArguments,
     ) -> anyhow::Result<()> {
         let new = self.add_standby(location, Some(old)).await?;
-        let role = self.client.get_membership().await?.find_member(old).map(|member| member.role);
-        if role.is_some_and(|role| role != MemberRole::Standby) {
-            self.change_voters(&[new], &[old]).await?;
-        }
+        let is_allowed = self.arguments.allow_single_point_of_failure;
+        self.membership = self.client.replace_voter(old, new, is_allowed).await?;
+        // Another command may have promoted `new` meanwhile.
+        check_replacement(&self.membership, old, new)?;
         self.remove_members(&[old]).await
     }
 
     async fn remove_members(&mut self, ids: &[ReplicaId]) -> anyhow::Result<()> {
-        let membership = self.client.get_membership().await?;
+        let mut file = self.lock_config().await?;
+        file.config.merge_members(&self.membership, &file.get_directory());
         // A configured replica that is no member may be left from an interrupted command.
-        let is_known =
-            |id: ReplicaId| membership.contains(id) || id.to_index() < self.config.replicas.len();
+        let is_known = |id: ReplicaId| {
+            self.membership.contains(id) || id.to_index() < file.config.replicas.len()
+        };
         if let Some(id) = ids.iter().find(|&&id| !is_known(id)) {
             anyhow::bail!("replica {id} is not a member");
         }
-        let voters: Vec<_> = ids.iter().copied().filter(|&id| membership.is_voter(id)).collect();
+        // After an interruption, the file must name a member that remains.
+        file.save_changes()?;
+        let voters: Vec<_> =
+            ids.iter().copied().filter(|&id| self.membership.is_voter(id)).collect();
         self.change_voters(&[], &voters).await?;
         for &id in ids {
-            self.client.remove_standby(id).await.map_err(|error| match find_refusal(&error) {
-                Some(ChangeRefusal::HistoryNotCopied { .. }) => {
-                    anyhow::anyhow!("{error}; if its disk is gone, pass --allow-history-loss")
-                }
-                _ => error.into(),
-            })?;
-            if let Some(replica) = self.config.replicas.get_mut(id.to_index()) {
+            self.membership = self.client.remove_standby(id).await?;
+            let mut file = self.lock_config().await?;
+            ensure!(!self.membership.contains(id), "another command has added replica {id} again");
+            file.config.merge_members(&self.membership, &file.get_directory());
+            if let Some(replica) = file.config.replicas.get_mut(id.to_index()) {
                 replica.is_removed = true;
-                self.config.save(self.arguments.client.config.get_file_path())?;
             }
+            file.save_changes()?;
             print_line(&format!(
                 "Replica {id} is removed. Stop it, and erase its data directory."
             ))?;
@@ -251,45 +285,63 @@ impl Operator<'_> {
     }
 
     async fn change_voters(
-        &self,
+        &mut self,
         promoted: &[ReplicaId],
         demoted: &[ReplicaId],
     ) -> anyhow::Result<()> {
         let is_allowed = self.arguments.allow_single_point_of_failure;
-        let Err(error) = self.client.change_voters(promoted, demoted, is_allowed).await else {
-            return Ok(());
-        };
-        let Some(refusal) = find_refusal(&error) else { return Err(error.into()) };
-        match refusal {
-            // The primary checks this last, so nothing else is waived.
-            ChangeRefusal::LowerDurability { .. } if self.arguments.allow_fewer_copies => {
-                Ok(self.client.change_voters(promoted, demoted, true).await.map(drop)?)
-            }
-            ChangeRefusal::LowerDurability { .. } => {
-                anyhow::bail!("{error}; pass --allow-fewer-copies to accept that")
-            }
-            ChangeRefusal::ZoneMajority | ChangeRefusal::TooFewVoters { .. } => {
-                anyhow::bail!("{error}; pass --allow-single-point-of-failure to accept that")
-            }
-            _ => Err(error.into()),
-        }
+        self.membership = self.client.change_voters(promoted, demoted, is_allowed).await?;
+        Ok(())
     }
+}
 
-    async fn print_membership(&self) -> anyhow::Result<()> {
-        let membership = self.client.get_membership().await?;
-        let (voters, standbys): (Vec<_>, Vec<_>) =
-            membership.iter_replicas().partition(|&id| membership.is_voter(id));
-        let standbys = if standbys.is_empty() { "none".to_owned() } else { format_list(standbys) };
-        let (epoch, voters) = (membership.get_epoch(), format_list(voters));
-        let tolerance = (membership.find_rollback_tolerance())
-            .map_or(String::new(), |count| format!("; rollback tolerance {count}"));
-        print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}"))
-    }
+/// Fails if `old` and `new` are both voters, which no step of a replacement makes them.
+fn check_replacement(
+    membership: &Membership,
+    old: ReplicaId,
+    new: ReplicaId,
+) -> anyhow::Result<()> {
+    ensure!(
+        ![old, new].iter().all(|&id| membership.is_voter(id) || membership.is_demoted(id)),
+        "replica {new} has that address and is already a voter, so it cannot replace replica {old}"
+    );
+    Ok(())
+}
+
+/// Appends the option that waives the refusal in `error`, if there is one.
+fn add_remedy(error: anyhow::Error) -> anyhow::Error {
+    let remedy = match error.downcast_ref().and_then(find_refusal) {
+        Some(ChangeRefusal::LowerDurability { .. }) => "pass --allow-fewer-copies to accept that",
+        Some(
+            ChangeRefusal::ZoneMajority
+            | ChangeRefusal::TooFewVoters { .. }
+            | ChangeRefusal::AllVotersRequired { .. },
+        ) => "pass --allow-single-point-of-failure to accept that",
+        Some(ChangeRefusal::HistoryNotCopied { .. }) => {
+            "if its disk is gone, pass --allow-history-loss"
+        }
+        Some(ChangeRefusal::VotersLackHistory { .. }) => {
+            "if no copy is left, pass --allow-history-loss"
+        }
+        _ => return error,
+    };
+    anyhow!("{error}; {remedy}")
+}
+
+fn print_membership(membership: &Membership) -> anyhow::Result<()> {
+    let (voters, standbys): (Vec<_>, Vec<_>) =
+        membership.iter_replicas().partition(|&id| membership.is_voter(id));
+    let standbys = if standbys.is_empty() { "none".to_owned() } else { format_list(standbys) };
+    let (epoch, voters) = (membership.get_epoch(), format_list(voters));
+    let tolerance = (membership.find_rollback_tolerance())
+        .map_or(String::new(), |count| format!("; rollback tolerance {count}"));
+    print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}"))
 }
 
 fn find_refusal(error: &ClientError) -> Option<&ChangeRefusal> {
     match error {
         ClientError::Operator(OperatorError::ChangeRefused(refusal)) => Some(refusal),
+        ClientError::UnknownOutcome { cause } => find_refusal(cause),
         _ => None,
     }
 }

@@ -42,10 +42,13 @@ pub struct MembershipChange {
     pub epoch: Epoch,
     /// All voters and standbys. A new member is a standby, and only a standby can be left out.
     pub members: Vec<Member>,
-    /// Whether the voters may become fewer than three, or those of one zone a majority, and whether a
-    /// reply may prove fewer copies or zones.
+    /// Whether the voters may become fewer than three, those of one zone a majority, or all of them
+    /// necessary for a commit. It implies `allows_fewer_copies`.
     pub allows_single_point_of_failure: bool,
-    /// Whether a member may be removed although it may have the last copy of a part of the history.
+    /// Whether a reply may prove fewer copies or zones.
+    pub allows_fewer_copies: bool,
+    /// Whether a member may be removed, or stop voting, although it may have the last copy of a part of
+    /// the history.
     pub allows_history_loss: bool,
 }
 
@@ -90,6 +93,11 @@ pub enum ChangeRefusal {
          {required_count}: wait until they have copied it"
     )]
     VotersLackHistory { copy_count: usize, required_count: usize },
+    #[error(
+        "with only one voter outside the largest zone, a commit would need all {voter_count} voters, so \
+         the failure of one replica would stop the cluster"
+    )]
+    AllVotersRequired { voter_count: usize },
 }
 
 /// The result of an accepted [`OperatorCommand`].

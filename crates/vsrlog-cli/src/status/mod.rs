@@ -3,6 +3,7 @@
 mod disk;
 mod history;
 mod log_time;
+mod queries;
 mod redundancy;
 mod report;
 

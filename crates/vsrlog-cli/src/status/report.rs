@@ -5,11 +5,12 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use vsrlog::{
-    Client, ClientError, Config, MemberRole, Membership, OpNumber, ReplicaId, ReplicaStatus, Role,
+    Client, ClientError, Config, MemberRole, OpNumber, ReplicaId, ReplicaStatus, Role,
     TransferProgress, WaitReason,
 };
 
 use super::log_time::find_log_time_error;
+use super::queries::query_members;
 use super::redundancy::count_stoppable_voters;
 use super::{disk, history};
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
@@ -47,21 +48,13 @@ pub(crate) struct ReplicaReport {
 
 impl ClusterStatus {
     pub(crate) async fn fetch_statuses(client: &Client, config: &Config) -> Self {
-        let mut results = query_statuses(client, config.iter_replica_ids()).await;
-        let known =
-            results.values().flatten().filter(|it| it.wait_reason != Some(WaitReason::Membership));
-        let membership = known.map(|it| it.membership.clone()).max_by_key(Membership::get_epoch);
-        if let Some(membership) = &membership {
-            results.retain(|&id, _| membership.contains(id));
-            let added: Vec<_> =
-                membership.iter_replicas().filter(|id| !results.contains_key(id)).collect();
-            results.extend(query_statuses(client, added.into_iter()).await);
-        }
-        // The wait for a silent replica has outdated the other answers.
-        if results.values().any(Result::is_err) {
-            let answered: Vec<_> = results.values().flatten().map(|status| status.id).collect();
-            results.extend(query_statuses(client, answered.into_iter()).await);
-        }
+        let (membership, results) = query_members(client, config).await;
+        let describe_error = |error| match error {
+            ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
+            error => error.to_string(),
+        };
+        let results: BTreeMap<_, _> =
+            results.into_iter().map(|(id, result)| (id, result.map_err(describe_error))).collect();
         let statuses: Vec<_> = results.values().flatten().collect();
         let commit = statuses.iter().map(|status| status.commit).max().unwrap_or_default();
         let incompatibility =
@@ -185,23 +178,6 @@ impl ClusterStatus {
         }
         notes
     }
-}
-
-async fn query_statuses(
-    client: &Client,
-    ids: impl Iterator<Item = ReplicaId>,
-) -> BTreeMap<ReplicaId, Result<ReplicaStatus, String>> {
-    // Each call starts here, so their timeouts run concurrently.
-    let calls: Vec<_> = ids.map(|id| (id, client.get_status(id))).collect();
-    let mut results = BTreeMap::new();
-    for (id, call) in calls {
-        let result = call.await.map_err(|error| match error {
-            ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
-            error => error.to_string(),
-        });
-        results.insert(id, result);
-    }
-    results
 }
 
 /// Describes a replica's state transfer, its damaged data, and any divergence.

@@ -1,14 +1,52 @@
 //! The `member` commands, and the other commands after them.
 
-use std::process::Stdio;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
-use vsrlog::Config;
+use serde_json::Value;
 use vsrlog::testing::find_free_address;
+use vsrlog::{Config, Execution};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::archive_fixture::BUDGET_MIB;
 use crate::fixture::*;
 use crate::log_fixture::terminate_replica;
+
+fn load_config(cluster: &TestCluster) -> Config {
+    Config::load(cluster.get_directory()).unwrap()
+}
+
+fn spawn_command(mut command: Command) -> Child {
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Returns the standard output of `child`, or its standard error if it fails.
+fn wait_for_result(child: Child) -> Result<String, String> {
+    let output = child.wait_with_output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    if output.status.success() { Ok(stdout) } else { Err(stderr) }
+}
+
+/// Starts a command that adds `replica`, and waits until the configuration file lists that replica.
+fn begin_addition(cluster: &TestCluster, arguments: &str, replica: usize) -> Child {
+    let child = spawn_command(cluster.build_client_command(arguments));
+    wait_until("the file lists the replica", || {
+        (load_config(cluster).replicas.len() > replica).then_some(())
+    });
+    child
+}
+
+/// Runs `start`, the command that starts `replica`.
+fn launch_replica(cluster: &TestCluster, replica: usize, start: Command) -> ReplicaProcesses {
+    let log_directory = cluster.get_directory().join(format!("log-{replica}"));
+    std::fs::create_dir(&log_directory).unwrap();
+    ReplicaProcesses::start_all(vec![start], &log_directory).unwrap()
+}
+
+fn start_replica(cluster: &TestCluster, replica: usize) -> ReplicaProcesses {
+    launch_replica(cluster, replica, cluster.build_command(&format!("start --replica {replica}")))
+}
 
 /// Runs a command that adds `replica`, starts that replica, and returns the command's output.
 fn add_replica(
@@ -17,22 +55,12 @@ fn add_replica(
     replica: usize,
 ) -> (ReplicaProcesses, String) {
     let arguments = format!("{arguments} {}", find_free_address().unwrap());
-    let mut command = cluster.build_client_command(&arguments);
-    let child = command.stdout(Stdio::piped()).spawn().unwrap();
-    let load_config = || Config::load(cluster.get_directory().join("cluster.toml")).unwrap();
-    wait_until("the file lists the replica", || {
-        (load_config().replicas.len() > replica).then_some(())
-    });
-    let log_directory = cluster.get_directory().join(format!("log-{replica}"));
-    std::fs::create_dir(&log_directory).unwrap();
-    let start = cluster.build_command(&format!("start --replica {replica}"));
-    let process = ReplicaProcesses::start_all(vec![start], &log_directory).unwrap();
-    let output = child.wait_with_output().unwrap();
-    assert!(output.status.success());
-    let output = String::from_utf8(output.stdout).unwrap();
+    let child = begin_addition(cluster, &arguments, replica);
+    let process = start_replica(cluster, replica);
+    let output = wait_for_result(child).unwrap();
     let repeated = cluster.run_client(&arguments);
     assert_eq!(repeated.lines().last(), output.lines().last(), "a repetition changes nothing");
-    cluster.config = load_config();
+    cluster.config = load_config(cluster);
     (process, output)
 }
 
@@ -134,4 +162,162 @@ fn voters_without_the_whole_history_allow_no_stop_and_no_removal() {
     assert!(
         cluster.run_client("member remove 3 --allow-history-loss").ends_with("standbys none\n")
     );
+}
+
+fn list_configured_ids(config: &Config) -> Vec<u8> {
+    config.iter_replica_ids().map(|id| id.0).collect()
+}
+
+/// Lists the replicas that have answered in `report`, the output of `status --json`.
+fn list_answering_ids(report: &Value) -> Vec<u64> {
+    let replicas = report["replicas"].as_array().unwrap().iter();
+    replicas.filter_map(|replica| replica["status"]["id"].as_u64()).collect()
+}
+
+#[test]
+fn primary_without_a_quorum_confirms_no_command() {
+    let mut cluster = TestCluster::create(3);
+    cluster.edit_config(|config| config.protocol.suspicion_timeout_ms = 10_000);
+    let processes = cluster.start_replicas();
+    let primary = cluster.wait_until_ready(&processes, 3);
+    (0..3).filter(|&it| it != primary).for_each(|backup| processes.set_paused(backup, true));
+    // The primary cannot rule out that the others have added this replica in a later view.
+    cluster.edit_config(|config| {
+        config.replicas.push(config.replicas[0].clone());
+        config.replicas[3].address = find_free_address().unwrap().to_string();
+    });
+
+    for arguments in ["member remove 3", "member promote 0", &format!("handover --to {primary}")] {
+        expect_error(&mut cluster.build_command(&format!("{arguments} --timeout-ms 2000")), "no ");
+    }
+    assert_eq!(load_config(&cluster), cluster.config);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_that_times_out_reports_no_effect_only_if_it_has_none() {
+    let mut cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.config = cluster.config.to_operator_config();
+    let operator = cluster.connect_client().await;
+    // The timeouts end the call in each of its steps.
+    for timeout in (0..100).map(|index| Duration::from_micros(index * index)) {
+        let previous = operator.set_rollback_tolerance(0).await.unwrap();
+        let result = operator.with_timeout(timeout).set_rollback_tolerance(1).await;
+        // This request follows a pending change in the log.
+        operator.submit("").await.unwrap();
+        if let Some(error) = result.err().filter(|it| it.get_execution() == Execution::NotExecuted)
+        {
+            assert_eq!(operator.get_membership().await.unwrap(), previous, "{error}");
+        }
+    }
+}
+
+#[test]
+fn overlapping_replacements_keep_every_member_in_the_file() {
+    let cluster = TestCluster::create(3);
+    let _processes = cluster.start_replicas();
+    let [first, second] = [0, 1].map(|old| {
+        let arguments = format!("member replace {old} {}", find_free_address().unwrap());
+        begin_addition(&cluster, &arguments, old + 3)
+    });
+    let _replacements = [(4, second), (3, first)].map(|(replica, child)| {
+        let process = start_replica(&cluster, replica);
+        wait_for_result(child).unwrap();
+        process
+    });
+    assert_eq!(list_configured_ids(&load_config(&cluster)), [2, 3, 4]);
+}
+
+#[test]
+fn overlapping_demotions_waive_only_the_number_of_copies() {
+    let cluster = TestCluster::create(6);
+    let _processes = cluster.start_replicas();
+    for _ in 0..20 {
+        let children = ["0 2 4", "0 2 5"].map(|ids| {
+            let arguments = format!("member demote {ids} --allow-fewer-copies");
+            spawn_command(cluster.build_client_command(&arguments))
+        });
+        let results = children.map(wait_for_result);
+        assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
+        cluster.run_client("member promote 0 2 4 5");
+    }
+}
+
+#[test]
+fn voter_does_not_replace_another_voter() {
+    let mut cluster = TestCluster::create(3);
+    let _processes = cluster.start_replicas();
+    let _replacement = add_replica(&mut cluster, "member replace 0", 3);
+    let address = &cluster.config.replicas[3].address;
+    let arguments = format!("member replace 1 {address} --allow-single-point-of-failure");
+    expect_error(&mut cluster.build_client_command(&arguments), "is already a voter");
+    assert!(cluster.run_client("member promote 3").ends_with("voters 1, 2, 3; standbys none\n"));
+}
+
+#[test]
+fn refused_addition_leaves_the_file_unchanged() {
+    let mut cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| {
+        config.operator_certificate = config.client_certificate.clone();
+        config.operator_key = config.client_key.clone();
+    });
+    let arguments = format!("member add {}", find_free_address().unwrap());
+    expect_error(&mut cluster.build_client_command(&arguments), "needs an operator certificate");
+    assert_eq!(load_config(&cluster), cluster.config);
+}
+
+#[test]
+fn removal_through_an_outdated_file_adds_the_remaining_members() {
+    let mut cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let _added = add_replica(&mut cluster, "member add", 1);
+    cluster.edit_config(|config| config.replicas.truncate(1));
+
+    cluster.run_client("member remove 0 --allow-single-point-of-failure");
+
+    assert_eq!(list_configured_ids(&load_config(&cluster)), [1]);
+    cluster.append_record("after");
+}
+
+#[test]
+fn status_ignores_the_membership_of_an_outdated_member() {
+    let mut cluster = TestCluster::create(3);
+    let start_outdated = cluster.build_misconfigured_command("start --replica 2", |_| {});
+    let processes = cluster.start_replicas();
+    terminate_replica(&processes, 2);
+    let _replacements = [0, 1].map(|old| {
+        let replacement = add_replica(&mut cluster, &format!("member replace {old}"), old + 3);
+        processes.kill_replica(old);
+        replacement
+    });
+    let _outdated = launch_replica(&cluster, 2, start_outdated);
+    for _ in 0..40 {
+        let child = spawn_command(cluster.build_client_command("status --json"));
+        let report = serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap();
+        assert_eq!(list_answering_ids(&report), [2, 3, 4], "{report}");
+    }
+}
+
+#[test]
+fn status_watch_follows_the_replacement_of_all_configured_replicas() {
+    let mut cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    let mut child = spawn_command(cluster.build_command("status --watch --json"));
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut wait_for_report = |replica: u64, min_commit: u64| {
+        wait_until("the replica is in a report", || {
+            let report: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+            let is_current = report["commit"].as_u64() >= Some(min_commit);
+            (is_current && list_answering_ids(&report) == [replica]).then_some(())
+        })
+    };
+    wait_for_report(0, 0);
+    let _replacement = add_replica(&mut cluster, "member replace 0", 1);
+    processes.kill_replica(0);
+
+    wait_for_report(1, cluster.append_record("first"));
+    wait_for_report(1, cluster.append_record("second"));
+    child.kill().unwrap();
+    child.wait().unwrap();
 }

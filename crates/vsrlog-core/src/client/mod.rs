@@ -33,7 +33,7 @@ use self::requests::RequestPipeline;
 pub use self::topology::Topology;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
-use crate::quorum::Membership;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
 /// The limits and timers of a client. Each call counts as its size plus one message header.
@@ -215,6 +215,10 @@ impl Client {
         replica: ReplicaId,
         deadline: Instant,
     ) -> Result<CallId, CallError> {
+        // A replica outside the known membership is dialed too, because it may announce a later one.
+        if replica.to_index() < MAX_REPLICA_COUNT {
+            self.context.router.record_query_target(replica);
+        }
         let target = ReadTarget::Replica(replica);
         self.start_query(now, target, QueryKind::Status, Body::new(Bytes::new()), deadline)
     }
@@ -229,7 +233,7 @@ impl Client {
         self.start_query(now, ReadTarget::Any, QueryKind::Status, body, deadline)
     }
 
-    /// Sends an encoded [operator's command](crate::operator) to `replica`, perhaps more than once.
+    /// Sends an encoded [operator's command](crate::operator) to `replica`, at most once.
     pub fn send_operator_command(
         &mut self,
         now: Instant,

@@ -3,6 +3,9 @@
 //! A query changes nothing, so it may be repeated at any replica and forgotten at any time. Every
 //! attempt is sent after the call began, so the answer to any attempt is linearizable.
 //!
+//! An operator's command has an effect, so it is sent once. A refusal then proves that it did not execute,
+//! and without an answer its outcome is unknown.
+//!
 //! An answer names only the query's id, which is drawn after the call began. With a counter, a client whose
 //! memory image runs a second time would reuse ids, and take the late answers of its first run.
 
@@ -40,6 +43,8 @@ struct Query {
     retry_count: u32,
     /// Whether the last attempt was rejected.
     is_rejected: bool,
+    /// Whether it is an operator's command that has been sent.
+    may_have_executed: bool,
 }
 
 impl Query {
@@ -78,8 +83,23 @@ impl Query {
             QueryKind::CheckOp { op } => Payload::CheckOp(CheckOp { read_id: id, op }),
             QueryKind::Status => Payload::RequestStatus(StatusQuery { query_id: id }),
         };
-        if let Some(receiver) = self.receiver {
+        if let Some(receiver) = self.receiver.filter(|_| !self.may_have_executed) {
+            self.may_have_executed =
+                matches!(self.kind, QueryKind::Operator) && context.router.is_connected(receiver);
             context.send(receiver, payload);
+        }
+    }
+
+    /// Returns `error`, with [`Execution::Unknown`] if the query may have executed.
+    fn convert_error(&self, error: CallError) -> CallError {
+        let execution = Execution::Unknown;
+        match error {
+            _ if !self.may_have_executed => error,
+            CallError::Timeout { last_rejection, .. } => {
+                CallError::Timeout { execution, last_rejection }
+            }
+            CallError::Closed { .. } => CallError::Closed { execution },
+            _ => CallError::Cancelled { execution },
         }
     }
 }
@@ -140,7 +160,7 @@ impl QueryQueue {
             self.last_rejection = None;
         }
         self.in_flight_bytes -= query.call.get_message_size();
-        context.finish_call(&query.call, result);
+        context.finish_call(&query.call, result.map_err(|error| query.convert_error(error)));
         self.send_waiting(context);
     }
 
@@ -225,7 +245,7 @@ impl QueryQueue {
         for (_, query) in self.in_flight.extract_if(.., is_failed) {
             self.call_ids.remove(&query.id);
             self.in_flight_bytes -= query.call.get_message_size();
-            context.finish_call(&query.call, Err(error.clone()));
+            context.finish_call(&query.call, Err(query.convert_error(error.clone())));
         }
         self.waiting.retain(|(_, call)| {
             if call.deadline <= latest_deadline {
@@ -252,6 +272,7 @@ impl QueryQueue {
                 retry_time,
                 retry_count: 0,
                 is_rejected: false,
+                may_have_executed: false,
             };
             query.send_attempt(context, self.target);
             self.earliest_retry_time =

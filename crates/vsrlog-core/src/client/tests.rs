@@ -632,3 +632,32 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
         assert!(fixture.results.values().all(Result::is_ok));
     }
 }
+
+#[test]
+fn unanswered_operator_command_is_sent_once_and_has_an_unknown_outcome() {
+    let endings: [fn(&mut Fixture, CallId); 4] = [
+        |fixture, id| fixture.advance_until_complete(id),
+        |fixture, id| fixture.client.cancel(fixture.now, id),
+        |fixture, _| fixture.client.close(fixture.now),
+        |fixture, _| {
+            let body = Body::new(Membership::new(Epoch(1), vec![0; 2]).unwrap().encode());
+            fixture.deliver_from(0, 1, Payload::MembershipNotice(message::NoFields {}, body));
+        },
+    ];
+    for end_call in endings {
+        for (sent_count, expected) in [(0, Execution::NotExecuted), (1, Execution::Unknown)] {
+            let mut fixture = Fixture::new(ClientConfig::default(), 1);
+            let (now, replica, command) = (fixture.now, ReplicaId(2), Body::new("command"));
+            if sent_count == 0 {
+                fixture.client.handle_disconnected(now, replica);
+            }
+            let id =
+                fixture.client.send_operator_command(now, replica, command, now + CALL_TIMEOUT);
+            let id = id.unwrap();
+            end_call(&mut fixture, id);
+            fixture.drain_actions();
+            assert_eq!(fixture.get_error(id).get_execution(), expected);
+            assert_eq!(fixture.sent.len(), sent_count);
+        }
+    }
+}

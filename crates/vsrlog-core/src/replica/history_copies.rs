@@ -111,7 +111,6 @@ impl Replica {
         }
         // This drops no copy, but requests would depend on the few replicas that have one.
         if next.get_voters() != self.membership.get_voters()
-            && !change.allows_single_point_of_failure
             && let Some(copy_count) = find_shortage(None)
         {
             return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });

@@ -40,10 +40,14 @@ impl Replica {
         self.check_can_change(change.epoch)?;
         let version = self.membership.get_version();
         let check = |is_waived| self.check_change(change.members.clone(), version, is_waived);
-        let result = check(change.allows_single_point_of_failure);
-        // `LowerDurability` comes last, so that a caller who accepts it waives nothing else.
+        let mut result = check(change.allows_single_point_of_failure);
+        // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
         if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
-            self.check_history_copies(&check(true)?, &change)?;
+            let next = check(true)?;
+            self.check_history_copies(&next, &change)?;
+            if change.allows_fewer_copies {
+                result = Ok(next);
+            }
         }
         self.queue_membership(result?);
         Ok(OperatorReply::ChangeMembership)
@@ -282,11 +286,30 @@ impl Replica {
 fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), ChangeRefusal> {
     if next.get_voter_count() < current.get_voter_count().min(MIN_FAULT_TOLERANT_VOTERS) {
         Err(ChangeRefusal::TooFewVoters { voters: next.get_voters().iter().collect() })
-    } else if next.has_zone_majority() && !current.has_zone_majority() {
+    } else if next.has_zone_majority() && !current.has_zone_majority()
+        || can_reach_zone_majority(next) && !can_reach_zone_majority(current)
+    {
         Err(ChangeRefusal::ZoneMajority)
+    } else if requires_all_voters(next) && !requires_all_voters(current) {
+        Err(ChangeRefusal::AllVotersRequired { voter_count: next.get_voter_count() })
     } else {
         Ok(())
     }
+}
+
+/// Returns whether a zone has a majority of the voters once its demoted voters are promoted, which
+/// happens without a check.
+fn can_reach_zone_majority(membership: &Membership) -> bool {
+    let members = membership.get_members().iter();
+    members.clone().any(|&Member { zone, .. }| {
+        let inside = members.clone().filter(|it| it.zone == zone && it.role != MemberRole::Standby);
+        let outside = members.clone().filter(|it| it.zone != zone && it.role == MemberRole::Voter);
+        inside.count() > outside.count()
+    })
+}
+
+fn requires_all_voters(membership: &Membership) -> bool {
+    membership.get_replication_quorum() == membership.get_voter_count()
 }
 
 /// Refuses a change of the voters after which a reply proves less than it does now, or less than it

@@ -91,6 +91,20 @@ impl ReplicaStatus {
     pub fn is_ready(&self) -> bool {
         self.wait_reason.is_none()
     }
+
+    /// Returns whether this is a primary, and `statuses` show a replication quorum of verified replicas in
+    /// its view and epoch. As for a linearizable read, no later view or epoch had then committed anything
+    /// before they were queried.
+    pub fn is_confirmed_primary<'a>(&self, statuses: impl Iterator<Item = &'a Self>) -> bool {
+        let membership = &self.membership;
+        let confirming = statuses.filter(|it| {
+            (it.view, it.membership.get_epoch(), it.standing)
+                == (self.view, membership.get_epoch(), Standing::Verified)
+        });
+        (self.role, self.standing) == (Role::Primary, Standing::Verified)
+            && membership.compute_weight(confirming.map(|it| it.id))
+                >= membership.get_replication_quorum()
+    }
 }
 
 /// The end of a certificate's validity.

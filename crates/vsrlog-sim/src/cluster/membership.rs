@@ -7,6 +7,11 @@ use vsrlog_core::types::ReplicaId;
 use super::Cluster;
 use crate::network::{ClientId, Node};
 
+/// Returns whether `members` has every member of `membership`.
+pub(crate) fn keeps_all_members(membership: &Membership, members: &[Member]) -> bool {
+    membership.iter_replicas().all(|id| members.iter().any(|member| member.id == id))
+}
+
 impl Cluster {
     /// Returns the last membership that has committed, whether or not any replica knows that yet.
     pub fn get_membership(&self) -> &Membership {
@@ -31,6 +36,7 @@ impl Cluster {
             epoch,
             members,
             allows_single_point_of_failure: true,
+            allows_fewer_copies: false,
             allows_history_loss: false,
         }
     }
@@ -49,10 +55,12 @@ impl Cluster {
         self.send_operator_command(client, replica, &OperatorCommand::ChangeMembership(change));
     }
 
-    /// Repeats a change to `voters` and `standbys`, as the first client, until its entry commits.
+    /// Repeats a change to `voters` and `standbys`, as the first client, until its entry commits. Only a
+    /// removal waits for copies of the history.
     #[track_caller]
     pub fn commit_membership(&mut self, voters: &[ReplicaId], standbys: &[ReplicaId]) {
-        let change = self.create_change(voters, standbys);
+        let mut change = self.create_change(voters, standbys);
+        change.allows_history_loss = keeps_all_members(self.get_membership(), &change.members);
         let is_committed = |cluster: &Self| cluster.get_membership().get_epoch() > change.epoch;
         for _ in 0..super::WAIT_TIMEOUT_COUNT {
             if let Some(primary) = self.find_primary() {

@@ -23,7 +23,7 @@ mod host;
 mod injection;
 mod links;
 mod local_reads;
-mod membership;
+pub(crate) mod membership;
 mod options;
 
 use std::fmt;

@@ -5,6 +5,7 @@ use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole};
 use vsrlog_core::types::ReplicaId;
 
 use super::Driver;
+use crate::cluster::membership::keeps_all_members;
 use crate::network::ClientId;
 use crate::random::RngExt;
 
@@ -30,11 +31,14 @@ impl Driver {
             members.extend(role.map(|role| Member { id, zone, role, address: None }));
         }
         let allows_single_point_of_failure = self.rng.draw_chance(0.8);
+        let allows_history_loss =
+            allows_single_point_of_failure && keeps_all_members(&membership, &members);
         let change = MembershipChange {
             epoch: membership.get_epoch(),
             members,
             allows_single_point_of_failure,
-            allows_history_loss: false,
+            allows_fewer_copies: false,
+            allows_history_loss,
         };
         self.cluster.request_membership_change(ClientId(0), receiver, change);
     }

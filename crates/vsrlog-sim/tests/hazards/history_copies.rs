@@ -210,3 +210,18 @@ fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_
     assert!(cluster.get_status(B).transfer_count > 0);
     cluster.wait_until(|cluster| cluster.select_stored_segments(A, &[id]) == [id]);
 }
+
+#[test]
+fn last_holder_of_the_history_stays_a_voter_until_its_successor_has_a_copy() {
+    let mut cluster = start_with_incomplete_standby();
+    let mut change = cluster.create_change(&[B], &[A]);
+    change.allows_fewer_copies = true;
+    for is_allowed in [false, true] {
+        change.allows_single_point_of_failure = is_allowed;
+        assert!(!try_change(&mut cluster, change.clone()), "{change:?}");
+    }
+
+    cluster.resume_stage(B, Stage::History);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    assert!(try_change(&mut cluster, change));
+}

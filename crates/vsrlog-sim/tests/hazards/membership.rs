@@ -502,3 +502,47 @@ fn voters_report_a_divergence_although_most_members_are_down() {
     cluster
         .wait_until(|cluster| [A, B].iter().all(|&id| cluster.get_status(id).divergence.is_some()));
 }
+
+/// Returns a change that waives only the check of the copies that a reply proves.
+fn create_change_with_fewer_copies(
+    cluster: &Cluster,
+    voters: &[ReplicaId],
+    standbys: &[ReplicaId],
+) -> MembershipChange {
+    MembershipChange {
+        allows_single_point_of_failure: false,
+        allows_fewer_copies: true,
+        ..cluster.create_change(voters, standbys)
+    }
+}
+
+#[test]
+fn single_voter_in_a_second_zone_is_refused() {
+    let options = ClusterOptions { zones: vec![0; 3], spare_zones: vec![1], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_membership(&[A, B, C], &[D]);
+    cluster.wait_for_convergence();
+    cluster.run_for_timeouts(1);
+
+    let change = create_change_with_fewer_copies(&cluster, &[A, B, C, D], &[]);
+    let expected = ChangeRefusal::AllVotersRequired { voter_count: 4 };
+    assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
+}
+
+#[test]
+fn zone_majority_includes_the_demoted_voters() {
+    let protocol = ProtocolConfig { demotion_timeout_ms: 1_000, ..ProtocolConfig::default() };
+    let (zones, spare_zones) = (vec![0, 0, 1, 1, 2, 2], vec![2; 3]);
+    let options = ClusterOptions { zones, spare_zones, protocol, ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    let replicas: Vec<_> = cluster.iter_replicas().collect();
+    cluster.commit_membership(&replicas[..6], &replicas[6..]);
+    cluster.wait_for_convergence();
+    [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(list_voters(&cluster), [A, B, C, D]);
+
+    let mut change = create_change_with_fewer_copies(&cluster, &replicas, &[]);
+    change.members[4..6].iter_mut().for_each(|member| member.role = MemberRole::Demoted);
+    assert_eq!(get_refusal(&mut cluster, client, change), ChangeRefusal::ZoneMajority.into());
+}

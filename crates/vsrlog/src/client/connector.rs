@@ -106,6 +106,7 @@ impl Connector {
             owner: Arc::new(owner),
             timeout: self.options.timeout,
             state_machine: None,
+            allows_fewer_copies: false,
             allows_history_loss: false,
         })
     }

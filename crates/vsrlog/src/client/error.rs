@@ -46,6 +46,15 @@ pub enum ClientError {
         reason.map_or(String::new(), |reason| format!(", and reports: {reason}"))
     )]
     NoPrimary { replica: ReplicaId, view: View, reason: Option<WaitReason>, timeout: Duration },
+    /// No replication quorum confirmed within `timeout` that `primary` still leads `view`.
+    #[error(
+        "no quorum confirmed within {timeout:?} that replica {primary} is still the primary of view \
+         {view}: start or reconnect more voters"
+    )]
+    NoQuorum { primary: ReplicaId, view: View, timeout: Duration },
+    /// An operator's command was accepted or got no answer, and then the call failed with `cause`.
+    #[error("{cause}; the command may have executed")]
+    UnknownOutcome { cause: Box<ClientError> },
     /// The primary accepted a membership change, but the cluster was in `epoch` for the whole `timeout`.
     #[error("the change was accepted, but the cluster is still in epoch {epoch} after {timeout:?}")]
     NoNewEpoch { epoch: Epoch, timeout: Duration },
@@ -81,7 +90,28 @@ impl ClientError {
             Self::Call(error) => error.get_execution(),
             Self::Encoding(error) => error.execution,
             Self::Inherited { execution } => *execution,
+            Self::UnknownOutcome { .. }
+            | Self::NoNewView { .. }
+            | Self::NoNewEpoch { .. }
+            | Self::OtherPrimary { .. } => Execution::Unknown,
             _ => Execution::NotExecuted,
+        }
+    }
+
+    /// Converts the error of one step into that of a call in which an earlier step may have executed.
+    pub(super) fn into_unknown_outcome(mut self) -> Self {
+        if let Self::Call(
+            CallError::Timeout { execution, .. }
+            | CallError::Cancelled { execution }
+            | CallError::Closed { execution },
+        )
+        | Self::Inherited { execution } = &mut self
+        {
+            *execution = Execution::Unknown;
+        }
+        match self.get_execution() {
+            Execution::NotExecuted => Self::UnknownOutcome { cause: Box::new(self) },
+            Execution::Unknown | Execution::Executed => self,
         }
     }
 }

@@ -1,27 +1,39 @@
 //! The operator's calls that change the membership.
 //!
-//! Each states a goal, and proposes the next membership until a replica reports one that meets it.
+//! Each states a goal, and proposes the next membership until a quorum confirms one that meets it.
 //! A call may therefore be repeated after any error, and concurrent ones do not undo each other.
 
 use std::time::{Duration, Instant};
 
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::client::CallError;
+use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
 use vsrlog_core::quorum::{Member, MemberRole, Membership};
 use vsrlog_core::types::ReplicaId;
 
 use super::{Client, ClientError};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that has not answered within this time is reported as unreachable.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Returns the cluster's members. It needs no operator certificate.
+    /// Returns the cluster's members, including every change that completed before this call. It needs
+    /// answers from a replication quorum, and no operator certificate.
     pub async fn get_membership(&self) -> Result<Membership, ClientError> {
         Ok(self.find_current_status().await?.membership)
+    }
+
+    /// Returns the latest membership that a replica has announced to this client, which may be outdated.
+    /// Until then it has the configured replicas, in epoch 0.
+    pub fn get_known_membership(&self) -> Membership {
+        self.owner.driver.get_membership()
+    }
+
+    /// Returns a clone whose changes of the voters may lower the copies or zones that a reply proves.
+    pub fn with_fewer_copies_allowed(&self) -> Self {
+        Self { allows_fewer_copies: true, ..self.clone() }
     }
 
     /// Returns a clone whose membership changes do not wait for copies of the history. Whatever only a
@@ -54,11 +66,11 @@ impl Client {
 
     /// Makes voters of `promoted` and standbys of `demoted`, in one step.
     ///
-    /// It is refused if a promoted replica has not synced the log, or if the
-    /// old or the new voters lack a live quorum. Unless it `allows_single_point_of_failure`, it is also
-    /// refused if the voters would become fewer than three, or those of one zone a majority, if a
-    /// reply would prove fewer copies or zones, or if fewer than a replication quorum of the new voters
-    /// have copied the history by the timeout.
+    /// It is refused if a promoted replica has not synced the log, if the old or the new voters lack a live
+    /// quorum, or if fewer than a replication quorum of the new voters have copied the history by the timeout.
+    /// Unless it `allows_single_point_of_failure`, it is also refused if the voters would become fewer than
+    /// three, those of one zone a majority, or all of them necessary, or if a reply would prove fewer copies
+    /// or zones.
     pub async fn change_voters(
         &self,
         promoted: &[ReplicaId],
@@ -70,6 +82,29 @@ impl Client {
                 for &id in ids {
                     members.iter_mut().find(|member| member.id == id).ok_or(id)?.role = role;
                 }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Like [`Client::change_voters`] for `new` and `old`, but it keeps the number of voters: it changes
+    /// nothing unless `new` is a standby and `old` is a voter, demoted or not.
+    pub async fn replace_voter(
+        &self,
+        old: ReplicaId,
+        new: ReplicaId,
+        allows_single_point_of_failure: bool,
+    ) -> Result<Membership, ClientError> {
+        self.change_members(allows_single_point_of_failure, |members| {
+            let find_index = |id| members.iter().position(|member| member.id == id);
+            let new_index = find_index(new).ok_or(new)?;
+            if let Some(old_index) = find_index(old)
+                && members[old_index].role != MemberRole::Standby
+                && members[new_index].role == MemberRole::Standby
+            {
+                members[old_index].role = MemberRole::Standby;
+                members[new_index].role = MemberRole::Voter;
             }
             Ok(())
         })
@@ -137,6 +172,7 @@ impl Client {
                 epoch,
                 members,
                 allows_single_point_of_failure,
+                allows_fewer_copies: self.allows_fewer_copies,
                 allows_history_loss: self.allows_history_loss,
             };
             Ok(is_changed.then_some(OperatorCommand::ChangeMembership(change)))
@@ -151,23 +187,39 @@ impl Client {
         create_command: impl Fn(&Membership) -> Result<Option<OperatorCommand>, ClientError>,
     ) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
-        loop {
-            let ReplicaStatus { membership, primary, .. } = self.find_current_status().await?;
-            let Some(command) = create_command(&membership)? else { return Ok(membership) };
-            let (client, epoch) = (self.with_timeout(STATUS_TIMEOUT), membership.get_epoch());
-            let error = match client.send_operator_command(primary, &command).await {
-                Ok(_) => ClientError::NoNewEpoch { epoch, timeout: self.timeout },
-                Err(error) if is_temporary(&error) => error,
-                Err(error) => return Err(error),
+        // The epoch of the first attempt that was accepted or got no answer.
+        let mut pending_epoch = None;
+        let error = loop {
+            let ReplicaStatus { membership, primary, .. } = match self.find_current_status().await {
+                Ok(status) => status,
+                Err(error) => break error,
             };
-            if Instant::now() >= deadline {
-                return Err(error);
+            let command = match create_command(&membership) {
+                Ok(Some(command)) => command,
+                Ok(None) => return Ok(membership),
+                Err(error) => break error,
+            };
+            let (client, epoch) = (self.with_timeout(STATUS_TIMEOUT), membership.get_epoch());
+            let result = client.send_operator_command(primary, &command).await;
+            let error =
+                result.err().unwrap_or(ClientError::NoNewEpoch { epoch, timeout: self.timeout });
+            if error.get_execution() != Execution::NotExecuted {
+                pending_epoch.get_or_insert(epoch);
+            }
+            if !is_temporary(&error) {
+                // A permanent refusal applies to every attempt in its epoch.
+                pending_epoch
+                    .take_if(|it| *it == epoch && matches!(error, ClientError::Operator(_)));
+                break error;
+            } else if Instant::now() >= deadline {
+                break error;
             }
             self.sleep_for(RETRY_INTERVAL).await;
-        }
+        };
+        Err(if pending_epoch.is_some() { error.into_unknown_outcome() } else { error })
     }
 
-    async fn sleep_for(&self, duration: Duration) {
+    pub(super) async fn sleep_for(&self, duration: Duration) {
         let _ = self.owner.driver.runtime.limit_time(duration, std::future::pending::<()>()).await;
     }
 }
@@ -176,7 +228,12 @@ fn is_temporary(error: &ClientError) -> bool {
     use ChangeRefusal::{Busy, HistoryNotCopied, NoLiveQuorum, NotReady, WrongEpoch};
     matches!(
         error,
-        ClientError::Call(CallError::Timeout { .. } | CallError::UnknownReplica { .. })
+        ClientError::NoNewEpoch { .. }
+            | ClientError::Call(
+                CallError::Timeout { .. }
+                    | CallError::Cancelled { .. }
+                    | CallError::UnknownReplica { .. }
+            )
             | ClientError::Operator(
                 OperatorError::NotPrimary { .. }
                     | OperatorError::ChangeRefused(

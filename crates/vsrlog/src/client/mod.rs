@@ -53,6 +53,7 @@ pub struct Client {
     timeout: Duration,
     /// The only state machine to which this handle sends requests and queries.
     state_machine: Option<StateMachineName>,
+    allows_fewer_copies: bool,
     allows_history_loss: bool,
 }
 

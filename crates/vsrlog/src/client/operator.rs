@@ -1,15 +1,19 @@
 //! The calls that need an operator's certificate.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::message::Role;
 use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_core::operator::{decode_result, encode_command};
-use vsrlog_core::types::{ReplicaId, Timestamp};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{ReplicaId, Timestamp, View};
 
 use super::driver::CallKind;
+use super::membership::{RETRY_INTERVAL, STATUS_TIMEOUT};
 use super::{Client, ClientError};
 use crate::clock::read_wall_clock;
 
@@ -29,13 +33,25 @@ impl Client {
         let ReplicaStatus { view, primary, .. } = self.find_current_status().await?;
         let command = OperatorCommand::Handover { view, successor };
         match self.send_operator_command(primary, &command).await {
-            Ok(OperatorReply::Handover { successor }) if successor == primary => {
-                return Ok(primary);
+            Ok(OperatorReply::Handover { successor }) if successor == primary => Ok(primary),
+            Ok(_) => self
+                .wait_for_successor(view, successor)
+                .await
+                .map_err(ClientError::into_unknown_outcome),
+            // The view has ended for another reason.
+            Err(ClientError::Operator(OperatorError::NotPrimary { .. })) => {
+                self.wait_for_successor(view, successor).await
             }
-            // A repetition of the command may have arrived after the handover.
-            Ok(_) | Err(ClientError::Operator(OperatorError::NotPrimary { .. })) => {}
-            Err(error) => return Err(error),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Returns the primary of a started view after `view`, which must be `successor` if that is given.
+    async fn wait_for_successor(
+        &self,
+        view: View,
+        successor: Option<ReplicaId>,
+    ) -> Result<ReplicaId, ClientError> {
         let actual = match self.poll_status(|it| it.view > view && is_serving(it)).await? {
             Ok(status) => status.primary,
             Err(status) if is_serving(&status) => {
@@ -57,6 +73,13 @@ impl Client {
     /// It fails, and changes nothing, unless a majority of the voters' clocks agree with each other
     /// and with this machine's. It is the only way in which timestamps decrease along the log.
     pub async fn reset_log_time(&self) -> Result<Timestamp, ClientError> {
+        let mut is_accepted = false;
+        let result = self.repeat_time_reset(&mut is_accepted).await;
+        result.map_err(|error| if is_accepted { error.into_unknown_outcome() } else { error })
+    }
+
+    /// Sets `is_accepted` once a primary has accepted an attempt.
+    async fn repeat_time_reset(&self, is_accepted: &mut bool) -> Result<Timestamp, ClientError> {
         let deadline = Instant::now() + VIEW_TIMEOUT;
         loop {
             let primary = self.find_current_status().await?.primary;
@@ -70,6 +93,7 @@ impl Client {
                 )) if Instant::now() < deadline => continue,
                 Err(error) => return Err(error),
             };
+            *is_accepted = true;
             let is_done = |it: &ReplicaStatus| {
                 (it.id, it.view, it.role) == (primary, view, Role::Primary)
                     && !it.clock.is_resetting
@@ -105,8 +129,51 @@ impl Client {
         Ok(decode_result(&reply.body)?)
     }
 
-    /// Returns the status of a replica that is serving the last epoch that this client knows.
+    /// Returns the status of a primary whose view and epoch a quorum has confirmed during this call.
     pub(super) async fn find_current_status(&self) -> Result<ReplicaStatus, ClientError> {
+        let start_time = Instant::now();
+        loop {
+            let ReplicaStatus { membership, primary, view, .. } =
+                self.find_serving_status().await?;
+            let confirmation = self.poll_confirmed_primary(&membership);
+            if let Ok(Some(status)) =
+                self.owner.driver.runtime.limit_time(STATUS_TIMEOUT, confirmation).await
+            {
+                return Ok(status);
+            } else if start_time.elapsed() >= self.timeout {
+                return Err(ClientError::NoQuorum { primary, view, timeout: self.timeout });
+            }
+        }
+    }
+
+    /// Polls each member of `membership` until the statuses confirm a primary. Returns `None` once a query
+    /// of every member has failed.
+    async fn poll_confirmed_primary(&self, membership: &Membership) -> Option<ReplicaStatus> {
+        let query_status = |id, is_repeated| async move {
+            if is_repeated {
+                self.sleep_for(RETRY_INTERVAL).await;
+            }
+            self.get_status(id).await
+        };
+        let mut queries: FuturesUnordered<_> =
+            membership.iter_replicas().map(|id| query_status(id, false)).collect();
+        let mut statuses = BTreeMap::new();
+        while let Some(result) = queries.next().await {
+            let Ok(status) = result else { continue };
+            queries.push(query_status(status.id, true));
+            statuses.insert(status.id, status);
+            let primary = (statuses.values())
+                .find(|it| is_serving(it) && it.is_confirmed_primary(statuses.values()));
+            if primary.is_some() {
+                return primary.cloned();
+            }
+        }
+        None
+    }
+
+    /// Returns the status of a replica that is serving the last epoch that this client knows. The cluster
+    /// may have left that view and epoch.
+    async fn find_serving_status(&self) -> Result<ReplicaStatus, ClientError> {
         let is_current = |status: &ReplicaStatus| {
             status.membership.get_epoch() >= self.owner.driver.get_membership().get_epoch()
                 && is_serving(status)

@@ -24,13 +24,7 @@ impl Config {
     ) -> Result<ReplicaId, CreateError> {
         let ReplicaLocation { address, zone, listen_address } = location;
         let mut config = self.clone();
-        // Other members may have been added through another copy of the file.
-        for Member { id, zone, address, .. } in membership.get_members() {
-            if let Some(address) = address {
-                let replica = config.get_or_insert_entry(id.to_index());
-                (replica.address, replica.zone) = (address.clone(), *zone);
-            }
-        }
+        config.merge_members(membership, directory);
         let is_free = |&index: &usize| !membership.contains(ReplicaId(index as u8));
         let index = (config.iter_replicas().find(|(_, replica)| replica.address == address))
             .map(|(id, _)| id.to_index())
@@ -46,6 +40,9 @@ impl Config {
             let replica = config.get_or_insert_entry(index);
             (replica.address, replica.zone, replica.listen_address) =
                 (address, zone, listen_address);
+        } else {
+            let replica = &mut config.replicas[index];
+            replica.listen_address = replica.listen_address.take().or(listen_address);
         }
         config.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
         config.validate()?;
@@ -58,6 +55,24 @@ impl Config {
         }
         *self = config;
         Ok(id)
+    }
+
+    /// Adds the entries of the members of `membership` that were added through another copy of the file.
+    /// New paths are below `directory`.
+    pub fn merge_members(&mut self, membership: &Membership, directory: &Path) {
+        for Member { id, zone, address, .. } in membership.get_members() {
+            let Some(address) = address else { continue };
+            // The member may have the address or the id of a removed replica.
+            for (other_id, other) in (0..).map(ReplicaId).zip(&mut self.replicas) {
+                other.is_removed |= other.address == *address && !membership.contains(other_id);
+            }
+            let replica = self.get_or_insert_entry(id.to_index());
+            if replica.address != *address {
+                replica.listen_address = None;
+            }
+            (replica.address, replica.zone) = (address.clone(), *zone);
+        }
+        self.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
     }
 
     fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {
