@@ -177,7 +177,7 @@ impl Replica {
         }
         let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
             .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
-            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::AddedTieBreakers)))
+            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::DemotedVoter)))
             .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
             .or_else(|| {
                 self.propose_rollback_tolerance()
@@ -260,7 +260,7 @@ impl Replica {
         )
     }
 
-    /// Release 0.1.0 demoted voters without giving them a joint vote.
+    /// Completes a demotion by release 0.1.0, which gave the demoted voters no joint vote.
     fn propose_tie_breakers(&self) -> Option<Membership> {
         let (members, version) = (self.membership.get_members(), self.membership.get_version());
         (self.membership.get_tie_breakers() != select_tie_breakers(members))
