@@ -107,7 +107,8 @@ pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
     let RestoreArguments { repository, directory, to_op, layout, archive, no_archive } = arguments;
     let repository = Repository::open(&repository.location)?;
     let previous = repository.load_config()?;
-    let (locations, last_op) = (layout.to_locations(Some(&previous))?, to_op.map(OpNumber));
+    let (locations, last_op) =
+        (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
     let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
     let (config, head) =
         restore_backup_with_archive(&repository, last_op, directory, &locations, archive)?;

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use vsrlog::{
-    ArchiveConfig, CONFIG_FILE_NAME, Config, ReplicaConfig, ReplicaLocation,
-    create_cluster_with_archive,
+    ArchiveConfig, CONFIG_FILE_NAME, Config, ReplicaLocation, create_cluster_with_archive,
 };
 
 use crate::arguments::{format_command, get_default_directory};
@@ -82,19 +81,13 @@ impl LayoutArguments {
     /// Without any option, the replicas are where those of the `previous` cluster were.
     pub(crate) fn to_locations(
         &self,
-        previous: Option<&Config>,
+        previous: Option<Vec<ReplicaLocation>>,
     ) -> anyhow::Result<Vec<ReplicaLocation>> {
         if !self.locations.is_empty() {
             return Ok(self.locations.clone());
         }
-        let to_location = |replica: &ReplicaConfig| ReplicaLocation {
-            listen_address: replica.listen_address.clone(),
-            ..ReplicaLocation::new(&replica.address, replica.zone)
-        };
         match (previous, self.replica_count.or(self.zone_count), self.base_port) {
-            (Some(config), None, None) => {
-                Ok(config.iter_replicas().map(|(_, it)| to_location(it)).collect())
-            }
+            (Some(locations), None, None) => Ok(locations),
             _ => create_loopback_locations(self),
         }
     }

@@ -36,6 +36,7 @@
 //! A program with commands of its own flattens [`OperatorCommand`] into its `clap` subcommands, and
 //! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones.
 
+mod address_probe;
 mod arguments;
 mod backup;
 mod certificate;

@@ -1,22 +1,24 @@
 //! `force-new-cluster`, over [`Survivors`]. It changes nothing that exists, and refuses while any
 //! replica of the old cluster answers, or while a possible loss has not been accepted.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
-use vsrlog::Config;
+use anyhow::{Context, ensure};
+use vsrlog::ReplicaId;
 use vsrlog::backup::Survivors;
 
-use crate::arguments::{ConfigArguments, create_connector};
+use crate::address_probe::probe_address;
+use crate::arguments::ConfigArguments;
 use crate::init::{LayoutArguments, print_new_cluster};
 use crate::output::{create_header, format_head, format_list, format_table};
-use crate::process::run_async;
-use crate::status::ClusterStatus;
 
 #[derive(clap::Args)]
-#[command(after_help = "Without a layout option, the replicas have the addresses of the old ones.")]
+#[command(
+    after_help = "Without a layout option, the replicas have the addresses and roles of the old ones."
+)]
 pub struct Arguments {
     /// Where to write the new cluster, as `init` does. Nothing is overwritten.
     directory: PathBuf,
@@ -38,9 +40,12 @@ pub struct Arguments {
 
 pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
     let config = arguments.config.load_config()?;
-    let locations = arguments.layout.to_locations(Some(&config))?;
-    check_cluster_is_stopped(&config, Duration::from_millis(arguments.timeout_ms.into()))?;
+    let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
+    check_replicas_are_stopped(&configured, timeout)?;
     let survivors = Survivors::read_directories(&config, &arguments.data_directories)?;
+    check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
+    let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
     std::io::stdout().write_all(format_report(&survivors).as_bytes())?;
     let op = survivors.get_selected().1.op;
     ensure!(
@@ -51,16 +56,28 @@ pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
     print_new_cluster(&arguments.directory, &new_config)
 }
 
-fn check_cluster_is_stopped(config: &Config, timeout: Duration) -> anyhow::Result<()> {
-    let connector = create_connector(config, timeout)?;
-    let status = run_async(async {
-        Ok(ClusterStatus::fetch_statuses(&connector.connect_in_background()?, config).await)
-    })?;
-    ensure!(!status.is_serving, "a new cluster is not needed, because {}", status.explanation);
-    let running = format_list(status.iter_statuses().map(|status| status.id));
+/// Fails if anything answers at one of the addresses of `replicas` within `timeout`.
+fn check_replicas_are_stopped(
+    replicas: &BTreeSet<(ReplicaId, String)>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads =
+            replicas.iter().map(|(_, it)| scope.spawn(move || probe_address(it, timeout)));
+        let threads: Vec<_> = threads.collect();
+        threads.into_iter().map(|it| it.join().expect("a probe does not panic")).collect()
+    });
+    let mut running = Vec::new();
+    for ((id, address), result) in replicas.iter().zip(results) {
+        if result.with_context(|| format!("cannot check whether replica {id} runs at {address}"))? {
+            running.push(format!("{id} at {address}"));
+        }
+    }
     ensure!(
         running.is_empty(),
-        "these replicas are running: {running}; stop them, and pass their data directories"
+        "these replicas are running: {}; if their cluster cannot serve, stop them, and pass their data \
+         directories",
+        format_list(running)
     );
     Ok(())
 }

@@ -288,6 +288,14 @@ impl Entry {
         self.decode_body().map(drop)
     }
 
+    /// Returns the membership that this entry proposes, if it is a reconfiguration.
+    pub fn find_membership(&self) -> Option<Membership> {
+        match self.decode_body() {
+            Ok(EntryBody::Reconfigure(membership)) => Some(membership),
+            _ => None,
+        }
+    }
+
     /// Returns the body as the entry's kind defines it.
     pub(crate) fn decode_body(&self) -> Result<EntryBody<'_>, DecodeError> {
         let body = &self.body[..];

@@ -15,7 +15,7 @@ use crate::types::OpNumber;
 /// An op that is further than this beyond a verified replica's log is from another history.
 pub(crate) const MAX_LEAD_OPS: u64 = 1 << 34;
 /// The least size of a gap, and the least number of sizes among which one is drawn.
-const MIN_GAP_OPS: u64 = 1 << 40;
+pub(crate) const MIN_GAP_OPS: u64 = 1 << 40;
 /// Many JSON parsers round a higher number.
 const MAX_EXACT_OP: u64 = 1 << 53;
 /// A gap takes at most this fraction of the ops below [`MAX_EXACT_OP`] that are left.

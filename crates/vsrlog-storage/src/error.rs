@@ -73,6 +73,8 @@ pub enum StorageError {
     HistoryTooLong { run_count: usize, max_run_count: usize },
     #[error("ops {} to {} of the log are damaged", .0.start(), .0.end())]
     DamagedEntries(RangeInclusive<OpNumber>),
+    #[error("the original ops of a restored log are unknown, because its checkpoint is unreadable")]
+    UnknownOriginalOps,
     #[error("the log accepts no writes after a failed write or sync")]
     WriterFailed,
 }

@@ -92,30 +92,35 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
 
 /// Follows the record headers of the superblock's generation from its anchor. Also returns the sync marker at
 /// the end, if there is one.
+///
+/// An invalid header is the end only if no header of that generation follows it in the segment.
 pub(crate) fn find_log_end(
     disk: &dyn Disk,
     superblock: &Superblock,
 ) -> Result<(Position, Option<RecordHeader>), StorageError> {
     let Superblock { salt, ref anchor, .. } = *superblock;
     let (mut end, name) = (anchor.position, format_segment_name(anchor.position.segment));
-    while end.block < anchor.segment_block_count {
-        let first_block = end.block;
+    let mut next = end;
+    while next.block < anchor.segment_block_count {
+        let first_block = next.block;
         let block_count = READ_BLOCK_COUNT.min(anchor.segment_block_count - first_block);
         let mut blocks = Block::allocate_zeroed(block_count as usize);
         let unreadable_blocks =
             read_surviving_blocks(disk, &name, first_block.into(), &mut blocks)?;
-        while let Some(block) = blocks.get((end.block - first_block) as usize) {
-            match RecordHeader::decode(block, end, salt) {
-                None if unreadable_blocks.contains(&end.block.into()) => {
+        while let Some(block) = blocks.get((next.block - first_block) as usize) {
+            match RecordHeader::decode(block, next, salt) {
+                None if next == end && unreadable_blocks.contains(&end.block.into()) => {
                     return Err(StorageError::from_unreadable_position(end));
                 }
                 Some(header) if header.generation == anchor.generation => {
                     if header.is_sync_marker() {
-                        return Ok((end, Some(header)));
+                        return Ok((next, Some(header)));
                     }
                     end = header.get_end();
+                    next = end;
                 }
-                _ => return Ok((end, None)),
+                Some(header) if header.generation > anchor.generation => return Ok((end, None)),
+                _ => next.block += 1,
             }
         }
     }

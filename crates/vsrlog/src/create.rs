@@ -77,7 +77,7 @@ pub fn create_cluster_with_archive(
     locations: &[ReplicaLocation],
     archive: Option<ArchiveConfig>,
 ) -> Result<Config, CreateError> {
-    create_cluster_with(directory.as_ref(), locations, |config| {
+    create_cluster_with(directory.as_ref(), locations, locations.len(), |config| {
         config.archive = archive;
         let Some(archive) = &config.archive else { return Ok(()) };
         match archive.parse_location().map_err(ConfigError::InvalidValue)? {
@@ -90,13 +90,14 @@ pub fn create_cluster_with_archive(
 }
 
 /// Like [`create_cluster`], but calls `prepare` before the configuration file is written. It may change
-/// the configuration and fill the data directories.
+/// the configuration and fill the data directories, and must leave only `voter_count` voters.
 pub(crate) fn create_cluster_with<E: From<CreateError>>(
     directory: &Path,
     locations: &[ReplicaLocation],
+    voter_count: usize,
     prepare: impl FnOnce(&mut Config) -> Result<(), E>,
 ) -> Result<Config, E> {
-    let (mut config, mut created) = create_directories(directory, locations)?;
+    let (mut config, mut created) = create_directories(directory, locations, voter_count)?;
     prepare(&mut config)?;
     let config_path = created.config_file.insert(directory.join(CONFIG_FILE_NAME));
     config.save(config_path).map_err(CreateError::from)?;
@@ -107,6 +108,7 @@ pub(crate) fn create_cluster_with<E: From<CreateError>>(
 fn create_directories(
     directory: &Path,
     locations: &[ReplicaLocation],
+    voter_count: usize,
 ) -> Result<(Config, CreatedPaths), CreateError> {
     let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
     let to_replica = |ReplicaLocation { address, zone, listen_address }| ReplicaConfig {
@@ -118,8 +120,8 @@ fn create_directories(
     let replicas = locations.iter().cloned().map(to_replica).collect();
     let config = Config::new(crate::random::draw_unique_number().into(), replicas, &directory);
     let membership = config.to_membership()?;
-    if membership.get_voter_count() < locations.len() {
-        let error = InvalidMembership::VoterCount(locations.len());
+    if membership.get_voter_count() < voter_count {
+        let error = InvalidMembership::VoterCount(voter_count);
         return Err(ConfigError::InvalidValue(format!("replicas: {error}")).into());
     }
     let config_path = directory.join(CONFIG_FILE_NAME);

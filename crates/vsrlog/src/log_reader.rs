@@ -19,9 +19,8 @@ pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageEr
     let disk = Arc::new(FileDisk::open_read_only(data_directory)?);
     let entries = LogIterator::open(disk.clone())?;
     let metadata = DirectoryMetadata::read_from(disk)?;
-    // `verify_data` reports a damaged checkpoint, whose log must stay readable.
-    let op_gaps =
-        OpGaps::load_from(metadata.chunks.clone(), &metadata.checkpoint).unwrap_or_default();
+    // `verify_data` must be able to report a damaged checkpoint.
+    let op_gaps = OpGaps::load_from(metadata.chunks.clone(), &metadata.checkpoint).ok();
     Ok(LogReader { entries, metadata, op_gaps })
 }
 
@@ -40,7 +39,8 @@ pub fn read_state_machine_name(
 /// can start on the directory while the reader exists.
 pub struct LogReader {
     pub(crate) entries: LogIterator,
-    op_gaps: OpGaps,
+    /// `None` if the checkpoint that lists them is unreadable.
+    op_gaps: Option<OpGaps>,
     pub(crate) metadata: DirectoryMetadata,
 }
 
@@ -84,9 +84,11 @@ impl LogReader {
         self.entries.get_stored_state().head
     }
 
-    /// Returns the op before the first entry.
+    /// Returns the op before the first entry. If the iteration fails with
+    /// [`StorageError::UnknownOriginalOps`], it is numbered like the checkpoint.
     pub fn get_trimmed_op(&self) -> OpNumber {
-        self.op_gaps.to_original_op(self.entries.get_stored_state().trimmed_op)
+        let op = self.entries.get_stored_state().trimmed_op;
+        self.op_gaps.as_ref().map_or(op, |gaps| gaps.to_original_op(op))
     }
 
     /// Returns the latest checkpoint, which is at op 0 if there is none.
@@ -107,7 +109,7 @@ impl LogReader {
 
     /// Continues the iteration at `op`, or at the first entry if that is later.
     pub fn seek_to_op(&mut self, op: OpNumber) {
-        self.entries.seek_to_op(self.op_gaps.to_stored_op(op));
+        self.entries.seek_to_op(self.op_gaps.as_ref().map_or(op, |gaps| gaps.to_stored_op(op)));
     }
 
     /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
@@ -169,7 +171,7 @@ pub(crate) fn list_chunks(
 }
 
 /// Returns the number of intact chunks of `checkpoint`, and the damaged ones.
-fn verify_checkpoint(
+pub(crate) fn verify_checkpoint(
     store: &dyn ChunkStore,
     checkpoint: &CheckpointDescriptor,
 ) -> Result<(u64, Vec<ChunkId>), CheckpointError> {
@@ -203,10 +205,11 @@ impl Iterator for LogReader {
     type Item = Result<Entry, StorageError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let convert_entry = |entry| {
-            let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
-            self.op_gaps.to_original_entries(entries)[0].clone()
+        let entry = self.entries.next()?;
+        let Some(op_gaps) = &self.op_gaps else {
+            self.entries.seek_to_op(self.get_head().op + 1);
+            return Some(Err(StorageError::UnknownOriginalOps));
         };
-        Some(self.entries.next()?.map(convert_entry))
+        Some(entry.map(|entry| op_gaps.to_original_entries(EntryRange::from(entry))[0].clone()))
     }
 }

@@ -21,6 +21,7 @@ mod flooder;
 mod flooding;
 mod full_disk;
 mod log_fixture;
+mod lost_quorum;
 mod member;
 mod monitoring;
 mod positions;

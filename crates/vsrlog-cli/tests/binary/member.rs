@@ -49,7 +49,7 @@ fn start_replica(cluster: &TestCluster, replica: usize) -> ReplicaProcesses {
 }
 
 /// Runs a command that adds `replica`, starts that replica, and returns the command's output.
-fn add_replica(
+pub(crate) fn add_replica(
     cluster: &mut TestCluster,
     arguments: &str,
     replica: usize,

@@ -1,4 +1,4 @@
-//! Moves a checkpoint and the log after it to the [stored ops](crate::op_gaps) of a restored cluster.
+//! Moves a checkpoint and the log around it to the [stored ops](crate::op_gaps) of a restored cluster.
 
 use std::sync::Arc;
 
@@ -6,8 +6,8 @@ use super::state::ExecutorState;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkStore, Manifest,
 };
-use crate::entry::{EntryRange, LogHead};
-use crate::op_gaps::OpGaps;
+use crate::entry::{EntryHeader, EntryRange, LogHead};
+use crate::op_gaps::{MIN_GAP_OPS, OpGaps};
 use crate::types::{OpNumber, SessionId};
 
 /// The renumbering of one restore.
@@ -37,11 +37,30 @@ impl Rebase {
         Ok(Self { previous: checkpoint, head: state.applied, state, common_op, shift })
     }
 
+    /// Starts the log at the entry `first`, which is at most the one after the checkpoint. Returns the
+    /// argument of the [`ResetLog`](crate::storage::WriteOperation::ResetLog) that precedes the appends.
+    pub fn start_log(&mut self, first: Option<&EntryHeader>) -> CheckpointDescriptor {
+        if let Some(first) = first.filter(|first| first.op <= self.previous.head.op) {
+            // The parent is trimmed. Its view matters only if it is that of the checkpoint.
+            let is_same_view = self.previous.view_start_op < first.op;
+            let parent = if is_same_view { first.to_head() } else { LogHead::default() };
+            self.head = LogHead {
+                checksum: first.parent_checksum,
+                op: first.op - 1 + self.shift,
+                ..parent
+            };
+        }
+        let view_start_op = self.state.view_start_op.min(self.head.op);
+        CheckpointDescriptor { head: self.head, view_start_op, ..Default::default() }
+    }
+
     /// Writes and syncs the new checkpoint in `store`, which holds the chunks of the previous one.
+    /// The entries up to its op must have been converted, because that changes their checksums.
     pub fn write_checkpoint(
         &self,
         store: Arc<dyn ChunkStore>,
     ) -> Result<CheckpointDescriptor, CheckpointError> {
+        assert!(self.head.op >= self.state.applied.op);
         let previous = open_checkpoint(store, &self.previous)?;
         let mut writer = CheckpointWriter::new(&previous);
         self.state.write_to(&mut writer)?;
@@ -50,13 +69,16 @@ impl Rebase {
         Ok(CheckpointDescriptor { head, view_start_op, manifest })
     }
 
-    /// Renumbers the next `entries` of the log after the checkpoint.
+    /// Renumbers the next `entries` of the log.
     pub fn convert_entries(&mut self, entries: &EntryRange) -> EntryRange {
         // The id of a session is the original op of its registration.
         let convert_session =
             |id: SessionId| if id.0 > self.common_op.0 { SessionId(id.0 + self.shift) } else { id };
         let entries = entries.renumber_after(self.head, convert_session);
         self.head = entries.get_head();
+        if let Some(applied) = entries.slice_ops(self.state.applied.op, self.state.applied.op) {
+            self.state.applied = applied.get_head();
+        }
         entries
     }
 }
@@ -67,6 +89,10 @@ impl OpGaps {
         store: Arc<dyn ChunkStore>,
         checkpoint: &CheckpointDescriptor,
     ) -> Result<Self, CheckpointError> {
+        // A restore raises every stored op by at least this number, so these gaps need no intact chunk.
+        if checkpoint.head.op.0 < MIN_GAP_OPS {
+            return Ok(Self::default());
+        }
         Ok(read_state(store, checkpoint)?.op_gaps)
     }
 }

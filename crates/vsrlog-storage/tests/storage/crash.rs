@@ -108,6 +108,18 @@ fn live_scan_reports_damage_to_the_last_completed_write() {
 }
 
 #[test]
+fn live_scan_does_not_end_at_a_damaged_record_header() {
+    for op in 1..=3 {
+        let mut fixture = Fixture::new(create_options());
+        (0..3).for_each(|_| fixture.append_entries(1, &[10]));
+        fixture.damage_record_header(op);
+        let log = LogIterator::open_live(fixture.disk.clone()).unwrap();
+        assert_eq!(log.get_stored_state().head.op, OpNumber(3));
+        assert_eq!(log.get_stored_state().damaged_ranges, [to_op_range(op..=op)]);
+    }
+}
+
+#[test]
 fn append_can_be_repeated_after_its_sync_marker_found_no_space() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);

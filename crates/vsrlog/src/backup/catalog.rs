@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
+use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
 
 use super::contents::ChunkGenerations;
@@ -32,6 +33,8 @@ pub(super) struct ClusterMetadata {
     /// The text of `cluster.toml`.
     pub(super) config: String,
     pub(super) state_machine: String,
+    /// The latest one that a source of a backup had.
+    pub(super) membership: Option<Membership>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,12 +83,14 @@ pub fn create_backup(
     let archive = SegmentObjects::open_archive(config)?;
     let source = Source { config, data_directory: data_directory.as_ref(), options, archive };
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
+    let membership = identity.map(|identity| identity.membership);
     let stored_config =
-        identity.map_or(config.clone(), |it| config.with_stored_values(&it.membership));
+        membership.as_ref().map_or(config.clone(), |it| config.with_stored_values(it));
     let repository = Repository::open_for_backup(
         location.as_ref(),
         &stored_config,
         state_machine,
+        membership,
         options.repairs,
     )?;
     let previous = repository.catalog.checkpoints.last();

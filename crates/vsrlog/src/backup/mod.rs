@@ -12,6 +12,8 @@ mod catalog;
 mod catalog_copies;
 mod contents;
 mod copy;
+mod layout;
+mod merged_log;
 mod parallel;
 mod prune;
 mod repair;

@@ -17,10 +17,11 @@ use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
 use super::contents::{CHUNK_PREFIX, Contents};
+use super::layout::Layout;
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
-use crate::{CONFIG_FILE_NAME, Config, ConfigError};
+use crate::{CONFIG_FILE_NAME, Config, ConfigError, Membership, ReplicaLocation};
 
 pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
 /// The keys of `[protocol]` that only release 0.1.0 had.
@@ -57,6 +58,19 @@ impl Repository {
     /// Reads that cluster's configuration, as of the last backup.
     pub fn load_config(&self) -> Result<Config, BackupError> {
         read_config(&self.storage, self.catalog.metadata.as_ref())
+    }
+
+    /// Returns the locations of that cluster's members, as of the last backup.
+    pub fn list_locations(&self) -> Result<Vec<ReplicaLocation>, BackupError> {
+        Ok(self.load_layout()?.locations)
+    }
+
+    pub(super) fn load_layout(&self) -> Result<Layout, BackupError> {
+        Ok(Layout::new(&self.load_config()?, self.find_membership()))
+    }
+
+    fn find_membership(&self) -> Option<&Membership> {
+        self.catalog.metadata.as_ref()?.membership.as_ref()
     }
 
     /// Reads the name of that cluster's state machine, which is empty if it had none.
@@ -112,6 +126,7 @@ impl Repository {
         location: &Path,
         config: &Config,
         mut state_machine: StateMachineName,
+        membership: Option<Membership>,
         repairs: bool,
     ) -> Result<Self, BackupError> {
         let storage = open_storage(location)?;
@@ -155,7 +170,9 @@ impl Repository {
         if state_machine.is_empty() {
             state_machine = repository.read_state_machine_name()?;
         }
+        let memberships = repository.find_membership().cloned().into_iter().chain(membership);
         let metadata = ClusterMetadata {
+            membership: memberships.max_by_key(Membership::get_epoch),
             config: config.encode_file(&get_config_directory(&storage))?,
             state_machine: state_machine.to_text(),
         };

@@ -12,7 +12,7 @@ use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore}
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
@@ -29,6 +29,7 @@ use crate::{ArchiveConfig, Config, ReplicaLocation};
 /// the old one's `[protocol]`, `[storage]`, `[network]` and `[archive]`, and its last entry.
 ///
 /// Old history goes to the archive, below the new cluster's id, or else to every data directory.
+/// If `locations` are those of [`Repository::list_locations`], standbys stay standbys.
 pub fn restore_backup(
     repository: &Repository,
     last_op: Option<OpNumber>,
@@ -53,18 +54,53 @@ pub fn restore_backup_with_archive(
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
     let common_op = repository.catalog.first_unconfirmed_op.map_or(op, |first| op.min(first - 1));
+    // A replica rounds its retention up to whole segments, and also keeps that of its checkpoint.
+    let retained_bytes = match previous.storage.to_options() {
+        options if options.log_retention == 0 => 0,
+        options => options.log_retention.saturating_add(2 * options.segment_size),
+    };
+    let roles = repository.load_layout()?.select_roles(locations);
     let mut usable = ranges.clone();
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
     let result = use_last_intact(repository, &usable, |&checkpoint| {
-        let pieces = repository.catalog.get_pieces_after(checkpoint.head.op).iter();
-        let ops = checkpoint.head.op + 1..=op;
+        let trimmed_op = find_trimmed_op(repository, checkpoint.head, retained_bytes)?;
+        let pieces = repository.catalog.get_pieces_after(trimmed_op).iter();
+        let ops = trimmed_op + 1..=op;
         let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
         let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
-        state.create_cluster(&previous, directory.as_ref(), locations)
+        state.create_cluster(&previous, directory.as_ref(), locations, &roles)
     });
     let (config, head) =
         result.ok_or(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges })??;
     Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))
+}
+
+/// Returns the op after which `repository` has an intact log up to `checkpoint`. It goes back only
+/// until that log has `retained_bytes`.
+fn find_trimmed_op(
+    repository: &Repository,
+    checkpoint: LogHead,
+    retained_bytes: u64,
+) -> Result<OpNumber, BackupError> {
+    let (mut op, mut checksum, mut size) = (checkpoint.op, checkpoint.checksum, 0);
+    let pieces = repository.catalog.log_pieces.iter().rev();
+    for piece in pieces.skip_while(|piece| piece.first_op > checkpoint.op) {
+        if size >= retained_bytes || piece.head.op < op {
+            break;
+        }
+        match repository.read_entries(piece, piece.first_op..=op) {
+            Ok(Some(entries)) if entries.get_head().checksum == checksum => {
+                (op, checksum) = (piece.first_op - 1, entries[0].get_header().parent_checksum);
+                size += entries.compute_encoded_size() as u64;
+            }
+            Ok(_) | Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => {
+                tracing::warn!("the log up to op {op} is damaged, so the new log starts after it");
+                break;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(op)
 }
 
 /// Calls `action` with the checkpoints of `ranges`, last first, until one is not damaged. Returns the
@@ -100,7 +136,7 @@ pub(super) struct State<Log> {
     pub(super) state_machine: StateMachineName,
     pub(super) checkpoint: CheckpointDescriptor,
     pub(super) chunks: Arc<dyn ChunkStore>,
-    /// The entries after the checkpoint.
+    /// The retained entries up to the checkpoint, and all entries after it.
     pub(super) log: Log,
     /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
     pub(super) common_op: OpNumber,
@@ -112,15 +148,17 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         previous: &Config,
         directory: &Path,
         locations: &[ReplicaLocation],
+        roles: &[MemberRole],
     ) -> Result<(Config, LogHead), BackupError> {
+        let voter_count = roles.iter().filter(|role| **role == MemberRole::Voter).count();
         let mut head = LogHead::default();
-        let config = create_cluster_with(directory, locations, |config| {
+        let config = create_cluster_with(directory, locations, voter_count, |config| {
             config.protocol = previous.protocol.clone();
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
             config.archive = previous.archive.clone();
             let archive = SegmentObjects::open_archive(config)?;
-            let result = self.write_directories(config, archive.as_ref());
+            let result = self.write_directories(config, roles, archive.as_ref());
             if let (Err(_), Some(archive)) = (&result, archive) {
                 // The error that caused the removal is the one to report.
                 let _ = archive.delete_before::<BackupError>(u64::MAX, &|| Ok(()));
@@ -133,6 +171,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
     fn write_directories(
         self,
         config: &Config,
+        roles: &[MemberRole],
         archive: Option<&Arc<SegmentObjects>>,
     ) -> Result<LogHead, BackupError> {
         let Self { state_machine, checkpoint, chunks, log, common_op } = self;
@@ -140,13 +179,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         let progress = Progress::new();
         targets.copy_checkpoint(&chunks, &checkpoint, archive, &progress)?;
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, rand::random())?;
-        let mut rebased = CheckpointDescriptor::default();
-        for (storage, _) in &targets.0 {
-            rebased = rebase.write_checkpoint(storage.chunks.clone())?;
-        }
-        targets.perform_write(&WriteOperation::ResetLog(rebased))?;
-        targets.perform_write(&WriteOperation::SaveCheckpoint(rebased))?;
+        let mut log = log.peekable();
+        let first = log.peek().and_then(|entries| Some(*entries.as_ref().ok()?[0].get_header()));
+        targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(first.as_ref())))?;
         let mut head = checkpoint.head;
+        if let Some(first) = first.filter(|first| first.op <= head.op) {
+            head.checksum = first.parent_checksum;
+        }
         for entries in log {
             let entries = entries?;
             if entries[0].get_header().parent_checksum != head.checksum {
@@ -158,10 +197,16 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             let commit = entries.get_last_op();
             targets.perform_write(&WriteOperation::Append { entries, commit })?;
         }
+        let mut rebased = CheckpointDescriptor::default();
+        for (storage, _) in &targets.0 {
+            rebased = rebase.write_checkpoint(storage.chunks.clone())?;
+        }
+        targets.perform_write(&WriteOperation::SaveCheckpoint(rebased))?;
         // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
         // adopts only those above its own.
-        let (epoch, members) =
+        let (epoch, mut members) =
             (Epoch(head.epoch.0 + 1), config.to_membership()?.get_members().to_vec());
+        members.iter_mut().zip(roles).for_each(|(member, role)| member.role = *role);
         let membership = Membership::from_members(epoch, members).expect("the members were valid");
         let state = DurableState { view: head.view, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use vsrlog_core::checkpoint::block::PAYLOAD_SIZE;
 use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore,
 };
@@ -23,7 +24,7 @@ pub(super) fn create_reader(
     Arc::new(Reader(Box::new(read_content)))
 }
 
-/// Returns a store that reads from the first of `directories` with an intact copy, or else from `archive`.
+/// Returns a store that reads the intact blocks of `directories`, or else from `archive`.
 pub(super) fn read_directories<'a>(
     directories: impl IntoIterator<Item = &'a DirectoryMetadata>,
     archive: Option<Arc<SegmentObjects>>,
@@ -44,9 +45,28 @@ pub(super) fn read_directories<'a>(
                 Err(error) => return Err(error),
             }
         }
+        if stores.len() > 1
+            && let Some(content) = combine_blocks(&stores, id)?.filter(|it| is_intact(it))
+        {
+            return Ok(Some(content));
+        }
         let (Some(segment), Some(archive)) = (segment, &archive) else { return Ok(None) };
         archive.read_content(segment).map_err(CheckpointError::from_cause)
     }))
+}
+
+/// Reads each block of `id` from the first of `stores` in which it is intact.
+fn combine_blocks(stores: &[TieredStore], id: ChunkId) -> Result<Option<Bytes>, CheckpointError> {
+    let (size, mut content) = (id.size as usize, Vec::new());
+    for start in (0..size).step_by(PAYLOAD_SIZE) {
+        let ranges = [(id, start..size.min(start + PAYLOAD_SIZE))];
+        let mut results = stores.iter().map(|store| store.read_ranges(&ranges));
+        match results.find(|result| !matches!(result, Err(CheckpointError::Unavailable(_)))) {
+            Some(blocks) => content.extend_from_slice(&blocks?[0]),
+            None => return Ok(None),
+        }
+    }
+    Ok(Some(content.into()))
 }
 
 pub(super) fn open_checkpoint(

@@ -4,21 +4,25 @@
 //! uncommitted suffix may have been acknowledged. Unlike a view change it accepts too few logs, and says
 //! whether that can lose anything. In that case a later view may have committed other entries at the ops
 //! of the suffix, so the suffix gets new ops.
+//!
+//! Each entry, chunk and segment comes from any directory with an intact copy.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::entry::LogHead;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
 
+use super::layout::{Layout, find_location};
+use super::merged_log::{MergedLog, SourceLog};
 use super::restore::State;
 use super::sources::read_directories;
 use super::{BackupError, check_cluster, create_storage_error};
+use crate::log_reader::verify_checkpoint;
 use crate::objects::SegmentObjects;
 use crate::{Config, LogReader, ReplicaLocation, read_log};
-
-const APPEND_BYTES: usize = 4 << 20;
 
 /// One surviving data directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +34,7 @@ pub struct Survivor {
     pub replica: ReplicaId,
     /// The last entry up to which it is intact, unless its checkpoint is damaged.
     pub restorable_head: Option<LogHead>,
-    /// Whether it can restore everything that its replica acknowledged.
+    /// Whether the directories together can restore everything that its replica acknowledged.
     pub is_complete: bool,
 }
 
@@ -39,9 +43,11 @@ pub struct Survivors {
     config: Config,
     survivors: Vec<Survivor>,
     readers: Vec<LogReader>,
-    selected_index: usize,
+    log: MergedLog,
     /// The latest one that a directory has.
     membership: Membership,
+    /// Those of later epochs that the logs propose. They may have been committed.
+    proposed_memberships: Vec<Membership>,
 }
 
 impl Survivors {
@@ -67,30 +73,45 @@ impl Survivors {
             }
             // Any directory can supply a segment, so the best log counts even if its history is incomplete.
             let verification = reader.verify_live_data()?;
-            let restorable_head = verification.restorable_head;
-            let is_complete = !verification.is_empty && restorable_head == Some(reader.get_head());
             survivors.push(Survivor {
                 data_directory: path.clone(),
                 replica,
-                restorable_head,
-                is_complete,
+                restorable_head: verification.restorable_head,
+                is_complete: !verification.is_empty,
             });
             // An empty directory may have only a placeholder.
             memberships.push((membership, verification.is_empty));
             readers.push(reader);
         }
-        let heads = survivors.iter().map(|survivor| survivor.restorable_head).zip(0..);
-        let best = heads.filter_map(|(head, index)| Some((head?.get_viewstamp(), index))).max();
-        let (_, selected_index) = best.ok_or(BackupError::NoUsableSurvivor)?;
+        let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
+        let mut checkpoints = Vec::new();
+        for (survivor, reader) in survivors.iter().zip(&readers) {
+            let checkpoint = reader.get_checkpoint();
+            let is_usable = survivor.restorable_head.is_some()
+                || verify_checkpoint(&*chunks, &checkpoint)?.1.is_empty();
+            checkpoints.push(is_usable.then_some(checkpoint));
+        }
+        let mut sources = list_sources(&survivors, &mut readers);
+        let mut proposed_memberships = Vec::new();
+        let log = MergedLog::find_latest(&mut sources, &checkpoints, |entry| {
+            proposed_memberships.extend(entry.find_membership());
+        })?;
+        let log = log.ok_or(BackupError::NoUsableSurvivor)?;
+        // As in a view change, a log has every committed entry of a log with a lower viewstamp.
+        for (survivor, reader) in survivors.iter_mut().zip(&readers) {
+            survivor.is_complete &= reader.get_head().get_viewstamp() <= log.head.get_viewstamp();
+        }
         let latest =
             memberships.into_iter().max_by_key(|(it, is_empty)| (it.get_epoch(), !is_empty));
         let (membership, _) = latest.expect("a directory was selected");
+        proposed_memberships.retain(|it| it.get_epoch() > membership.get_epoch());
         Ok(Self {
             config: config.with_stored_values(&membership),
             survivors,
             readers,
-            selected_index,
+            log,
             membership,
+            proposed_memberships,
         })
     }
 
@@ -99,10 +120,23 @@ impl Survivors {
         &self.survivors
     }
 
-    /// Returns the directory whose log a new cluster gets, and the last entry of that log.
+    /// Returns the locations of the old cluster's members. A new cluster at exactly these keeps their roles.
+    pub fn list_locations(&self) -> Vec<ReplicaLocation> {
+        Layout::new(&self.config, Some(&self.membership)).locations
+    }
+
+    /// Returns the id and the address of every replica that may be a member according to the directories.
+    /// None may be running when a new cluster is created.
+    pub fn list_member_addresses(&self) -> BTreeSet<(ReplicaId, String)> {
+        let memberships = self.proposed_memberships.iter().chain([&self.membership]);
+        (memberships.flat_map(Membership::get_members))
+            .filter_map(|member| Some((member.id, find_location(&self.config, member)?.address)))
+            .collect()
+    }
+
+    /// Returns the last entry that a new cluster gets, and a directory that has it.
     pub fn get_selected(&self) -> (&Survivor, LogHead) {
-        let survivor = &self.survivors[self.selected_index];
-        (survivor, survivor.restorable_head.unwrap_or_default())
+        (&self.survivors[self.log.head_source_index], self.log.head)
     }
 
     /// Returns the number of complete directories of voters that are certain to hold every acknowledged request
@@ -129,33 +163,29 @@ impl Survivors {
         directory: impl AsRef<Path>,
         locations: &[ReplicaLocation],
     ) -> Result<Config, BackupError> {
-        let (survivor, head) = self.get_selected();
-        let commit = self.readers.iter().map(LogReader::get_commit).max().unwrap_or_default();
-        let common_op = if self.may_lose_requests() { commit.min(head.op) } else { head.op };
+        let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
         let directories = self.readers.iter().map(|reader| &reader.metadata);
+        let mut names = directories.clone().map(|metadata| metadata.state_machine);
+        let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
         let chunks = read_directories(directories, SegmentObjects::open_archive(&self.config)?)?;
-        let (path, reader) =
-            (survivor.data_directory.clone(), &mut self.readers[self.selected_index]);
-        let (checkpoint, state_machine) = (reader.get_checkpoint(), reader.metadata.state_machine);
-        reader.entries.seek_to_op(checkpoint.head.op + 1);
-        let mut entries =
-            reader.entries.by_ref().take(head.op.count_since(checkpoint.head.op) as usize);
-        let mut read_range = || {
-            let (mut range, mut size) = (Vec::new(), 0);
-            while size < APPEND_BYTES
-                && let Some(entry) = entries.next()
-            {
-                let entry = entry.map_err(create_storage_error(&path))?;
-                size += entry.get_encoded_size();
-                range.push(entry);
+        let mut sources = list_sources(&self.survivors, &mut self.readers);
+        let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
+        let mut result = Err(BackupError::NoUsableSurvivor);
+        // An earlier checkpoint may name deleted segments, but does not need the latest ones.
+        for &checkpoint in self.log.checkpoints.iter().rev() {
+            let log = self.log.read_entries(&mut sources);
+            let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
+            result = state.create_cluster(&self.config, directory.as_ref(), locations, &roles);
+            if !matches!(result, Err(BackupError::DamagedSegment { .. })) {
+                break;
             }
-            let Some(op) = range.first().map(|entry| entry.get_header().op) else {
-                return Ok(None);
-            };
-            EntryRange::new(range).map(Some).map_err(|_| BackupError::BrokenChain(op))
-        };
-        let log = std::iter::from_fn(|| read_range().transpose());
-        let state = State { state_machine, checkpoint, chunks, log, common_op };
-        Ok(state.create_cluster(&self.config, directory.as_ref(), locations)?.0)
+        }
+        Ok(result?.0)
     }
+}
+
+fn list_sources<'a>(survivors: &'a [Survivor], readers: &'a mut [LogReader]) -> Vec<SourceLog<'a>> {
+    let logs = survivors.iter().zip(readers);
+    logs.map(|(it, reader)| SourceLog { path: &it.data_directory, entries: &mut reader.entries })
+        .collect()
 }

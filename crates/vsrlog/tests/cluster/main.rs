@@ -26,5 +26,6 @@ mod retained_log;
 mod roles;
 mod snapshot_failures;
 mod startup;
+mod survivors;
 mod typed;
 mod typed_state;

@@ -19,19 +19,23 @@ use crate::fixture::{
     RequestCounter, create_client_options, create_directory, get_count, wait_until,
 };
 
-fn create_locations(count: u8) -> Vec<ReplicaLocation> {
+pub(crate) fn create_locations(count: u8) -> Vec<ReplicaLocation> {
     (0..count).map(|zone| ReplicaLocation::new(find_free_address().unwrap(), zone)).collect()
 }
 
-fn start_replica(config: &Config, id: ReplicaId) -> Replica {
+pub(crate) fn start_replica(config: &Config, id: ReplicaId) -> Replica {
     Replica::start(config, id, Default::default(), RequestCounter::default()).unwrap()
 }
 
-async fn connect_client(config: &Config) -> Client {
+pub(crate) async fn connect_client(config: &Config) -> Client {
     Connector::new(config, create_client_options()).unwrap().connect().await.unwrap()
 }
 
-async fn read_requests(client: &Client, from: Position, count: usize) -> Vec<(OpNumber, String)> {
+pub(crate) async fn read_requests(
+    client: &Client,
+    from: Position,
+    count: usize,
+) -> Vec<(OpNumber, String)> {
     let (mut subscription, mut requests) = (client.subscribe(from), Vec::new());
     for _ in 0..count {
         let record = subscription.next_record().await.unwrap();
@@ -41,14 +45,14 @@ async fn read_requests(client: &Client, from: Position, count: usize) -> Vec<(Op
 }
 
 #[track_caller]
-fn get_restored_op<T: std::fmt::Debug>(result: Result<T, ClientError>) -> OpNumber {
+pub(crate) fn get_restored_op<T: std::fmt::Debug>(result: Result<T, ClientError>) -> OpNumber {
     match result {
         Err(ClientError::Call(CallError::LostHistory { restored_op, .. })) => restored_op,
         other => panic!("expected LostHistory, got {other:?}"),
     }
 }
 
-fn list_logged_ops(directory: &Path) -> Vec<OpNumber> {
+pub(crate) fn list_logged_ops(directory: &Path) -> Vec<OpNumber> {
     vsrlog::read_log(directory).unwrap().map(|entry| entry.unwrap().get_header().op).collect()
 }
 
@@ -97,7 +101,7 @@ async fn restored_cluster_keeps_original_ops_and_refuses_lost_ones_also_on_a_rep
 }
 
 /// Appends what a primary that was cut off would have, and returns the op before it.
-fn append_unconfirmed_session(directory: &Path, request_count: u64) -> OpNumber {
+pub(crate) fn append_unconfirmed_session(directory: &Path, request_count: u64) -> OpNumber {
     let identity = vsrlog::read_log(directory).unwrap().get_identity().unwrap().clone();
     let disk = Arc::new(FileDisk::open(directory).unwrap());
     let mut storage = Storage::open(disk, &identity, &Default::default()).unwrap();

@@ -1,0 +1,171 @@
+//! New clusters from directories that lag, diverge or are damaged, and the log that they retain.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
+use vsrlog::testing::TestCluster;
+use vsrlog::{Client, OpNumber, Replica, ReplicaId, read_log};
+use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
+use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::types::View;
+use vsrlog_storage::{CHUNK_FILE_NAME, FileDisk, LogIterator, Storage};
+
+use crate::fixture::{RequestCounter, create_directory, get_count, wait_until};
+use crate::positions::{
+    append_unconfirmed_session, connect_client, create_locations, get_restored_op, list_logged_ops,
+    read_requests, start_replica,
+};
+
+type Cluster = TestCluster<RequestCounter>;
+
+fn flip_bit(path: &Path, offset: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    file.sync_all().unwrap();
+}
+
+fn damage_entry(directory: &Path, op: OpNumber) {
+    let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
+    let location = log.create_reader().locate_entry(op).unwrap().unwrap();
+    flip_bit(&directory.join(location.file_name), location.byte_range.end as u64 - 1);
+}
+
+fn read_survivors(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
+    let paths = ids.map(|id| cluster.get_data_directory(ReplicaId(id)).to_owned());
+    Survivors::read_directories(cluster.get_config(), &paths).unwrap()
+}
+
+/// Commits three requests, and waits until every running replica has synced them.
+async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, String)> {
+    let mut requests = Vec::new();
+    for request in ["a", "b", "c"] {
+        requests.push((client.submit(request).await.unwrap().op, request.to_owned()));
+    }
+    let is_synced = |(_, it): (_, &Replica)| it.get_status().synced_op >= requests[2].0;
+    wait_until("the requests are synced", || cluster.iter_replicas().all(is_synced)).await;
+    requests
+}
+
+async fn take_checkpoint(cluster: &Cluster, op: OpNumber) {
+    cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
+    let is_saved = |(_, it): (_, &Replica)| it.get_status().checkpoint.head.op >= op;
+    wait_until("the checkpoint is saved", || cluster.iter_replicas().all(is_saved)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_clusters_retain_the_log_before_the_checkpoint() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let (client, directory) = (cluster.connect_client().await.unwrap(), create_directory());
+    let (backup, options) = (directory.path().join("backup"), BackupOptions::default());
+    let source = cluster.get_data_directory(ReplicaId(0)).to_owned();
+    create_backup(cluster.get_config(), &source, &backup, &options).unwrap();
+    let mut expected = submit_requests(&cluster, &client).await;
+    take_checkpoint(&cluster, expected[2].0).await;
+    expected.extend(submit_requests(&cluster, &client).await);
+    cluster.stop_all_replicas().unwrap();
+    create_backup(cluster.get_config(), &source, &backup, &options).unwrap();
+
+    let join_path = |name| directory.path().join(name);
+    let repository = Repository::open(backup).unwrap();
+    let restored = restore_backup(&repository, None, join_path("restored"), &create_locations(3));
+    let survivors = read_survivors(&cluster, [0, 1]);
+    let forced = survivors.create_cluster(join_path("forced"), &create_locations(1)).unwrap();
+    let paths = [forced.replicas[0].data_directory.clone()];
+    let survivors = Survivors::read_directories(&forced, &paths).unwrap();
+    let forced_twice = survivors.create_cluster(join_path("twice"), &create_locations(3)).unwrap();
+    for config in [restored.unwrap().0, forced, forced_twice] {
+        let _replicas =
+            Vec::from_iter(config.iter_replica_ids().map(|id| start_replica(&config, id)));
+        let (client, mut expected) = (connect_client(&config).await, expected.clone());
+        expected.push((client.submit("new").await.unwrap().op, "new".to_owned()));
+        assert_eq!(read_requests(&client, OpNumber(1).into(), 7).await, expected);
+        assert_eq!(get_count(&client.read("").await.unwrap()), 7);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_entry_and_chunk_comes_from_any_directory_with_an_intact_copy() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let mut expected = submit_requests(&cluster, &client).await;
+    take_checkpoint(&cluster, expected[2].0).await;
+    expected.extend(submit_requests(&cluster, &client).await);
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(ReplicaId(1)).unwrap();
+    expected.extend(submit_requests(&cluster, &client).await);
+    cluster.stop_all_replicas().unwrap();
+    for id in [0, 1] {
+        let directory = cluster.get_data_directory(ReplicaId(id));
+        flip_bit(&directory.join(CHUNK_FILE_NAME), u64::from(id) * 4096 + 40);
+        assert_eq!(read_log(directory).unwrap().verify_data().unwrap().damaged_chunks.len(), 1);
+        for index in [id, id + 3] {
+            damage_entry(directory, expected[usize::from(index)].0);
+        }
+    }
+    for ids in [[0, 1], [1, 0]] {
+        let (survivors, directory) = (read_survivors(&cluster, ids), create_directory());
+        assert!(!survivors.may_lose_requests());
+        let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+        let _replica = start_replica(&config, ReplicaId(0));
+        let client = connect_client(&config).await;
+        assert_eq!(get_count(&client.read("").await.unwrap()), 9);
+        assert_eq!(read_requests(&client, OpNumber(1).into(), 9).await, expected);
+    }
+}
+
+/// Appends `entry_count` committed entries of a later view, and returns the op of the first.
+fn append_later_view(directory: &Path, entry_count: usize) -> OpNumber {
+    let identity = read_log(directory).unwrap().get_identity().unwrap().clone();
+    let disk = Arc::new(FileDisk::open(directory).unwrap());
+    let Storage { mut writer, stored_state, .. } =
+        Storage::open(disk, &identity, &Default::default()).unwrap();
+    let (mut head, view) = (stored_state.head, View(stored_state.durable_state.view.0 + 100));
+    let mut perform_write =
+        |operation| writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
+    perform_write(WriteOperation::SaveState(DurableState { view, ..stored_state.durable_state }));
+    for _ in 0..entry_count {
+        let content = EntryContent::new(EntryKind::Request, Body::new("acknowledged"));
+        let entries =
+            EntryRange::from(Entry::new(&head, head.epoch, view, head.timestamp, content));
+        head = entries.get_head();
+        perform_write(WriteOperation::Append { entries, commit: head.op });
+    }
+    stored_state.head.op + 1
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commit_of_a_divergent_log_does_not_confirm_the_selected_suffix() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let kept_op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
+    cluster.stop_all_replicas().unwrap();
+    let [deposed, current] = [0, 1].map(|id| cluster.get_data_directory(ReplicaId(id)));
+    let head_op = append_unconfirmed_session(deposed, 20);
+    damage_entry(current, append_later_view(current, 20));
+
+    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
+    assert!(survivors.may_lose_requests());
+    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let _replica = start_replica(&config, ReplicaId(0));
+    let client = connect_client(&config).await;
+    assert!(get_restored_op(client.subscribe(head_op + 10).next_record().await) >= kept_op);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn log_reader_fails_if_the_original_ops_are_unknown() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
+    cluster.stop_all_replicas().unwrap();
+    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
+    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let data_directory = &config.replicas[0].data_directory;
+    assert!(list_logged_ops(data_directory).contains(&op));
+    flip_bit(&data_directory.join(CHUNK_FILE_NAME), 40);
+    let mut reader = read_log(data_directory).unwrap();
+    assert!(reader.next().unwrap().is_err() && reader.next().is_none());
+    let verification = reader.verify_data().unwrap();
+    assert!(verification.entry_count >= op.0 && verification.damaged_chunks.len() == 1);
+}
