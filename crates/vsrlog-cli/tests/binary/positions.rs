@@ -114,3 +114,18 @@ fn position_after_the_survivors_log_fails_in_a_forced_cluster() {
     forced.expect_lost_position(&format!("{lost_op}.1"), "the histories part after op");
     assert_eq!(forced.run_client(&format!("tail --from {op}.1")), "b\n");
 }
+
+/// A known issue: a position does not identify the last record that its consumer has read.
+#[test]
+#[should_panic(expected = "is not in this cluster's history")]
+fn position_before_the_first_lost_record_continues() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let kept_op = original.append_record("a");
+    let backup = original.create_backup();
+    // The registration of this command's session is an op without a record.
+    let lost_op = original.append_record("lost");
+    let (restored, _processes) = start_restored(&backup, &[format!("--to-op={kept_op}")]);
+    restored.append_record("b");
+    assert_eq!(restored.run_client(&format!("tail --from {lost_op}")), "b\n");
+}

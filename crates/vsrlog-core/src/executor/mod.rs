@@ -238,7 +238,10 @@ impl<S: StateMachine> Executor<S> {
     }
 
     fn report_required_op(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
-        let op = self.state_machine.get_last_required_op();
+        let op = match self.state_machine.get_last_required_op() {
+            OpNumber(0) => OpNumber(0),
+            op => self.state.op_gaps.to_stored_op(op),
+        };
         if self.last_required_op.replace(op).unwrap_or_default() != op {
             emit(ExecutorOutput::Event(ExecutorEvent::LastRequiredOpChanged(op)));
         }

@@ -232,7 +232,10 @@ impl<'a> Targets<'a> {
             let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
             let storage = FileDisk::open(path)
                 .and_then(|disk| Storage::open(Arc::new(disk), &identity, &options));
-            targets.push((storage.map_err(create_storage_error(path))?, path));
+            let mut storage = storage.map_err(create_storage_error(path))?;
+            // Only the state machine can tell whether it needs the log before the checkpoint.
+            storage.writer.set_last_required_op(OpNumber(u64::MAX));
+            targets.push((storage, path));
         }
         Ok(Self(targets))
     }

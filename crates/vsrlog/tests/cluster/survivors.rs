@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
 use vsrlog::testing::TestCluster;
-use vsrlog::{Client, OpNumber, Replica, ReplicaId, read_log};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, Client, OpNumber, Replica, ReplicaId, Snapshot,
+    StateMachine, read_log,
+};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::View;
@@ -168,4 +171,52 @@ async fn log_reader_fails_if_the_original_ops_are_unknown() {
     assert!(reader.next().unwrap().is_err() && reader.next().is_none());
     let verification = reader.verify_data().unwrap();
     assert!(verification.entry_count >= op.0 && verification.damaged_chunks.len() == 1);
+}
+
+/// Requires the first ops of the log, and every op until it has restored a checkpoint.
+struct LogUser(OpNumber);
+
+impl StateMachine for LogUser {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
+    fn apply(&mut self, _: &ApplyContext, _: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn read(&self, _: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(0_u64)
+    }
+
+    fn restore(&mut self, _: &Checkpoint) -> Result<(), CheckpointError> {
+        self.0 = OpNumber(2);
+        Ok(())
+    }
+
+    fn get_last_required_op(&self) -> OpNumber {
+        self.0
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_without_log_retention_keeps_the_ops_that_its_state_machine_requires() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let expected = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    take_checkpoint(&cluster, expected[2].0).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
+    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let state_machine = LogUser(OpNumber(u64::MAX));
+    let replica = Replica::start(&config, ReplicaId(0), Default::default(), state_machine).unwrap();
+    let client = connect_client(&config.to_operator_config()).await;
+    let op = client.submit("new").await.unwrap().op;
+    client.request_checkpoint().await.unwrap();
+    wait_until("the checkpoint is saved", || replica.get_status().checkpoint.head.op >= op).await;
+    assert_eq!(read_requests(&client, OpNumber(1).into(), 3).await, expected);
 }

@@ -1,0 +1,8 @@
+# A new cluster made voters of standbys
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The loss of one zone stopped a restored cluster.
+- **Cause:** The layout came from `cluster.toml`, which has no roles.
+- **Fix:** Members and roles come from the stored membership, which a backup now records.
+- **Test:** `default_layout_has_the_members_and_roles_of_the_old_cluster`.
+- **Cost:** A field in catalog format 3. Catalogs of formats 1 and 2 lack it until the next backup.
