@@ -112,6 +112,7 @@ impl Host {
             id,
             membership: storage.membership.clone(),
             address: None,
+            configured_replicas: Default::default(),
             state_machine_version: INITIAL_VERSION,
             request_validator: None,
             frees_space: |_| true,

@@ -44,7 +44,9 @@ fn create_samples() -> Vec<Message> {
     let entries = create_entries(&[0, 5]);
     let mut history = ViewHistory::default();
     history.record_append(&entries);
+    let (record, boots_checksum) = (BootRecord { view: View(2), number: 1, boot_id }, 16);
     let confirmation = VoteConfirmation {
+        boots_checksum,
         primary_boot_id: boot_id,
         voter_boot_id: BootId(1),
         nonce: 2,
@@ -55,6 +57,7 @@ fn create_samples() -> Vec<Message> {
     let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
     let heartbeat = Heartbeat {
         token: 77,
+        boots: [record; 15],
         boot_id,
         sent_at: Instant(1),
         echo: Instant(2),
@@ -130,7 +133,7 @@ fn create_samples() -> Vec<Message> {
     let payloads = vec![
         Payload::Heartbeat(Box::new(heartbeat)),
         Payload::Prepare(Prepare::new(op, 1), entries.clone()),
-        Payload::PrepareOk(PrepareOk { op }),
+        Payload::PrepareOk(PrepareOk { op, boots_checksum }),
         Payload::DoViewChange(Box::new(vote), history.clone()),
         Payload::ConfirmVote(confirmation),
         Payload::ConfirmVoteOk(confirmation),
@@ -138,14 +141,19 @@ fn create_samples() -> Vec<Message> {
             Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 15] }),
             history,
         ),
-        Payload::Recovery(Recovery { boot_id, standing, reserved: [0; 7] }),
-        Payload::RecoveryResponse(RecoveryResponse { boot_id, head_op: op }),
+        Payload::Recovery(Recovery { boot_id, record, standing, reserved: [0; 7] }),
+        Payload::RecoveryResponse(RecoveryResponse {
+            boot_id,
+            record,
+            boots_checksum,
+            head_op: op,
+        }),
         Payload::RequestRange(RequestRange { transfer_id: 2, first_op: op, last_op: op + 1 }),
         Payload::RangeUnavailable(RangeUnavailable { transfer_id: 2, op }),
         Payload::ReplicationFence(Fence { transfer_id: 0, op }),
         Payload::BulkFence(Fence { transfer_id: 2, op }),
-        Payload::ConfirmView(ViewConfirmation { round: 1, held_op: op }),
-        Payload::ConfirmViewOk(ViewConfirmation { round: 1, held_op: op }),
+        Payload::ConfirmView(ViewConfirmation { round: 1, held_op: op, boots_checksum }),
+        Payload::ConfirmViewOk(ViewConfirmation { round: 1, held_op: op, boots_checksum }),
         Payload::RequestReadIndex(read_index_request),
         Payload::ReadIndex(ReadIndex { request: read_index_request, op }),
         Payload::RequestChunk(ChunkRequest { id }),
@@ -176,7 +184,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ChunkUnavailable(ChunkRequest { id }),
         Payload::RequestMembership(NoFields {}),
         Payload::ConfirmEpoch(NoFields {}),
-        Payload::ConfirmEpochOk(NoFields {}),
+        Payload::ConfirmEpochOk(EpochConfirmation { boots_checksum }),
         Payload::Membership(NoFields {}, Body::new(vec![1])),
         Payload::MembershipNotice(NoFields {}, Body::new(vec![2])),
         Payload::Submissions(NoFields {}, body.clone()),
@@ -275,7 +283,8 @@ fn every_bit_flip_and_truncation_is_rejected() {
 
 #[test]
 fn invalid_header_with_a_valid_checksum_is_rejected() {
-    let message = wrap_payload(Payload::PrepareOk(PrepareOk { op: OpNumber(1) }));
+    let message =
+        wrap_payload(Payload::PrepareOk(PrepareOk { op: OpNumber(1), boots_checksum: 0 }));
     assert_eq!(decode_resealed(&message, |bytes| bytes[65] = 1), Err(DecodeError::ReservedBytes));
     assert_eq!(decode_resealed(&message, |bytes| bytes[127] = 1), Err(DecodeError::ReservedBytes));
     assert_eq!(

@@ -48,12 +48,24 @@ fn lost_commit_is_caught() {
 #[test]
 #[should_panic(expected = "which no quorum has synced and acknowledged")]
 fn commit_without_a_quorum_is_caught() {
-    let mut cluster = Cluster::start(create_options());
+    let mut cluster = Cluster::new(create_options());
+    let copies = cluster.copy_packets(|it| matches!(it.message.payload, Payload::PrepareOk(_)));
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+    let Payload::PrepareOk(genuine) =
+        cluster.get_matched_packets(copies).last().unwrap().message.payload
+    else {
+        unreachable!()
+    };
     let client = cluster.add_client();
     cluster.isolate_replicas(&[A]);
     cluster.submit_request(client);
     cluster.wait_until(|cluster| cluster.get_status(A).synced_op == OpNumber(2));
-    cluster.inject_packets([forge_packet(B, A, Payload::PrepareOk(PrepareOk { op: OpNumber(2) }))]);
+    cluster.inject_packets([forge_packet(
+        B,
+        A,
+        Payload::PrepareOk(PrepareOk { op: OpNumber(2), ..genuine }),
+    )]);
     cluster.run_for(cluster.get_suspicion_timeout());
 }
 

@@ -72,7 +72,7 @@ pub enum Payload {
     RequestMembership(NoFields),
     Membership(NoFields, Body),
     ConfirmEpoch(NoFields),
-    ConfirmEpochOk(NoFields),
+    ConfirmEpochOk(EpochConfirmation),
     Commit(Commit),
     Submissions(NoFields, Body),
     ForwardingFence(ForwardingFence),
@@ -126,6 +126,18 @@ pub enum Lane {
 }
 
 impl Payload {
+    /// Returns the checksum of the sender's [`BootRecord`]s, if the message counts only where they are equal.
+    pub fn find_boots_checksum_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Self::PrepareOk(it) => Some(&mut it.boots_checksum),
+            Self::ConfirmVote(it) | Self::ConfirmVoteOk(it) => Some(&mut it.boots_checksum),
+            Self::ConfirmView(it) | Self::ConfirmViewOk(it) => Some(&mut it.boots_checksum),
+            Self::ConfirmEpochOk(it) => Some(&mut it.boots_checksum),
+            Self::RecoveryResponse(it) => Some(&mut it.boots_checksum),
+            _ => None,
+        }
+    }
+
     /// Returns the lane on which the message travels.
     pub fn get_lane(&self) -> Lane {
         match self {

@@ -155,6 +155,19 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
+    /// A primary's admission of a boot as a replica. A greater record replaces a lesser one.
+    #[derive(Default, PartialOrd, Ord)]
+    BootRecord {
+        /// The primary's view.
+        view: View,
+        /// Zero for a voter of the view. It increases with each later admission in the view.
+        number: u32,
+        /// The boot, or zero if no admission is known.
+        boot_id: BootId,
+    }
+}
+
+define_wire_struct! {
     /// Sent periodically by every replica to every other.
     Heartbeat {
         /// The sender's boot.
@@ -167,6 +180,8 @@ define_wire_struct! {
         echo_boot_id: BootId,
         /// Changes before the sender helps to verify a boot of the receiver that is not resumed.
         token: u64,
+        /// The latest admission of each replica that the sender knows.
+        boots: [BootRecord; MAX_REPLICA_COUNT],
         /// The sender's wall clock.
         wall_time: Timestamp,
         /// `wall_time` without its forward jumps since the sender's boot or the last reset of log time.
@@ -368,6 +383,8 @@ define_wire_struct! {
     PrepareOk {
         /// The sender has synced the log of its view up to this op.
         op: OpNumber,
+        /// The checksum of the sender's [`BootRecord`]s.
+        boots_checksum: u64,
     }
 }
 
@@ -398,6 +415,8 @@ define_wire_struct! {
         voter_boot_id: BootId,
         /// Identifies the set of votes within the primary's boot.
         nonce: u64,
+        /// The checksum of the sender's [`BootRecord`]s.
+        boots_checksum: u64,
         /// Those of the voters and the primary that are neither verified nor resumed.
         unproven_replicas: ReplicaSet,
         /// Zero.
@@ -420,6 +439,8 @@ define_wire_struct! {
     Recovery {
         /// The boot that probes.
         boot_id: BootId,
+        /// The latest admission of its replica that it knows.
+        record: BootRecord,
         /// Its standing.
         standing: Standing,
         /// Zero.
@@ -432,6 +453,10 @@ define_wire_struct! {
     RecoveryResponse {
         /// The boot that probed.
         boot_id: BootId,
+        /// The latest admission of the receiver that the sender knows.
+        record: BootRecord,
+        /// The checksum of the sender's [`BootRecord`]s.
+        boots_checksum: u64,
         /// From the primary of a started view, the highest op that it has assigned; otherwise zero.
         head_op: OpNumber,
     }
@@ -478,6 +503,16 @@ define_wire_struct! {
         round: u64,
         /// In the answer, the last op of the view's log that the sender holds. Otherwise zero.
         held_op: OpNumber,
+        /// The checksum of the sender's [`BootRecord`]s.
+        boots_checksum: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Says that the sender has synced the epoch of the message.
+    EpochConfirmation {
+        /// The checksum of the sender's [`BootRecord`]s.
+        boots_checksum: u64,
     }
 }
 

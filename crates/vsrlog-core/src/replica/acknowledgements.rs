@@ -98,7 +98,8 @@ impl Replica {
             if replica == primary
                 || waiters.contains(replica) && self.is_early_acknowledger(replica)
             {
-                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op }));
+                let boots_checksum = self.get_boots_checksum();
+                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op, boots_checksum }));
             }
         }
     }

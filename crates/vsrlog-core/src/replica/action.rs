@@ -76,6 +76,12 @@ pub enum FatalError {
         /// An epoch without the replica.
         epoch: Epoch,
     },
+    /// The cluster has admitted another process as this replica.
+    #[error(
+        "another process has replaced this one as the same replica: run only one of them, and erase \
+         the data directory of the other"
+    )]
+    Replaced,
     /// The binary is too old.
     #[error(transparent)]
     UnsupportedVersion(UnsupportedVersion),

@@ -116,6 +116,16 @@ impl Replica {
         }
     }
 
+    /// Repeats the confirmation, because all voters must give it with the same boot records.
+    pub(super) fn discard_vote_confirmations(&mut self) {
+        if let Some(Candidate {
+            stage: Stage::Confirming { confirmed, resend_timer, .. }, ..
+        }) = self.find_candidate()
+        {
+            (*confirmed, *resend_timer) = Default::default();
+        }
+    }
+
     /// Takes `candidate` through as many stages as it can pass, and puts it back unless the view
     /// started.
     pub(super) fn advance_candidate(
@@ -185,9 +195,15 @@ impl Replica {
         let unproven_replicas = self.select_unproven(votes);
         if self.is_vote_quorum(&confirmed_votes) {
             self.revoke_tokens(unproven_replicas);
+            // The voters must know of a replaced boot before its successor counts, so they confirm again.
+            let mut needs_second_round = false;
+            for (&voter, vote) in &confirmed_votes {
+                needs_second_round |= self.admit_replacing_boot(voter, vote.fields.boot_id);
+            }
             // A voter that revokes a token may return to an old record, and pass as resumed until its
             // own tokens are revoked. A second round shows a moment at which all revocations held.
-            if unproven_replicas.count_replicas() > 1 && candidate.first_round.is_none() {
+            needs_second_round |= unproven_replicas.count_replicas() > 1;
+            if needs_second_round && candidate.first_round.is_none() {
                 let votes = std::mem::take(votes);
                 candidate.begin_confirmation(votes);
                 candidate.first_round = Some(first_round);
@@ -215,6 +231,7 @@ impl Replica {
                 primary_boot_id: self.boot_id,
                 voter_boot_id: vote.fields.boot_id,
                 nonce: candidate.nonce,
+                boots_checksum: self.get_boots_checksum(),
                 unproven_replicas,
                 reserved: [0; 4],
             };
@@ -304,6 +321,7 @@ impl Replica {
         for (replica, vote) in votes {
             start.voter_boot_ids[replica.to_index()] = vote.fields.boot_id;
         }
+        self.admit_voter_boots(&start);
         self.phase = Phase::Primary(Box::new(Primary {
             start,
             started_at: self.get_now(),

@@ -11,7 +11,7 @@
 
 use super::action::TraceEvent;
 use super::{Phase, Replica, ResendTimer};
-use crate::message::{NoFields, Payload, Standing};
+use crate::message::{EpochConfirmation, NoFields, Payload, Standing};
 use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The primary offers to resign if its epoch is not confirmed within this many suspicion timeouts.
@@ -77,7 +77,8 @@ impl Replica {
         let position = (self.membership.get_epoch(), self.view);
         if self.continuation.question == Some(position) && self.can_confirm_epoch() {
             self.continuation.question = None;
-            self.send_to_replica(self.get_primary(), Payload::ConfirmEpochOk(NoFields {}));
+            let confirmation = EpochConfirmation { boots_checksum: self.get_boots_checksum() };
+            self.send_to_replica(self.get_primary(), Payload::ConfirmEpochOk(confirmation));
         }
         if self.is_epoch_pending() {
             self.collect_confirmations();

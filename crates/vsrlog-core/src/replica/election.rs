@@ -249,6 +249,7 @@ impl Replica {
         self.standing != Standing::Empty
             && self.is_voter()
             && !self.epochs.is_joining
+            && self.is_membership_checked()
             && !self.is_shutting_down()
             && !self.is_disk_stalled()
             && vote_count >= quorum

@@ -225,7 +225,9 @@ impl Replica {
     }
 
     pub(super) fn advance_entry_point(&mut self) {
-        if !self.entry_point.retries.is_empty() {
+        // One command at a time, so that the retries during a backlog do not delay the entries after it.
+        let EntryPoint { retries, retry_count, .. } = &self.entry_point;
+        if !retries.is_empty() && retries.len() == *retry_count {
             let retries = std::mem::take(&mut self.entry_point.retries);
             self.actions.push_back(Action::Execute(ExecutorCommand::RepeatReplies(retries)));
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::Replica;
 use super::round_trips::RoundTrips;
 use crate::message::{Heartbeat, Payload, Role};
-use crate::types::{BootId, Instant, ReplicaId, Timestamp, View};
+use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 
 /// Heartbeats stay urgent for this many suspicion timeouts after one was overdue. A primary counts as
 /// active for as long after its last entry.
@@ -39,6 +39,7 @@ impl Replica {
             echo: Instant(0),
             echo_boot_id: BootId(0),
             token: 0,
+            boots: self.boots.get_records(),
             wall_time: Timestamp(0),
             start_time: Timestamp(0),
             steady_time: Timestamp(0),
@@ -129,7 +130,9 @@ impl Replica {
         let machine_time = self.clock.get_machine_time();
         let sent_at = machine_time.monotonic.max(Instant(self.heartbeats.last_sent_at.0 + 1));
         self.heartbeats.last_sent_at = sent_at;
-        for replica in self.iter_other_replicas() {
+        let receivers: ReplicaSet =
+            self.iter_other_replicas().chain(self.iter_unchecked_replicas()).collect();
+        for replica in receivers.iter() {
             if is_for_all
                 || self.resumption.is_token_due(replica)
                 || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent)
@@ -157,6 +160,9 @@ impl Replica {
         view: View,
         heartbeat: &Heartbeat,
     ) {
+        if !self.merge_heartbeat_boots(sender, heartbeat) {
+            return;
+        }
         let previous_head_op = self.peers.find_heartbeat(sender).map(|previous| previous.head_op);
         if !self.peers.record_heartbeat(sender, view, heartbeat, &self.clock) {
             return;

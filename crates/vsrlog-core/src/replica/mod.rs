@@ -17,6 +17,7 @@
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `reconfiguration`, `epoch`, `continuation` | Proposing a membership, and entering its epoch with or without a view change |
 //! | `recovery`, `resumption` | How a restarted replica becomes verified, and how its vote counts in full before that |
+//! | `boots`, `sole_voter` | Excluding a replaced process, and a directory from before the cluster grew |
 //! | `repair`, `range_fetcher`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
 //! | `reads`, `apply` | Linearizable reads, and the feed of the executor |
@@ -34,6 +35,7 @@ mod apply;
 mod batch_timer;
 mod bodies;
 mod body_receipts;
+mod boots;
 mod cache;
 mod candidate;
 mod checkpoint_schedule;
@@ -76,6 +78,7 @@ mod round_trips;
 mod salvage;
 mod scrubber;
 mod sessions;
+mod sole_voter;
 mod state_transfer;
 mod status;
 mod steady_clock;
@@ -102,6 +105,7 @@ use self::action::Actions;
 use self::apply::ApplyFeed;
 use self::bodies::Bodies;
 use self::body_receipts::BodyReceipts;
+use self::boots::Boots;
 use self::checkpoints::Checkpoints;
 use self::chunks::ChunkFetcher;
 use self::clock::Clock;
@@ -130,6 +134,7 @@ use self::repair::Repair;
 use self::resumption::Resumption;
 use self::salvage::Salvage;
 use self::scrubber::Scrubber;
+use self::sole_voter::SoleVoterCheck;
 use self::state_transfer::StateTransfer;
 use self::view_change::Voter;
 use self::view_reason::ViewReason;
@@ -153,6 +158,8 @@ pub struct ReplicaOptions {
     pub membership: Membership,
     /// The replica's configured address. A member with its id and another address is not this one.
     pub address: Option<String>,
+    /// The replicas in the configuration file. An only voter hears all of them before it starts a view.
+    pub configured_replicas: ReplicaSet,
     /// The result of [`StateMachine::get_version`](crate::state_machine::StateMachine::get_version).
     pub state_machine_version: u32,
     /// The state machine's validator, which the primary calls for each request that it admits.
@@ -217,6 +224,8 @@ pub struct Replica {
     handover: Handover,
     recovery: RecoveryProgress,
     resumption: Resumption,
+    boots: Boots,
+    sole_voter_check: SoleVoterCheck,
     repair: Repair,
     salvage: Salvage,
     range_server: RangeServer,
@@ -248,6 +257,7 @@ impl Replica {
     /// Boots a replica from what its storage holds. It starts unverified or empty.
     pub fn new(options: ReplicaOptions, stored: StoredState, now: Now) -> Self {
         let epochs = Epochs::new(&options, &stored);
+        let sole_voter_check = SoleVoterCheck::new(&options);
         let ReplicaOptions { id, membership, config, boot_id, trust_disk, .. } = options;
         assert!(id.to_index() < MAX_REPLICA_COUNT && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");
@@ -284,6 +294,8 @@ impl Replica {
             handover: Handover::default(),
             recovery: RecoveryProgress::default(),
             resumption,
+            boots: Boots::default(),
+            sole_voter_check,
             repair: Repair::new(boot_id),
             salvage: Salvage::default(),
             range_server: RangeServer::default(),
@@ -349,11 +361,12 @@ impl Replica {
     }
 
     /// Handles a message that arrived from an authenticated replica.
-    pub fn handle_replica_message(&mut self, message: Message) {
+    pub fn handle_replica_message(&mut self, mut message: Message) {
         let Message { epoch, view, sender, receiver, .. } = message;
         if sender.to_index() >= MAX_REPLICA_COUNT || sender == self.id {
             return;
         }
+        self.record_sender_epoch(&message);
         let is_in_epoch = epoch == self.membership.get_epoch() && !self.epochs.is_joining;
         let is_about_epoch =
             matches!(message.payload, Payload::Membership(..) | Payload::RequestMembership(_));
@@ -375,6 +388,16 @@ impl Replica {
         if view > self.view {
             self.enter_view(view, ViewChangeReason::Unknown);
         }
+        if let Payload::RecoveryResponse(response) = &message.payload {
+            self.merge_boot_record(self.id, response.record);
+        }
+        if message
+            .payload
+            .find_boots_checksum_mut()
+            .is_some_and(|it| *it != self.get_boots_checksum())
+        {
+            return;
+        }
         match message.payload {
             // These are valid whatever view the sender was in.
             Payload::Heartbeat(heartbeat) => self.handle_heartbeat(sender, view, &heartbeat),
@@ -390,7 +413,7 @@ impl Replica {
             Payload::Prepare(prepare, entries) => {
                 self.handle_prepare(sender, view, prepare, &entries)
             }
-            Payload::Recovery(recovery) => self.handle_recovery(sender, recovery),
+            Payload::Recovery(recovery) => self.handle_recovery(sender, view, recovery),
             Payload::RequestRange(request) => self.handle_request_range(sender, request),
             Payload::RangeUnavailable(failure) => self.handle_range_unavailable(sender, failure),
             Payload::ReplicationFence(fence) | Payload::BulkFence(fence) => {

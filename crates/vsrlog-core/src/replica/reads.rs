@@ -227,7 +227,8 @@ impl Replica {
         let (confirmed, round) = (*confirmed, self.reads.round_number);
         if self.get_primary() == self.id {
             for replica in self.iter_awaited_replicas(confirmed) {
-                let question = ViewConfirmation { round, held_op: OpNumber(0) };
+                let boots_checksum = self.get_boots_checksum();
+                let question = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
                 self.send_to_replica(replica, Payload::ConfirmView(question));
             }
         } else {

@@ -5,7 +5,8 @@
 //! read or probe. It regains them in one of two ways:
 //!
 //! - *Recovery.* Enough verified replicas answer this boot's probe to reveal any view that it helped
-//!   to start, and it syncs everything that the primary of that view had assigned.
+//!   to start, and it syncs everything that the primary of that view had assigned. An answer counts only if
+//!   its sender knows that this primary has admitted the boot (see `boots`).
 //! - *View change.* This boot is in the confirmed quorum of a view, or is its primary, and it syncs
 //!   the view's log up to `ViewStart`.
 
@@ -13,7 +14,7 @@ use super::action::TraceEvent;
 use super::{Phase, Replica, ResendTimer};
 use crate::message::{Payload, Recovery, RecoveryResponse, Standing};
 use crate::storage::StoredState;
-use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The answers of the current view. Answers from lower views do not count, and one from a higher
 /// view moves this replica into that view.
@@ -34,15 +35,26 @@ pub(super) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Stand
 }
 
 impl Replica {
-    pub(super) fn handle_recovery(&mut self, sender: ReplicaId, recovery: Recovery) {
+    pub(super) fn handle_recovery(&mut self, sender: ReplicaId, view: View, recovery: Recovery) {
+        if self.resumption.is_probe_outdated(sender, &recovery) {
+            return;
+        }
         if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
-            if !recovery.standing.is_proven() {
+            self.merge_boot_record(sender, recovery.record);
+            // A boot that has seen this view has no successor of which the primary is unaware.
+            if view == self.view && matches!(self.phase, Phase::Primary(_)) {
+                self.admit_boot(sender, recovery.boot_id, recovery.record);
+            }
+            let (record, boots_checksum) =
+                (self.boots.get_record(sender), self.get_boots_checksum());
+            if !recovery.standing.is_proven() && record.admits_boot(recovery.boot_id, self.view) {
                 self.revoke_tokens([sender].into_iter().collect());
             }
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
-            let response = RecoveryResponse { boot_id: recovery.boot_id, head_op };
+            let response =
+                RecoveryResponse { boot_id: recovery.boot_id, record, boots_checksum, head_op };
             self.send_to_replica(sender, Payload::RecoveryResponse(response));
         }
     }
@@ -56,10 +68,17 @@ impl Replica {
         if response.boot_id != self.boot_id || is_primary && response.head_op == OpNumber(0) {
             return;
         }
+        if response.record != self.boots.get_record(self.id) || !self.is_boot_admitted() {
+            return;
+        }
         self.recovery.responders.insert(sender);
         if is_primary {
             self.recovery.primary_head_op.get_or_insert(response.head_op);
         }
+    }
+
+    fn is_boot_admitted(&self) -> bool {
+        self.boots.get_record(self.id).admits_boot(self.boot_id, self.view)
     }
 
     pub(super) fn count_recovery_answers(&self) -> usize {
@@ -69,7 +88,7 @@ impl Replica {
     /// Returns the op up to which this replica must sync its view's log to become verified, and the
     /// reason, if it knows one yet.
     pub(super) fn find_verification_op(&self) -> Option<(OpNumber, TraceEvent)> {
-        let (start, _) = self.find_view_start()?;
+        let (start, _) = self.find_view_start().filter(|_| self.is_boot_admitted())?;
         if self.get_primary() == self.id || start.voter_boot_ids[self.id.to_index()] == self.boot_id
         {
             return Some((start.view_start_op, TraceEvent::VerifiedByViewChange));
@@ -124,6 +143,7 @@ impl Replica {
                     replica,
                     Payload::Recovery(Recovery {
                         boot_id: self.boot_id,
+                        record: self.boots.get_record(self.id),
                         standing: self.standing,
                         reserved: [0; 7],
                     }),

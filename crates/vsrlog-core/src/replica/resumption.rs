@@ -13,11 +13,15 @@
 
 use super::Replica;
 use super::action::{Action, TraceEvent};
-use crate::message::{Heartbeat, Standing};
-use crate::quorum::VoteSummary;
+use crate::message::{Heartbeat, Recovery, Standing};
+use crate::quorum::{MAX_REPLICA_COUNT, VoteSummary};
 use crate::restart_record::{RestartRecord, Tokens};
 use crate::storage::StoredState;
 use crate::types::{BootId, Epoch, Instant, ReplicaId, ReplicaSet};
+
+/// Probes wait this many suspicion timeouts for the proof. A delayed heartbeat of a witness's earlier boot hides
+/// its current boot for one.
+const PROOF_TIMEOUTS: u32 = 2;
 
 /// A record that matches the disk, and the peers that have confirmed their tokens in it.
 #[derive(Clone, Debug)]
@@ -25,8 +29,6 @@ struct Claim {
     /// The epoch of the log's head at the boot.
     head_epoch: Epoch,
     witnesses: ReplicaSet,
-    /// The witnesses that may have returned to an old disk and record themselves.
-    unverified_witnesses: ReplicaSet,
     probe_deadline: Option<Instant>,
 }
 
@@ -40,6 +42,8 @@ pub(super) struct Resumption {
     /// The last token of each peer. They enter the record once this boot is verified or resumed.
     received_tokens: Tokens,
     token_count: u64,
+    /// The last boot of each peer that was heard as verified or resumed.
+    proven_boot_ids: [BootId; MAX_REPLICA_COUNT],
 }
 
 impl Resumption {
@@ -50,9 +54,9 @@ impl Resumption {
         boot_id: BootId,
     ) -> Self {
         let record = record.filter(|record| record.matches_disk(stored, epoch));
-        let (witnesses, unverified_witnesses, probe_deadline) = Default::default();
+        let (witnesses, probe_deadline) = Default::default();
         let head_epoch = stored.head.epoch;
-        let claim = Claim { head_epoch, witnesses, unverified_witnesses, probe_deadline };
+        let claim = Claim { head_epoch, witnesses, probe_deadline };
         let new_record = RestartRecord { id: boot_id, ..RestartRecord::default() };
         Self {
             record: record.unwrap_or(new_record),
@@ -61,6 +65,7 @@ impl Resumption {
             claim: record.map(|_| claim),
             received_tokens: record.map(|it| it.held_tokens).unwrap_or_default(),
             token_count: 0,
+            proven_boot_ids: Default::default(),
         }
     }
 
@@ -68,6 +73,12 @@ impl Resumption {
     pub(super) fn save_record_id(&mut self) -> BootId {
         self.is_id_saved = true;
         self.record.id
+    }
+
+    /// Returns whether the boot of `peer` has been verified or resumed since it sent `probe`. An answer would
+    /// revoke a token that is in its record.
+    pub(super) fn is_probe_outdated(&self, peer: ReplicaId, probe: &Recovery) -> bool {
+        !probe.standing.is_proven() && self.proven_boot_ids[peer.to_index()] == probe.boot_id
     }
 
     /// Returns whether `peer` has no token, so that a heartbeat is due.
@@ -122,12 +133,19 @@ impl Replica {
 
     /// Returns whether probes wait for the proof, because their answers would revoke its tokens.
     pub(super) fn is_proof_pending(&mut self) -> bool {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout() * PROOF_TIMEOUTS);
         (self.resumption.claim.as_mut())
             .is_some_and(|claim| now < *claim.probe_deadline.get_or_insert(now + timeout))
     }
 
     pub(super) fn handle_token(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
+        if heartbeat.standing.is_proven() {
+            self.resumption.proven_boot_ids[sender.to_index()] = heartbeat.boot_id;
+        }
+        // This replica's own disk is one rollback. If more are tolerated, an unverified peer may have an old
+        // record too. No larger quorum covers that, because any number of peers can be rolled back in turn.
+        let can_witness =
+            heartbeat.standing != Standing::Unverified || self.get_rollback_tolerance() <= 1;
         let Resumption { record, claim, received_tokens, .. } = &mut self.resumption;
         // An older heartbeat may precede a revocation.
         if heartbeat.echo_boot_id != self.boot_id || heartbeat.token == 0 {
@@ -136,12 +154,9 @@ impl Replica {
         received_tokens.0[sender.to_index()] = heartbeat.token;
         if let Some(claim) = claim
             && record.held_tokens.0[sender.to_index()] == heartbeat.token
-            && !claim.witnesses.contains(sender)
+            && can_witness
         {
             claim.witnesses.insert(sender);
-            if heartbeat.standing == Standing::Unverified {
-                claim.unverified_witnesses.insert(sender);
-            }
         }
     }
 
@@ -157,19 +172,15 @@ impl Replica {
     }
 
     /// The witnesses must be a quorum of each epoch in which another boot could have been verified, and
-    /// only the last two are known. This replica's own disk is one of the rollbacks to be tolerated.
+    /// only the last two are known.
     fn has_witness_quorum(&self, claim: &Claim) -> bool {
         let summarize_vote = |replica| VoteSummary {
             replica,
-            standing: match claim.unverified_witnesses.contains(replica) {
-                true => Standing::Unverified,
-                false => Standing::Verified,
-            },
+            standing: Standing::Verified,
             head_epoch: claim.head_epoch,
         };
         let votes = claim.witnesses.iter().chain([self.id]).map(summarize_vote);
-        let tolerance = self.get_rollback_tolerance().saturating_sub(1);
-        let (weight, quorum) = self.membership.count_votes(votes, tolerance);
+        let (weight, quorum) = self.membership.count_votes(votes, 0);
         weight >= quorum
             && claim.witnesses.count_replicas() > 0
             && self.membership.get_epoch().0.saturating_sub(claim.head_epoch.0) <= 1

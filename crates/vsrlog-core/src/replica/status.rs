@@ -198,6 +198,12 @@ pub enum WaitReason {
     Stopped,
     #[error("the replica's protocol thread does not respond, so its status is outdated")]
     Unresponsive,
+    #[error(
+        "the data directory has no other voter, and may be from before the cluster grew: start or \
+         reconnect replica {replica}, set its is_removed in the configuration file if it is no \
+         member, or restart with --trust-disk if the directory is certainly current"
+    )]
+    MembershipCheck { replica: ReplicaId },
 }
 
 impl Replica {
@@ -245,6 +251,9 @@ impl Replica {
         // Only this reason shows that the membership is a placeholder.
         if self.epochs.is_joining {
             return Some(WaitReason::Membership);
+        }
+        if let Some(replica) = self.iter_unchecked_replicas().next() {
+            return Some(WaitReason::MembershipCheck { replica });
         }
         if self.disk_space.is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));

@@ -75,6 +75,9 @@ impl Replica {
     /// Returns this replica's vote. There is none until the view number is synced, because the
     /// vote promises not to return to an earlier view.
     pub(super) fn find_own_vote(&self) -> Option<DoViewChange> {
+        if !self.is_membership_checked() {
+            return None;
+        }
         let has_promised =
             matches!(self.phase, Phase::Voter(_)) && self.log.get_synced_view() == self.view;
         has_promised.then(|| DoViewChange {
@@ -154,6 +157,9 @@ impl Replica {
             .is_some_and(|run| run.view == self.view && run.first_op == start.view_start_op);
         // A restarted primary has forgotten which ops it assigned, so it takes no part in its view.
         if describes_view && self.find_view_start().is_none() && self.get_primary() != self.id {
+            if !self.admit_voter_boots(&start) {
+                return;
+            }
             let mut target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
             self.queue_held_entries(&mut target);
             self.phase =

@@ -2,7 +2,7 @@
 //!
 //! The promises are taken from its messages, on whichever machine it sent them, and not from its record.
 
-use vsrlog_core::entry::EntryRange;
+use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::storage::{StoredState, WriteOperation};
@@ -28,6 +28,13 @@ impl Position {
         let find_view = |op| log.find_header(view, op).map(|header| header.view);
         if let Some(header) = headers.find(|it| find_view(it.op) != Some(it.view)) {
             self.head = (find_view(header.op - 1).unwrap_or_default(), header.op - 1);
+        }
+    }
+
+    /// Lowers the promise to `head`, a committed entry, if the promised log does not contain it.
+    fn drop_replaced_log(&mut self, head: LogHead, log: &LogChecker) {
+        if log.find_header(self.head.0, head.op).map(|header| header.view) != Some(head.view) {
+            self.head = self.head.min(head.get_viewstamp());
         }
     }
 }
@@ -59,10 +66,17 @@ impl PromiseChecker {
         let ReplicaRecord { promised, stored } = &mut self.replicas[status.id.to_index()];
         for action in actions {
             if let Action::Write(command) = action
-                && let WriteOperation::Append { entries, .. } = &command.operation
                 && status.view > promised.head.0
             {
-                promised.drop_replaced_entries(entries, log);
+                match &command.operation {
+                    WriteOperation::Append { entries, .. } => {
+                        promised.drop_replaced_entries(entries, log)
+                    }
+                    WriteOperation::ResetLog(checkpoint) => {
+                        promised.drop_replaced_log(checkpoint.head, log)
+                    }
+                    _ => {}
+                }
             }
         }
         if !matches!(status.standing, Standing::Verified | Standing::Resumed) {

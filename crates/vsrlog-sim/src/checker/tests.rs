@@ -10,7 +10,7 @@ use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHe
 use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, Standing, StartView};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::storage::StoredState;
+use vsrlog_core::storage::{StoredState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{
     BootId, ClientAddress, ClientIdentity, ConnectionId, Epoch, Instant, OpNumber, ReplicaId,
     RequestNumber, Timestamp, View,
@@ -24,6 +24,7 @@ use super::checkpoints::CheckpointChecker;
 use super::epochs::EpochChecker;
 use super::history::{CallKind, HistoryChecker};
 use super::log::LogChecker;
+use super::promises::PromiseChecker;
 use super::protocol::ProtocolChecker;
 use super::restart::RestartChecker;
 use crate::disk::SimulatedDisk;
@@ -210,6 +211,7 @@ fn create_status() -> ReplicaStatus {
         id: A,
         membership,
         address: None,
+        configured_replicas: Default::default(),
         state_machine_version: 1,
         request_validator: None,
         frees_space: |_| true,
@@ -236,7 +238,7 @@ fn check_sent_payload(payload: Payload) {
 #[test]
 #[should_panic(expected = "A answers a Prepare while it is Unverified")]
 fn acknowledgement_of_an_unverified_replica_is_caught() {
-    check_sent_payload(Payload::PrepareOk(PrepareOk { op: OpNumber(1) }));
+    check_sent_payload(Payload::PrepareOk(PrepareOk { op: OpNumber(1), boots_checksum: 0 }));
 }
 
 #[test]
@@ -398,4 +400,36 @@ fn missing_chunk_is_caught() {
 fn trimming_without_a_checkpoint_is_caught() {
     ProtocolChecker::new(&create_membership(&ZONES), ProtocolConfig::default())
         .check_trimmed_op(A, OpNumber(1));
+}
+
+/// A promises op 3 of `promised_view`, resets its log to op 2 of view 1 in view 3, and is resumed with that log.
+fn resume_after_log_reset(promised_view: u32) {
+    let (mut log, [start, head]) = create_log(&ZONES);
+    let parent = match promised_view {
+        1 => head,
+        view => append_entry(&mut log, &start, view, EntryKind::ViewStart, 0),
+    };
+    let promised = append_entry(&mut log, &parent, promised_view, EntryKind::Request, 2);
+    let (mut checker, mut status) = (PromiseChecker::default(), create_status());
+    (status.role, status.standing) = (vsrlog_core::message::Role::Primary, Standing::Verified);
+    (status.view, status.synced_op) = (promised.view, promised.op);
+    checker.check_step(&status, &[], &log);
+
+    status.view = View(3);
+    let operation = WriteOperation::ResetLog(CheckpointDescriptor { head, ..Default::default() });
+    checker.check_step(&status, &[Action::Write(WriteCommand { id: 1, operation })], &log);
+    checker.record_boot(A, &StoredState { head, ..Default::default() }, Epoch(0));
+    status.standing = Standing::Resumed;
+    checker.check_step(&status, &[], &log);
+}
+
+#[test]
+fn log_reset_to_another_branch_ends_a_promise() {
+    resume_after_log_reset(2);
+}
+
+#[test]
+#[should_panic(expected = "although it has promised")]
+fn log_reset_to_a_prefix_of_a_promise_is_caught() {
+    resume_after_log_reset(1);
 }

@@ -238,7 +238,7 @@ impl Cluster {
                 self.coverage.record_mark("host: UnsupportedVersion");
                 self.get_status(replica).supported_version < self.get_membership().get_version()
             }
-            FatalError::Inconsistent(_) => false,
+            FatalError::Inconsistent(_) | FatalError::Replaced => false,
             _ => host.disk.get_failure_count() > host.get_process().initial_failure_count,
         };
         assert!(is_justified, "{name} is healthy, but stops: {error}");

@@ -206,6 +206,7 @@ impl Cluster {
             id,
             membership,
             address: None,
+            configured_replicas: Default::default(),
             state_machine_version: host.binary_version,
             request_validator: None,
             frees_space: <HashChain as vsrlog_core::state_machine::StateMachine>::frees_space,

@@ -30,8 +30,12 @@ fn wait_for_expiry(cluster: &mut Cluster) {
 #[test]
 fn c01_new_primary_repeats_a_lost_reply() {
     let (mut cluster, client) = start_cluster();
-    let lost = cluster.drop_packets(match_packets!(Payload::Reply(..), |p| p.source == A));
-    let repeated = cluster.copy_packets(match_packets!(Payload::Reply(..), |p| p.source == C));
+    let lost = cluster.drop_packets(
+        match_packets!(Payload::Reply(..), |p| p.source != C || p.message.view == View(1))
+    );
+    let repeated = cluster.copy_packets(
+        match_packets!(Payload::Reply(..), |p| p.source == C && p.message.view == View(2))
+    );
     let call = cluster.submit_request(client);
     let original = cluster.wait_for_packet(lost).message.payload;
 

@@ -245,7 +245,10 @@ pub(crate) fn create_heartbeat(number: u32) -> Message {
 }
 
 pub(crate) fn create_prepare_ok(number: u32) -> Message {
-    create_message(number, Payload::PrepareOk(PrepareOk { op: OpNumber(number.into()) }))
+    create_message(
+        number,
+        Payload::PrepareOk(PrepareOk { op: OpNumber(number.into()), boots_checksum: 0 }),
+    )
 }
 
 /// `lane` is `Replication` or `Bulk`.

@@ -215,6 +215,7 @@ impl Replica {
             id: replica,
             membership,
             address: Some(replica_config.address.clone()),
+            configured_replicas: config.iter_replicas().map(|(id, _)| id).collect(),
             state_machine_version,
             request_validator: state_machine.get_request_validator(),
             frees_space: S::frees_space,

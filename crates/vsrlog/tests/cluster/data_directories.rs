@@ -280,3 +280,84 @@ fn restore_without_name<S>(cluster: &TestCluster<S>, directory: &Path) -> Config
     let repository = Repository::open(backup).unwrap();
     restore_backup(&repository, None, target, &locations).unwrap().0
 }
+
+/// The copy is made before the other replicas are added, or while they are standbys.
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_from_before_the_cluster_grew_starts_no_view_alone() {
+    for copy_name in ["initial", "with-standbys"] {
+        let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+        let (directory, copies) =
+            (cluster.get_data_directory(FIRST).to_owned(), create_directory());
+        copy_directory(&directory, &copies.path().join("initial"));
+        cluster.start_replica(FIRST).unwrap();
+        let (operator, mut added) = (cluster.connect_operator().await.unwrap(), Vec::new());
+        for zone in [1, 2] {
+            let id = cluster.add_standby(zone).await.unwrap();
+            operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+            added.push(id);
+        }
+        cluster.stop_replica(FIRST).unwrap();
+        copy_directory(&directory, &copies.path().join("with-standbys"));
+        cluster.start_replica(FIRST).unwrap();
+        cluster.wait_until_ready().unwrap();
+        operator.change_voters(&added, &[], false).await.unwrap();
+        let client = cluster.connect_client().await.unwrap();
+        commit_requests(&client, 0, 3).await;
+
+        cluster.stop_all_replicas().unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&copies.path().join(copy_name), &directory);
+        cluster.start_replica(FIRST).unwrap();
+        wait_until("the replica waits for replica 1", || {
+            let status = cluster.get_replica(FIRST).get_status();
+            assert!(!status.is_serving, "the {copy_name} directory serves");
+            status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica 1"))
+        })
+        .await;
+
+        cluster.start_stopped_replicas().unwrap();
+        commit_requests(&client, 3, 1).await;
+        assert_count(&cluster, &client, 4).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let membership = cluster.get_replica(FIRST).get_status().membership;
+    let location = ReplicaLocation::new(find_free_address().unwrap(), 1);
+    let directory = cluster.get_directory().to_owned();
+    let other = cluster.get_config_mut().add_replica(location, &membership, &directory).unwrap();
+
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 1).await;
+
+    cluster.stop_all_replicas().unwrap();
+    let options = vsrlog::ReplicaOptions { trust_disk: true, ..Default::default() };
+    cluster.start_replica_with(FIRST, options, RequestCounter::default()).unwrap();
+    commit_requests(&client, 1, 1).await;
+
+    cluster.stop_all_replicas().unwrap();
+    cluster.get_config_mut().replicas[other.to_index()].is_removed = true;
+    cluster.start_replica(FIRST).unwrap();
+    commit_requests(&client, 2, 1).await;
+}
+
+/// Known bug: the restart record is off by default, so the restarted replica needs a third vote.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the request got no reply")]
+async fn two_of_three_continue_after_a_restart_with_default_settings() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let defaults = vsrlog::StorageConfig::default();
+    cluster.get_config_mut().storage.uses_restart_record = defaults.uses_restart_record;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 1).await;
+
+    [ReplicaId(2), FIRST].into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    cluster.start_replica(FIRST).unwrap();
+    let result = tokio::time::timeout(std::time::Duration::from_secs(5), client.submit("2")).await;
+    result.expect("the request got no reply").unwrap();
+}

@@ -301,3 +301,25 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
     cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
 }
+
+/// Known bug: the lower id dials, and no member dials a removed replica.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the removed replica still runs")]
+async fn removed_replica_with_the_highest_id_stops_when_it_returns() {
+    let mut cluster = create_cluster(1);
+    cluster.start_stopped_replicas().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let removed = add_current_standby(&mut cluster, &operator, 1).await;
+    cluster.stop_replica(removed).unwrap();
+    operator.remove_standby(removed).await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    let old_config = cluster.get_config().clone();
+    cluster.get_config_mut().replicas[removed.to_index()].is_removed = true;
+    cluster.start_replica(ReplicaId(0)).unwrap();
+
+    *cluster.get_config_mut() = old_config;
+    cluster.start_replica(removed).unwrap();
+    let stop = cluster.get_replica(removed).wait_async();
+    let result = tokio::time::timeout(std::time::Duration::from_secs(8), stop).await;
+    assert!(result.expect("the removed replica still runs").is_err());
+}

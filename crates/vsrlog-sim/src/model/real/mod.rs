@@ -33,8 +33,10 @@ const IGNORED_FIELDS: [&str; 7] = [
     "token_count: ",
     "is_record_changed: ",
 ];
-/// These decide only timing, repair transfers and the routes of large bodies, none of which the model has.
-const IGNORED_STRUCTS: [&str; 6] = [
+/// These decide only timing, repair transfers, the routes of large bodies and which of two concurrent boots counts,
+/// none of which the model has.
+const IGNORED_STRUCTS: [&str; 7] = [
+    " boots: Boots {",
     " bodies: Bodies {",
     " body_receipts: BodyReceipts {",
     " flow_control: FlowControl {",

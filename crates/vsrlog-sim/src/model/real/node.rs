@@ -5,7 +5,7 @@
 //! every replica as a `Prepare`.
 
 use vsrlog_core::entry::{Body, Entry, EntryRange};
-use vsrlog_core::message::{CLIENT, Message, NoFields, Payload, Prepare, Register};
+use vsrlog_core::message::{BootRecord, CLIENT, Message, NoFields, Payload, Prepare, Register};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{
@@ -56,12 +56,30 @@ pub(super) fn create_message(
     Message { epoch: membership.get_epoch(), view, sender, receiver, payload }
 }
 
+/// The model has no heartbeats to make the boot records equal, so it lets every message count at the receiver
+/// with `boot_id` and `checksum`.
+fn set_boot_fields(mut message: Message, boot_id: BootId, checksum: u64) -> Message {
+    match &mut message.payload {
+        Payload::RecoveryResponse(it) if it.boot_id == boot_id => {
+            it.record = BootRecord { view: message.view, number: u32::MAX, boot_id };
+        }
+        Payload::RecoveryResponse(it) => it.record = BootRecord::default(),
+        Payload::Recovery(it) => it.record = BootRecord::default(),
+        _ => {}
+    }
+    if let Some(field) = message.payload.find_boots_checksum_mut() {
+        *field = checksum;
+    }
+    message
+}
+
 fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
     let (membership, config) = (membership.clone(), ProtocolConfig::default());
     ReplicaOptions {
         id,
         membership,
         address: None,
+        configured_replicas: Default::default(),
         state_machine_version: INITIAL_VERSION,
         request_validator: None,
         frees_space: |_| true,
@@ -109,7 +127,14 @@ impl Node {
         get_message: impl FnOnce(u32) -> Message,
     ) -> Output {
         match input {
-            Input::Deliver(index) => self.replica.handle_replica_message(get_message(index)),
+            Input::Deliver(index) => {
+                let message = set_boot_fields(
+                    get_message(index),
+                    self.options.boot_id,
+                    self.replica.get_boots_checksum(),
+                );
+                self.replica.handle_replica_message(message);
+            }
             Input::Submit => self.submit_registration(),
             Input::Restart | Input::Erase | Input::RollBack => {
                 if input != Input::Restart {
@@ -150,7 +175,7 @@ impl Node {
                     Payload::Heartbeat(_) | Payload::Prepare(..) => {}
                     // Requests enter only at a primary. Each delivery of this would queue another copy.
                     Payload::Submissions(..) => {}
-                    _ => output.messages.push(message),
+                    _ => output.messages.push(set_boot_fields(message, BootId(0), 0)),
                 },
                 Action::Write(command) => {
                     if let WriteOperation::SaveState(state)

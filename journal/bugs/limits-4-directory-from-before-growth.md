@@ -1,0 +1,16 @@
+# limits-4: a directory from before the cluster grew split it
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A cluster grew from one voter to three. Replica 0 started from its initial directory while its peers were paused, and acknowledged appends to an empty log.
+
+**Cause.** The stored membership had one voter, which is a quorum by itself.
+
+**Fix.** `replica/sole_voter.rs`: a restarted only voter does not vote until every other replica in its configuration file has sent a message without a later epoch.
+That includes standbys, which may have been promoted since the copy.
+
+**Test.** `directory_from_before_the_cluster_grew_starts_no_view_alone`.
+
+**Cost.** An only voter that restarts while a configured replica is down waits for it, for its `is_removed`, or for `--trust-disk`.
+
+**Not fixed.** If the configuration file is as old as the directory, the replica has no evidence of any peer, and starts alone.
