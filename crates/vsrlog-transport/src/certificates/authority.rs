@@ -203,5 +203,6 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), CertificateErro
         .mode(mode)
         .open(path)
         .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
         .map_err(|source| CertificateError::Write { path: path.into(), source })
 }
