@@ -98,6 +98,11 @@ pub enum ChangeRefusal {
          the failure of one replica would stop the cluster"
     )]
     AllVotersRequired { voter_count: usize },
+    #[error(
+        "none of the new voters is linked to quorums of the old and the new voters, so none could become \
+         the primary: repair the links that `status` reports"
+    )]
+    NoLinkedSuccessor,
 }
 
 /// The result of an accepted [`OperatorCommand`].

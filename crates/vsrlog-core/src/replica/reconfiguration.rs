@@ -140,11 +140,12 @@ impl Replica {
         } else {
             current.get_view_change_quorum()
         };
-        for (voters, replicas, required_count) in [
+        let quorums = [
             (current, verified, current.get_view_change_quorum()),
             (current, writable, ending_quorum),
             (&next, writable, next.get_view_change_quorum().max(next.get_replication_quorum())),
-        ] {
+        ];
+        for (voters, replicas, required_count) in quorums {
             // A removed tie-breaker takes no part in the change.
             let live_count = voters.compute_weight(replicas.iter().filter(|&it| next.contains(it)));
             if live_count < required_count {
@@ -160,9 +161,18 @@ impl Replica {
             FirstView::Continued { view: self.view, primary: self.id }
         } else {
             let applied = self.select_verified(|it| !it.is_lagging && it.has_space);
-            (writable.iter().filter(|&replica| next.is_voter(replica)))
-                .min_by_key(|&it| (!applied.contains(it), !self.is_in_own_zone(it)))
-                .map_or(FirstView::Next, FirstView::LedBy)
+            let linked_to_quorums = self.peers.iter_linked().filter(|&(id, heartbeat)| {
+                let is_linked = |&it: &ReplicaId| {
+                    next.contains(it) && (it == id || heartbeat.linked.contains(it))
+                };
+                quorums.iter().all(|&(voters, replicas, required_count)| {
+                    voters.compute_weight(replicas.iter().filter(is_linked)) >= required_count
+                })
+            });
+            let successor = (linked_to_quorums.map(|(id, _)| id))
+                .filter(|&id| writable.contains(id) && next.is_voter(id))
+                .min_by_key(|&it| (!applied.contains(it), !self.is_in_own_zone(it)));
+            FirstView::LedBy(successor.ok_or(ChangeRefusal::NoLinkedSuccessor)?)
         };
         Ok(MembershipRecord { first_view, ..record }.try_into()?)
     }

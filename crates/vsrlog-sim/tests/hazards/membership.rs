@@ -546,3 +546,18 @@ fn zone_majority_includes_the_demoted_voters() {
     change.members[4..6].iter_mut().for_each(|member| member.role = MemberRole::Demoted);
     assert_eq!(get_refusal(&mut cluster, client, change), ChangeRefusal::ZoneMajority.into());
 }
+
+#[test]
+fn primary_stays_a_voter_unless_a_successor_is_linked_to_both_quorums() {
+    let (mut cluster, client) = start_with_options(ClusterOptions::default());
+    cluster.cut_links(&[C, D], &[E, F]);
+    cluster.run_for_timeouts(8);
+
+    let change = cluster.create_change(&[C, D, E, F], &[A, B]);
+    assert_eq!(get_refusal(&mut cluster, client, change), ChangeRefusal::NoLinkedSuccessor.into());
+
+    cluster.heal_links();
+    cluster.cut_links(&[C], &[E, F]);
+    cluster.commit_membership(&[C, D, E, F], &[A, B]);
+    cluster.commit_request(client);
+}

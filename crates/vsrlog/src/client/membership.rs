@@ -242,6 +242,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | NoLiveQuorum { .. }
                             | HistoryNotCopied { .. }
                             | ChangeRefusal::VotersLackHistory { .. }
+                            | ChangeRefusal::NoLinkedSuccessor
                     )
             )
     )
