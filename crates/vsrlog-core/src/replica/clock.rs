@@ -15,6 +15,8 @@ pub struct Now {
 
 /// The most heartbeat intervals by which one step advances [`Clock::get_running_time`].
 pub(super) const MAX_STEP_INTERVALS: u32 = 3;
+/// A shorter pause is within the precision of log time.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(super) struct Clock {
@@ -26,6 +28,8 @@ pub(super) struct Clock {
     /// The wall clock at the boot or the last `accept_wall_time`, plus the elapsed time since then.
     continued_wall: Timestamp,
     max_step: Duration,
+    /// The machine time at the end of the last pause that both clocks have measured.
+    resumed_at: Option<Instant>,
 }
 
 impl Clock {
@@ -37,6 +41,7 @@ impl Clock {
             elapsed_time: Instant(0),
             continued_wall: now.wall,
             max_step: heartbeat_interval * MAX_STEP_INTERVALS,
+            resumed_at: None,
         }
     }
 
@@ -50,7 +55,15 @@ impl Clock {
         let elapsed = step.min(self.max_step.max(wall_step));
         self.elapsed_time = self.elapsed_time + elapsed;
         self.continued_wall.0 = self.continued_wall.0.saturating_add(elapsed.as_nanos() as u64);
+        if elapsed > self.max_step + MIN_PAUSE {
+            self.resumed_at = Some(self.monotonic_time);
+        }
         step
+    }
+
+    /// Returns the machine time since the last pause, if there was one.
+    pub(super) fn find_time_since_pause(&self) -> Option<Duration> {
+        self.resumed_at.map(|time| self.monotonic_time - time)
     }
 
     /// Returns the time for which this replica has been running. Timeouts use it: a replica that

@@ -211,9 +211,19 @@ impl Replica {
     }
 
     /// Without a quorum of clocks, log time stands still. Requests wait meanwhile, which costs nothing
-    /// because they could not commit.
+    /// because they could not commit. A reading from before a pause of this replica does not count: it
+    /// lacks the time of that pause.
     pub(super) fn has_clock_quorum(&self) -> bool {
-        self.count_voters_with_self(self.peers.get_heard().iter()) >= self.get_clock_quorum()
+        let max_age = self.clock.find_time_since_pause();
+        let is_current = |&peer: &ReplicaId| {
+            max_age.is_none_or(|max_age| {
+                self.peers
+                    .find_heartbeat_age(peer, &self.clock)
+                    .is_some_and(|age| *age.end() <= max_age)
+            })
+        };
+        self.count_voters_with_self(self.peers.get_heard().iter().filter(is_current))
+            >= self.get_clock_quorum()
     }
 
     /// Compares the steady clock with the other clocks. Call it at every tick.

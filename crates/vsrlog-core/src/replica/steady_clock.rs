@@ -229,7 +229,10 @@ impl SteadyClock {
                     > sample.count_agreeing_wall_clocks(own_ns)
         });
         if is_outvoted || sample.get_peer_state() > self.state {
-            self.set_time(now, peer_ns, peer_state);
+            // A peer's reading lacks its heartbeat's transit time, which restarts would accumulate.
+            let is_wall_near = sample.own_wall_ns.abs_diff(peer_ns) <= sample.tolerance_ns;
+            let time_ns = if is_wall_near { peer_ns.max(sample.own_wall_ns) } else { peer_ns };
+            self.set_time(now, time_ns, peer_state);
         }
         is_outvoted
     }

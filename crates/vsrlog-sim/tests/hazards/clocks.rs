@@ -472,3 +472,37 @@ fn reset_to_a_wrong_past_time_does_not_age_earlier_entries() {
     cluster.commit_request(client);
     assert!(cluster.get_entry_age(old_op) < GRACE_PERIOD * 3);
 }
+
+#[test]
+fn primary_that_resumes_before_its_backups_does_not_use_the_time_of_the_pause() {
+    let (mut cluster, client) = start_replicas(3);
+    assert_log_time(&mut cluster, client, 0);
+    [A, B, C].into_iter().for_each(|replica| cluster.pause_replica(replica));
+    cluster.run_for(SECOND * 20);
+    let call = cluster.submit_request(client);
+    cluster.resume_replica(A);
+    cluster.run_for(cluster.get_suspicion_timeout() / 4);
+    [B, C].into_iter().for_each(|replica| cluster.resume_replica(replica));
+    let op = cluster.wait_for_answer(call).op;
+    let timestamp_ns = cluster.get_committed_entry(op).timestamp.0;
+    let lag_ms = (get_true_wall_time(cluster.get_time()).0 - timestamp_ns) / 1_000_000;
+    assert!(lag_ms < 2_000, "log time is {lag_ms} ms behind\n{cluster}");
+}
+
+#[test]
+fn rolling_restarts_do_not_move_log_time_back() {
+    let mut options = create_options(3);
+    options.protocol.clock_jump_delay_ms = ProtocolConfig::default().clock_jump_delay_ms;
+    options.protocol.max_clock_offset_ms = 10;
+    let (mut cluster, client) = start_with_options(options);
+    for replica in [A, B, C].into_iter().cycle().take(300) {
+        cluster.crash_replica(replica);
+        cluster.restart_replica(replica);
+        cluster.wait_for_convergence();
+        cluster.run_for_timeouts(2);
+    }
+    let start_time = get_true_wall_time(cluster.get_time());
+    let op = cluster.commit_request(client).op;
+    assert!(cluster.get_committed_entry(op).timestamp >= start_time, "{cluster}");
+    assert_eq!([A, B, C].map(|replica| find_warning(&cluster, replica)), [None; 3]);
+}
