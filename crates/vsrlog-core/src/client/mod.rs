@@ -270,6 +270,11 @@ impl Client {
         self.context.has_capacity(size)
     }
 
+    /// Returns the size limit of a request in the last session, if one has been registered.
+    pub fn find_max_request_bytes(&self) -> Option<usize> {
+        self.requests.find_max_request_bytes()
+    }
+
     /// Returns the current session, if one is registered.
     pub fn get_session(&self) -> Option<SessionId> {
         self.requests.get_session()

@@ -77,6 +77,8 @@ struct PartialRetry {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RequestPipeline {
     session: Session,
+    /// The limit of the last session.
+    max_request_bytes: Option<usize>,
     /// The last session that has ended, or zero.
     previous_session: SessionId,
     /// Covers all numbered requests of the session.
@@ -200,6 +202,10 @@ impl RequestPipeline {
         self.send_requests(context);
     }
 
+    pub(super) fn find_max_request_bytes(&self) -> Option<usize> {
+        self.max_request_bytes
+    }
+
     pub(super) fn handle_registered(
         &mut self,
         context: &mut Context,
@@ -210,6 +216,7 @@ impl RequestPipeline {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
                     Session::Active { registered: *registered, last_answer_time: context.now };
+                self.max_request_bytes = Some(registered.max_request_bytes as usize);
                 self.resume_time = None;
                 self.record_progress();
                 self.send_requests(context);

@@ -78,6 +78,8 @@ struct State {
 struct OpenBatch {
     request: Vec<u8>,
     header_size: usize,
+    /// The size up to which further calls may join.
+    max_bytes: usize,
     item_count: usize,
     start_time: Instant,
     timeout: Duration,
@@ -188,7 +190,7 @@ impl Coalescer {
         let can_join = |batch: &OpenBatch| {
             batch.request[..batch.header_size] == *header
                 && batch.timeout == self.timeout
-                && batch.request.len() + size <= max_bytes
+                && batch.request.len() + size <= batch.max_bytes
                 && batch.item_count.saturating_add(item_count) <= shared.max_item_count
         };
         if !state.open_batch.as_ref().is_some_and(can_join) {
@@ -198,7 +200,12 @@ impl Coalescer {
         let batch = state.open_batch.get_or_insert_with(|| {
             let mut request = Vec::with_capacity(header.len() + size);
             request.extend_from_slice(header);
+            // `max_item_count` leaves room for the encoder only within the configured limit.
+            let session_limit = shared.client.owner.driver.find_max_request_bytes();
             OpenBatch {
+                max_bytes: session_limit
+                    .filter(|&it| it < max_bytes)
+                    .map_or(max_bytes, |it| it / 2),
                 request,
                 header_size: header.len(),
                 item_count: 0,
@@ -230,7 +237,8 @@ impl Shared {
 
     fn send_open_batch(&self, state: &mut State) {
         let Some(batch) = state.open_batch.take() else { return };
-        let OpenBatch { request, header_size, item_count, start_time, timeout, completer } = batch;
+        let OpenBatch { request, header_size, item_count, start_time, timeout, completer, .. } =
+            batch;
         let request = match self.encode_request {
             Some(encode_request) => {
                 encode_request(&request[..header_size], &request[header_size..])

@@ -224,6 +224,10 @@ impl Driver {
         self.process.is_inherited() || self.lock_state().core.has_capacity(size)
     }
 
+    pub(super) fn find_max_request_bytes(&self) -> Option<usize> {
+        self.lock_state().core.find_max_request_bytes()
+    }
+
     pub(super) fn get_membership(&self) -> Membership {
         self.lock_state().core.get_membership().clone()
     }

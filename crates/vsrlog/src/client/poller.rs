@@ -46,6 +46,8 @@ pub(super) struct Poller {
     replica: ReplicaId,
     call: Option<Call>,
     attempt_timeout: Duration,
+    /// The start of the current attempt, and its timeout.
+    attempt_period: (Instant, Duration),
     wait_start: Option<Instant>,
     suspicions: Vec<(ReplicaId, Instant)>,
     /// Replicas trim separately. These have trimmed the op, and have this lowest op. The others may still
@@ -66,6 +68,7 @@ impl Poller {
             replica: ReplicaId(0),
             call: None,
             attempt_timeout: MIN_ATTEMPT_TIMEOUT,
+            attempt_period: (Instant::now(), Duration::ZERO),
             wait_start: (time_limit == TimeLimit::Reply).then(Instant::now),
             suspicions: Vec::new(),
             trimmed: None,
@@ -104,6 +107,7 @@ impl Poller {
                     (CallKind::Entries(replica, first_op), Bytes::new())
                 }
             };
+            self.attempt_period = (Instant::now(), timeout);
             self.client.with_timeout(timeout).start_call(kind, bytes)
         })
     }
@@ -118,11 +122,19 @@ impl Poller {
             self.wait_start.get_or_insert_with(Instant::now);
             let result = ready!(Pin::new(self.get_or_start_call(question)).poll(context));
             self.call = None;
+            self.exclude_unpolled_time();
             if let Some(result) = self.handle_result(result) {
                 (self.wait_start, self.trimmed) = (None, None);
                 return Poll::Ready(result);
             }
         }
+    }
+
+    /// No attempt starts while the caller does not poll, so that time does not count toward its timeout.
+    fn exclude_unpolled_time(&mut self) {
+        let (start, timeout) = self.attempt_period;
+        let unpolled_time = start.elapsed().saturating_sub(timeout);
+        self.wait_start = self.wait_start.map(|it| (it + unpolled_time).min(Instant::now()));
     }
 
     /// Returns the final result, or prepares the next attempt.

@@ -183,3 +183,15 @@ fn subscription_is_a_stream_that_continues_after_a_timeout() {
     let records = std::iter::repeat_with(receive_item).take(200).flatten();
     assert_eq!(records.take(3).map(|record| record.body).collect::<Vec<_>>(), ["1", "2", "3"]);
 }
+
+#[tokio::test]
+async fn read_is_repeated_after_it_was_not_polled_for_its_whole_timeout() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let (op, timeout) = (client.submit("").await.unwrap().op, std::time::Duration::from_secs(5));
+    let mut read = std::pin::pin!(client.with_timeout(timeout).read_at(None, op + 1, ""));
+    assert!(tokio::time::timeout(Default::default(), &mut read).await.is_err());
+    tokio::time::sleep(timeout).await;
+    client.submit("").await.unwrap();
+    assert!(read.await.unwrap().op > op);
+}

@@ -169,3 +169,16 @@ fn another_state_machine_is_reported() {
     assert!(error.to_string().contains("runs the state machine \"test\""), "{error}");
     assert_eq!(error.get_execution(), Execution::NotExecuted);
 }
+
+#[tokio::test]
+async fn appends_are_merged_within_a_limit_that_is_lower_than_the_configured_one() {
+    let mut cluster = TestCluster::create(1, PlainLog::default).unwrap();
+    cluster.get_config_mut().protocol.max_request_bytes = 64 << 10;
+    cluster.start_stopped_replicas().unwrap();
+    cluster.get_config_mut().protocol.max_request_bytes = 1 << 20;
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    log.append("first").await.unwrap();
+    for append in Vec::from_iter((0..500).map(|_| log.append([0; 10_000]))) {
+        append.await.unwrap();
+    }
+}
