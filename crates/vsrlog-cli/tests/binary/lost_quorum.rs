@@ -1,6 +1,7 @@
 //! The guards of `force-new-cluster`, its checkpoint, and the members of a new cluster.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use vsrlog::{Config, MemberRole, read_log};
 use vsrlog_core::checkpoint::{ChunkStore, Manifest};
 use vsrlog_core::entry::EntryRange;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::types::Checksum;
 use vsrlog_storage::{DirectoryMetadata, FileDisk, Storage, format_directory};
 
 use crate::backup::read_new_cluster;
@@ -102,6 +104,15 @@ fn latest_checkpoint_is_used_although_another_directory_has_the_latest_log() {
     assert_eq!(records, "kept\nlast\n");
 }
 
+/// The content of format 2, which has no membership, is a prefix of the current one.
+fn convert_catalog_to_format_2(backup: &Path) {
+    let (line, bytes) = (b"vsrlog backup 2\n", std::fs::read(backup.join("catalog")).unwrap());
+    let content = &bytes[line.len() + size_of::<Checksum>()..];
+    let catalog = [&line[..], &Checksum::compute(content).0, content].concat();
+    std::fs::write(backup.join("catalog"), catalog).unwrap();
+    std::fs::remove_file(backup.join("catalog-copy")).unwrap();
+}
+
 #[test]
 fn default_layout_has_the_members_and_roles_of_the_old_cluster() {
     let mut cluster = TestCluster::create(1);
@@ -116,12 +127,20 @@ fn default_layout_has_the_members_and_roles_of_the_old_cluster() {
         entry.address = vsrlog::testing::find_free_address().unwrap().to_string();
         config.replicas.push(entry);
     });
-    let backup = cluster.get_directory().join("backup");
-    expect_success(cluster.build_backup_command(0, &backup).arg("--offline"));
-    let mut restore = create_command();
-    restore.arg("restore").arg(backup);
-    let force = build_force_command(&cluster, 50, &[0]);
-    for (name, mut command) in [("restored", restore), ("forced", force)] {
+    let build_restore_command = |name| {
+        let backup = cluster.get_directory().join(name);
+        expect_success(cluster.build_backup_command(0, &backup).arg("--offline"));
+        let mut command = create_command();
+        command.arg("restore").arg(backup);
+        command
+    };
+    let commands = [
+        ("restored", build_restore_command("backup")),
+        ("forced", build_force_command(&cluster, 50, &[0])),
+        ("restored-format-2", build_restore_command("format-2")),
+    ];
+    convert_catalog_to_format_2(&cluster.get_directory().join("format-2"));
+    for (name, mut command) in commands {
         let directory = cluster.get_directory().join(name);
         let output = expect_success(command.arg(&directory));
         let config = Config::load(directory.join("cluster.toml")).unwrap();

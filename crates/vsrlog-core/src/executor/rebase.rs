@@ -8,6 +8,7 @@ use crate::checkpoint::{
 };
 use crate::entry::{EntryHeader, EntryRange, LogHead};
 use crate::op_gaps::{MIN_GAP_OPS, OpGaps};
+use crate::quorum::Membership;
 use crate::types::{OpNumber, SessionId};
 
 /// The renumbering of one restore.
@@ -94,6 +95,16 @@ impl OpGaps {
             return Ok(Self::default());
         }
         Ok(read_state(store, checkpoint)?.op_gaps)
+    }
+}
+
+impl Membership {
+    /// Reads the membership of the last reconfiguration up to `checkpoint`, if there was one.
+    pub fn load_from(
+        store: Arc<dyn ChunkStore>,
+        checkpoint: &CheckpointDescriptor,
+    ) -> Result<Option<Self>, CheckpointError> {
+        Ok(read_state(store, checkpoint)?.membership)
     }
 }
 

@@ -1,7 +1,10 @@
 //! The locations and roles that a new cluster takes from the old one.
 
+use vsrlog_core::checkpoint::CheckpointError;
+use vsrlog_core::entry::Entry;
 use vsrlog_core::quorum::{MAX_VOTER_COUNT, Member, MemberRole, Membership};
 
+use super::{BackupError, Repository};
 use crate::{Config, ReplicaConfig, ReplicaLocation};
 
 /// The members of a cluster, in the order of their ids.
@@ -38,6 +41,48 @@ impl Layout {
             *role = MemberRole::Voter;
         }
         roles
+    }
+}
+
+impl Repository {
+    pub(super) fn load_layout(&self) -> Result<Layout, BackupError> {
+        let membership = match self.find_membership() {
+            Some(membership) => Some(membership.clone()),
+            None => self.find_logged_membership()?,
+        };
+        Ok(Layout::new(&self.load_config()?, membership.as_ref()))
+    }
+
+    /// Searches the checkpoints and the log for the membership of the last entry's epoch, which catalogs of
+    /// formats 1 and 2 lack. The first membership of a cluster is in neither, and its file lists its voters.
+    fn find_logged_membership(&self) -> Result<Option<Membership>, BackupError> {
+        let epoch = self.catalog.find_head().unwrap_or_default().epoch;
+        let checkpoints = self.catalog.checkpoints.iter().rev();
+        let from_checkpoints = checkpoints
+            .filter(|it| it.head.epoch == epoch)
+            .map(|checkpoint| Ok(Membership::load_from(self.contents.to_reader(), checkpoint)?));
+        // The reconfiguration directly precedes the first entry of its epoch.
+        let pieces = &self.catalog.log_pieces;
+        let end_index = pieces.partition_point(|piece| piece.head.epoch < epoch) + 1;
+        let from_log = std::iter::once_with(|| {
+            for piece in pieces.iter().take(end_index).rev().take(2) {
+                let entries = self.read_entries(piece, piece.first_op..=piece.head.op)?;
+                let entries = entries.iter().flat_map(|entries| entries.iter());
+                let mut memberships = entries.filter_map(Entry::find_membership);
+                if let Some(membership) = memberships.find(|it| it.get_epoch() == epoch) {
+                    return Ok(Some(membership));
+                }
+            }
+            Ok(None)
+        });
+        for result in from_checkpoints.chain(from_log) {
+            if !matches!(result, Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) {
+                return Ok(result?.filter(|membership| membership.get_epoch() == epoch));
+            }
+        }
+        // A restore to an earlier op may not need the damaged files.
+        tracing::warn!("the membership in the backup is damaged, so every replica becomes a voter");
+        Ok(None)
     }
 }
 

@@ -17,7 +17,6 @@ use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
 use super::contents::{CHUNK_PREFIX, Contents};
-use super::layout::Layout;
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
@@ -65,11 +64,7 @@ impl Repository {
         Ok(self.load_layout()?.locations)
     }
 
-    pub(super) fn load_layout(&self) -> Result<Layout, BackupError> {
-        Ok(Layout::new(&self.load_config()?, self.find_membership()))
-    }
-
-    fn find_membership(&self) -> Option<&Membership> {
+    pub(super) fn find_membership(&self) -> Option<&Membership> {
         self.catalog.metadata.as_ref()?.membership.as_ref()
     }
 
