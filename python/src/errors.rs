@@ -82,14 +82,17 @@ impl From<LedgerError> for Failure {
         let execution = error.get_execution();
         match error {
             LedgerError::Client(error) => error.into(),
-            LedgerError::BatchSize { .. } | LedgerError::Reply(ReplyError::Refused(_)) => {
+            LedgerError::BatchSize { .. }
+            | LedgerError::FutureTime { .. }
+            | LedgerError::Reply(ReplyError::Refused(_)) => {
                 Self::new("InvalidRequestError", error.to_string(), execution)
             }
             LedgerError::IncompleteHistory { first_op } => Self {
                 ops: vec![("first_op", first_op)],
                 ..Self::new("TrimmedError", error.to_string(), execution)
             },
-            LedgerError::OldIdLookup { ref cause, .. } => Self {
+            LedgerError::OldIdLookup { ref cause, .. }
+            | LedgerError::UnfinishedDeletion { ref cause, .. } => Self {
                 message: error.to_string(),
                 execution,
                 ..Self::from(LedgerError::clone(cause))

@@ -16,10 +16,12 @@ use crate::operation::{Operation, start_operation};
 use crate::session::Session;
 
 /// The op, the log time, the index of the batch in the op, and the results in their wire layout.
-type ReplyRow = (u64, u64, u32, Py<PyBytes>);
+type ReplyRow = (u64, Option<u64>, u32, Py<PyBytes>);
 
 fn convert_reply<T>(reply: &BatchReply<T>, py: Python<'_>, data: &[u8]) -> ReplyRow {
-    (reply.op.0, reply.time.timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
+    // The `time` of a past balance can be that of a later write.
+    let timestamp_ns = (reply.time.write_op <= reply.op.0).then_some(reply.time.timestamp_ns);
+    (reply.op.0, timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
 }
 
 fn extract_batch<T: FromBytes>(

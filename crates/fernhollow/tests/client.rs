@@ -12,7 +12,7 @@ use fernhollow::{
 };
 use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{CallError, ClientError, OpNumber, Position, Replica, ReplicaId};
+use vsrlog::{CallError, ClientError, Execution, OpNumber, Position, Replica, ReplicaId};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -320,9 +320,12 @@ async fn isolated_replica_neither_denies_an_account_nor_exports_deleted_transfer
         cluster.stop_replica(other).unwrap();
     }
 
-    let reader = client.with_read_replica(Some(replica));
-    assert_eq!(reader.lookup_accounts_at(op, &[1]).await.unwrap().results[0].unwrap().debits, 1);
-    let reader = reader.with_timeout(Duration::from_secs(1));
+    let reader = client.with_read_replica(Some(replica)).with_timeout(Duration::from_secs(1));
+    let error = reader.lookup_accounts_at(op, &[1]).await.unwrap_err();
+    assert!(
+        matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
+        "{error}"
+    );
     let has_balance = reader.lookup_accounts_at(op, &[4]).await.is_ok();
     let has_export = reader.export_transfers(op).next_batch().await.is_ok();
     assert_eq!((has_balance, has_export), (false, false));
@@ -342,4 +345,50 @@ async fn queries_of_the_history_are_split_by_max_request_bytes() {
     let transfers: Vec<_> =
         (0..8_000).map(|index| Transfer { id: old.id ^ index, ..old }).collect();
     assert_eq!(client.create_transfers(&transfers).await.unwrap().results, [IdOutOfWindow; 8_000]);
+}
+
+#[tokio::test]
+async fn deletion_that_fails_after_its_first_write_is_reported_as_executed() {
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let transfer = build_transfer([1, 2], 1);
+    let op = operator.create_transfers(&[transfer]).await.unwrap().op;
+    let mut deletion = std::pin::pin!(operator.delete_history(op + 1));
+    assert!(deletion.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    operator.create_accounts(&[build_account(4, 0)]).await.unwrap();
+    operator.get_log_client().close().await;
+
+    let error = deletion.await.unwrap_err();
+    let states = client.lookup_transfers(&[transfer.id]).await.unwrap().results;
+    assert_eq!((error.get_execution(), states[0]), (Execution::Executed, TransferState::Deleted));
+    assert!(!error.to_string().contains("no effect"), "{error}");
+}
+
+#[tokio::test]
+async fn overlapping_deletions_report_their_own_results() {
+    let (cluster, _) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    for await_order in [[0, 1, 2], [2, 1, 0], [1, 0, 2]] {
+        let op = operator.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap().op;
+        let mut deletions = [op, op + 1, op + 2].map(|op| Box::pin(operator.delete_history(op)));
+        for deletion in &mut deletions {
+            assert!(deletion.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        }
+        operator.create_accounts(&[build_account(4, 0)]).await.unwrap();
+        let mut results = [false; 3];
+        for index in await_order {
+            results[index] = deletions[index].as_mut().await.unwrap();
+        }
+        assert_eq!(results, [false, true, false], "await order {await_order:?}");
+    }
+}
+
+#[tokio::test]
+async fn search_by_time_refuses_a_future_time() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let reply = client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    let timestamp_ns = reply.time.timestamp_ns;
+    assert_eq!(client.find_op_at_time(timestamp_ns + 1).await.unwrap(), reply.op + 1);
+    let result = client.find_op_at_time(timestamp_ns + HOUR_MS * 1_000_000).await;
+    assert!(matches!(result, Err(LedgerError::FutureTime { .. })), "{result:?}");
 }

@@ -22,7 +22,9 @@ class BatchReply(Generic[T]):
     """One result for each item of a batch, in the same order."""
 
     def __init__(
-        self, decode_results: Callable[[bytes], Iterable[T]], row: tuple[int, int, int, bytes]
+        self,
+        decode_results: Callable[[bytes], Iterable[T]],
+        row: tuple[int, int | None, int, bytes],
     ) -> None:
         self._decode_results = decode_results
         self.op = row[0]
@@ -30,7 +32,7 @@ class BatchReply(Generic[T]):
         self.timestamp_ns = row[1]
         """The log time of the latest write up to `op`, in Unix nanoseconds.
 
-        With `at_op`, it is that of the latest write that the replica has applied.
+        With `at_op`, it is None after a later write: the history has only the times of transfers.
         """
         self.first_item_index = row[2]
         """The index of a write's first item in its op, which concurrent calls can share."""
@@ -50,6 +52,8 @@ class BatchReply(Generic[T]):
 
 class WriteReply(BatchReply[T]):
     """The reply to `create_accounts` or `create_transfers`."""
+
+    timestamp_ns: int
 
     @property
     def failures(self) -> dict[int, T]:

@@ -3,16 +3,16 @@
 //! A deletion by op takes effect in an earlier write, so that it keeps its position in the order of the calls.
 //! A write reads no record, so neither an archive nor a damaged chunk can stop the commits at it.
 
-use std::time::UNIX_EPOCH;
-
 use vsrlog::{CallError, ClientError, OpNumber};
 
+use super::history::{check_past_time, read_local_time_ns};
 use super::{LedgerClient, LedgerError, SummaryReply};
 use crate::results::Refusal;
 use crate::wire::history::{
-    DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, Progress, decode_step,
+    DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, Progress,
+    decode_step,
 };
-use crate::wire::{Operation, ReplyError, encode_request};
+use crate::wire::{Operation, ReplyError, decode_reply, encode_request};
 
 /// The result of [`LedgerClient::delete_transfers`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ impl LedgerClient {
     /// needs the operator's role, and `op` must not lie beyond the next op of the log.
     ///
     /// Reads of those ops fail at once. Their space is freed once their ids have left the id window.
+    /// An error after the deletion has taken effect is [`LedgerError::UnfinishedDeletion`].
     pub async fn delete_history(&self, op: OpNumber) -> Result<bool, LedgerError> {
         Ok(self.delete_transfers(DeletionBound::Op(op)).await?.has_deleted_transfers)
     }
@@ -62,35 +63,57 @@ impl LedgerClient {
     /// first answer. It needs an operator's certificate.
     pub async fn shorten_id_window(&self) -> Result<(), LedgerError> {
         let request = DeletionRequest { shortens_window: 1, ..DeletionRequest::default() };
-        self.submit_edit(encode_request(Operation::DeleteHistory, &[request])).await
+        self.delete_ops(request).await.map(drop)
     }
 
     async fn delete_before_op(&self, op: OpNumber) -> Result<DeletionOutcome, LedgerError> {
         let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op.0) };
-        let result = self.submit_edit(encode_request(Operation::DeleteHistory, &[request])).await;
+        let result = self.delete_ops(request).await;
         if let Err(LedgerError::Reply(ReplyError::Refused(Refusal::OpOutOfRange))) = result {
             // An op of a lost history has an error of its own.
             self.client.resolve_position(op).await?;
         }
-        result?;
-        // A plan covers at least the ops that are already deleted.
-        let plan = match self.plan_deletion(DeletionBound::Op(OpNumber(0))).await {
+        let ops = result?;
+        let first_retained_op = OpNumber(ops.end_op);
+        let has_deleted_transfers = self.finish_deletion(ops).await.map_err(|error| {
+            // The message of a step must not say that the call had no effect.
+            let cause = Box::new(match error {
+                LedgerError::Client(error) => error.into_unknown_outcome().into(),
+                error => error,
+            });
+            LedgerError::UnfinishedDeletion { first_retained_op, cause }
+        })?;
+        Ok(DeletionOutcome { first_retained_op, has_deleted_transfers, earlier_op: None })
+    }
+
+    /// Submits the plan that lets a checkpoint free `ops`, and returns whether they had a transfer.
+    async fn finish_deletion(&self, ops: DeletedRange) -> Result<bool, LedgerError> {
+        let read_records = async {
+            // A plan covers at least the ops that are already deleted.
+            let plan = self.plan_deletion(DeletionBound::Op(OpNumber(0))).await?;
+            let query = encode_request(Operation::FindDeletedTransfer, &[ops]);
+            let reply = self.start_read(query, None).await?;
+            let (_, flags) = decode_reply(&reply.body, 1, |flag: u8| Some(flag != 0))?;
+            Ok((plan.op, plan.end_timestamp_ns, flags[0]))
+        };
+        let (op, end_timestamp_ns, has_transfers) = match read_records.await {
             // The records are damaged, or in an unavailable archive. The ledger then assumes the latest
             // timestamp that they can have.
             Err(LedgerError::Client(ClientError::Call(
                 CallError::Timeout { .. } | CallError::DataDamaged,
-            ))) => {
-                let first_retained_op = self.read_first_retained_op().await?;
-                DeletionPlan {
-                    op: first_retained_op,
-                    end_timestamp_ns: u64::MAX,
-                    has_transfers: (op.0 >= first_retained_op).into(),
-                    earlier_op: 0,
-                }
-            }
-            plan => plan?,
+            ))) => (ops.end_op, u64::MAX, ops.first_op < ops.end_op),
+            result => result?,
         };
-        self.submit_deletion(plan, 0).await
+        // A later deletion still needs its records, and its plan covers `ops` too.
+        if op == ops.end_op {
+            self.delete_ops(DeletionRequest { op, end_timestamp_ns, ..Default::default() }).await?;
+        }
+        Ok(has_transfers)
+    }
+
+    async fn delete_ops(&self, request: DeletionRequest) -> Result<DeletedRange, LedgerError> {
+        let request = encode_request(Operation::DeleteHistory, &[request]);
+        Ok(self.submit_operator_request(request, 1).await?[0])
     }
 
     async fn delete_before_time(&self, timestamp_ns: u64) -> Result<DeletionOutcome, LedgerError> {
@@ -98,10 +121,7 @@ impl LedgerClient {
         let max_timestamp_ns = time.timestamp_ns.saturating_add(1);
         let future_time = LedgerError::FutureTime { timestamp_ns, max_timestamp_ns };
         // The ledger compares the time with log time, which can itself be ahead.
-        let local_time_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        if timestamp_ns > local_time_ns.max(max_timestamp_ns) {
-            return Err(future_time);
-        }
+        check_past_time(timestamp_ns, &time, read_local_time_ns())?;
         let plan = self.plan_deletion(DeletionBound::Time { timestamp_ns }).await?;
         match self.submit_deletion(plan, timestamp_ns).await {
             Err(LedgerError::Reply(ReplyError::Refused(Refusal::FutureTime))) => Err(future_time),
@@ -129,9 +149,9 @@ impl LedgerClient {
     }
 
     /// An export of no op reads no chunk.
-    async fn read_first_retained_op(&self) -> Result<u64, LedgerError> {
+    pub(super) async fn read_first_retained_op(&self) -> Result<u64, LedgerError> {
         let query = encode_request(Operation::ExportTransfers, &[ExportRange::default()]);
-        let reply = self.start_read(query, None).await?;
+        let reply = self.client.read(query).await?;
         Ok(ExportPage::decode(&reply.body)?.progress.first_retained_op.max(1))
     }
 
@@ -147,10 +167,10 @@ impl LedgerClient {
             requested_timestamp_ns,
             ..DeletionRequest::default()
         };
-        self.submit_edit(encode_request(Operation::DeleteHistory, &[request])).await?;
+        let ops = self.delete_ops(request).await?;
         Ok(DeletionOutcome {
-            first_retained_op: OpNumber(op),
-            has_deleted_transfers: has_transfers != 0,
+            first_retained_op: OpNumber(ops.end_op),
+            has_deleted_transfers: has_transfers != 0 && ops.first_op < ops.end_op,
             earlier_op: (earlier_op != 0).then_some(OpNumber(earlier_op)),
         })
     }

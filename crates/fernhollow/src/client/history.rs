@@ -1,6 +1,9 @@
 //! Past balances, the search by time, and the first answers of old ids.
 
+use std::time::UNIX_EPOCH;
+
 use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
+use zerocopy::{FromBytes, Immutable};
 
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size};
 use crate::decisions::TransferState;
@@ -21,6 +24,23 @@ pub(super) fn check_progress(progress: &Progress, first_op: u64) -> Result<(), L
     } else {
         Ok(())
     }
+}
+
+pub(super) fn read_local_time_ns() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+/// Returns an error if `timestamp_ns` is after both `local_time_ns` and the latest write of `time`.
+pub(super) fn check_past_time(
+    timestamp_ns: u64,
+    time: &LedgerTime,
+    local_time_ns: u64,
+) -> Result<(), LedgerError> {
+    let max_timestamp_ns = time.timestamp_ns.saturating_add(1);
+    if timestamp_ns > local_time_ns.max(max_timestamp_ns) {
+        return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
+    }
+    Ok(())
 }
 
 /// Returns the result of `transfer`, which was outside the id window at `op`, given the `state` of its id.
@@ -61,8 +81,7 @@ impl LedgerClient {
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) accounts with their totals exactly after
-    /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs a quorum
-    /// only to confirm that an account does not exist.
+    /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs a quorum.
     ///
     /// It waits until the replica has applied `op`, and fails with [`CallError::Trimmed`] if the next op
     /// is deleted. An account that was created later has totals of zero. The reply's `time` is current.
@@ -78,7 +97,9 @@ impl LedgerClient {
             (time, states) = self.read_past_states(op, ids).await?;
             results.extend(states);
         }
-        // A replica that lags behind does not have the accounts that were created after its last op.
+        // A replica that lags behind has neither the deletions nor the accounts after its last op.
+        let first_retained_op = self.read_first_retained_op().await?;
+        check_progress(&Progress { first_retained_op, ..Progress::default() }, op.0 + 1)?;
         let mut missing: Vec<_> =
             ids.iter().zip(&mut results).filter(|it| it.1.is_none()).collect();
         for missing in missing.chunks_mut(self.count_max_query_items::<u128>()) {
@@ -159,18 +180,34 @@ impl LedgerClient {
     ///
     /// If some of those may be deleted, the op is too. If release 0.1.0 did not keep the timestamps that
     /// would tell, the op is an earlier one.
+    ///
+    /// It fails with [`LedgerError::FutureTime`] if neither a transfer nor the present has reached that time.
     pub async fn find_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
         self.try_import_log().await?;
+        let local_time_ns = read_local_time_ns();
         let query = encode_request(Operation::FindOpAtTime, &[timestamp_ns]);
         let reply = self.start_read(query, None).await?;
-        Ok(decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?.1[0])
+        let (time, ops) = decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?;
+        if ops[0].0 > time.write_op {
+            check_past_time(timestamp_ns, &time, local_time_ns)?;
+        }
+        Ok(ops[0])
     }
 
     /// Submits a request that changes the history.
     pub(super) async fn submit_edit(&self, request: Vec<u8>) -> Result<(), LedgerError> {
+        self.submit_operator_request::<u8>(request, 0).await.map(drop)
+    }
+
+    /// Submits a request that needs the operator's role, and returns the `item_count` items of its reply.
+    pub(super) async fn submit_operator_request<T: FromBytes + Immutable + Copy>(
+        &self,
+        request: Vec<u8>,
+        item_count: usize,
+    ) -> Result<Vec<T>, LedgerError> {
         let reply = self.writer.submit_request(request.into(), Vec::new()).receive_reply(0).await?;
-        match decode_reply::<u8, u8>(&reply.body, 0, Some) {
-            Ok(_) => Ok(()),
+        match decode_reply(&reply.body, item_count, Some) {
+            Ok((_, items)) => Ok(items),
             Err(ReplyError::Refused(Refusal::OperatorRequired)) => {
                 Err(ClientError::from(CallError::NotPermitted { required: ClientRole::Operator })
                     .into())

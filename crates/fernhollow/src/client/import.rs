@@ -2,7 +2,7 @@
 //!
 //! Replicas retain different parts of the log, so it cannot become replicated state unless a client
 //! reads it and submits it. An import has the first transfer of each op, which gives the op's timestamp,
-//! and each transfer of which the checkpoint lacks more.
+//! and each transfer of which the checkpoint lacks more. Of a deleted op, it has only the timestamp.
 
 use std::io;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use vsrlog::{
 use super::{LedgerClient, LedgerError};
 use crate::decisions::{ExportedTransfer, TransferState};
 use crate::ledger::{FIRST_FORMAT, Ledger, LedgerLimits, MAX_LEAD_MS, WINDOW_MS};
-use crate::records::get_id_time_ms;
+use crate::records::{Transfer, get_id_time_ms};
 use crate::results::TransferResult;
 use crate::wire::history::{ExportRange, Import, ImportStatus};
 use crate::wire::{MAX_BATCH_SIZE, Operation, Write, decode_reply, decode_results, encode_request};
@@ -84,6 +84,16 @@ fn encode_status_query() -> Vec<u8> {
     encode_request::<u8>(Operation::GetImportStatus, &[])
 }
 
+fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerError> {
+    if transfer_count > max_count {
+        let message = format!("an automatic import replays at most {max_count} transfers");
+        return Err(LedgerError::Replay(
+            io::Error::new(io::ErrorKind::OutOfMemory, message).into(),
+        ));
+    }
+    Ok(())
+}
+
 /// Recomputes the results that release 0.1.0 has discarded, from a log that is retained from its start.
 struct Replay {
     subscription: Subscription,
@@ -103,15 +113,7 @@ impl Replay {
         transfer_count: usize,
     ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
         while self.latest.0 < op {
-            if self.ledger.get_summary().transfer_count > self.max_transfer_count {
-                let message = format!(
-                    "an automatic import replays at most {} transfers",
-                    self.max_transfer_count
-                );
-                return Err(LedgerError::Replay(
-                    io::Error::new(io::ErrorKind::OutOfMemory, message).into(),
-                ));
-            }
+            check_replay_count(self.ledger.get_summary().transfer_count, self.max_transfer_count)?;
             let Some(Record { position, timestamp, body, .. }) = self.requests.next() else {
                 match read_batch(client, &mut self.subscription).await? {
                     LogBatch::Requests(requests) => self.requests = requests.into_iter(),
@@ -140,7 +142,7 @@ struct Importer<'a> {
     /// It is created for the first discarded id.
     replay: Option<Replay>,
     can_replay: bool,
-    /// The ids that have been imported without a result.
+    /// The ids that have been imported without a result, or are deleted.
     discarded_ids: HashSet<u128>,
 }
 
@@ -191,12 +193,17 @@ impl Importer<'_> {
             let lookup = self.client.read_transfers(&ids, Some(self.min_lookup_op));
             states.extend(lookup.await?.results);
         }
+        // This read follows the lookups, so it includes each deletion that they have seen.
+        let first_retained_op = self.client.read_first_retained_op().await?;
         let mut states = &states[..];
         let max_size = self.client.client.get_max_request_bytes().saturating_sub(MAX_HEADER_SIZE);
         let max_count = (max_size / MAX_IMPORTED_SIZE).clamp(1, MAX_BATCH_SIZE);
         for items in submitted.chunk_by(|first, second| first.op == second.op) {
             let item_states = states.split_off(..items.len()).expect("each item has a state");
-            let transfers = self.select_transfers(items, item_states).await?;
+            let transfers = match items[0].op.0 < first_retained_op {
+                true => Vec::from_iter(self.select_timestamp(items)?),
+                false => self.select_transfers(items, item_states).await?,
+            };
             if self.transfers.len() + transfers.len() > max_count {
                 self.submit_transfers(items[0].op.0 - 1).await?;
             }
@@ -208,6 +215,22 @@ impl Importer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns an empty transfer with the timestamp of `items`, which are those of one deleted op, if they have
+    /// a new id. The ledger derives the time bound of the deletion from it.
+    fn select_timestamp(
+        &mut self,
+        items: &[ExportedTransfer],
+    ) -> Result<Option<ExportedTransfer>, LedgerError> {
+        let mut selected = None;
+        for item in items {
+            if was_in_window(item) && self.discarded_ids.insert(item.transfer.id) {
+                selected.get_or_insert(ExportedTransfer { transfer: Transfer::default(), ..*item });
+            }
+        }
+        check_replay_count(self.discarded_ids.len() as u64, self.max_replay_count)?;
+        Ok(selected)
     }
 
     /// Returns what is imported of `items`, which are those of one op, and whose ids have `states`.

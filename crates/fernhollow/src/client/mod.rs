@@ -54,15 +54,25 @@ pub enum LedgerError {
         /// The first op of which no transfer is missing.
         first_op: OpNumber,
     },
-    /// [`LedgerClient::delete_history_before_time`] deleted nothing, because its time has not come.
+    /// The time of [`LedgerClient::delete_history_before_time`] or [`LedgerClient::find_op_at_time`] has not come.
     #[error(
-        "the time {timestamp_ns} ns is in the future, and the latest write was before {max_timestamp_ns} ns; nothing was deleted"
+        "the time {timestamp_ns} ns is in the future, and the latest write was before {max_timestamp_ns} ns; the call had no effect"
     )]
     FutureTime {
         /// The requested time.
         timestamp_ns: u64,
         /// The time just after the latest write.
         max_timestamp_ns: u64,
+    },
+    /// [`LedgerClient::delete_history`] has taken effect, but the write that frees the space may not have.
+    #[error(
+        "the ops before op {first_retained_op} are deleted; repeat the deletion to free their space, because that step failed: {cause}"
+    )]
+    UnfinishedDeletion {
+        /// The first op that is kept.
+        first_retained_op: OpNumber,
+        /// The error of the later step.
+        cause: Box<LedgerError>,
     },
     /// The batch executed, but the earlier results of its ids outside the id window could not be read.
     #[error(
@@ -102,7 +112,7 @@ impl LedgerError {
             | Self::Replay(_)
             | Self::LogUnavailable { .. }
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
-            Self::OldIdLookup { .. } => Execution::Executed,
+            Self::OldIdLookup { .. } | Self::UnfinishedDeletion { .. } => Execution::Executed,
             Self::Client(error) => error.get_execution(),
             Self::Reply(ReplyError::Malformed { .. }) => Execution::Unknown,
         }

@@ -17,7 +17,7 @@ pub(crate) struct Arguments {
     /// Read from this replica only. The answer is equally current.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
-    /// Show the totals exactly after this op, of any age. It needs a quorum only for an unknown account.
+    /// Show the totals exactly after this op, of any age.
     #[arg(long, value_name = "OP")]
     at_op: Option<u64>,
     #[command(flatten)]

@@ -43,7 +43,9 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let ledger = LedgerClient::new(client.clone());
         let outcome = ledger.delete_transfers(bound).await?;
         if arguments.shorten_id_window {
-            ledger.shorten_id_window().await?;
+            let message =
+                "the transfers are deleted, but the separate call for --shorten-id-window failed";
+            ledger.shorten_id_window().await.context(message)?;
         }
         let message =
             "the transfers are deleted, but only a later checkpoint will free their space";

@@ -159,6 +159,10 @@ impl Ledger {
                 let plan = search.plan_deletion(bound)?;
                 Ok(encode_step(search.view.time, search.view.begin_progress(plan.op), &[plan]))
             }),
+            HistoryQuery::FindDeletedTransfer(ops) => self.defer_time_search(view, move |search| {
+                let has_transfers = search.has_transfers(ops.first_op.max(1)..ops.end_op)?;
+                Ok(encode_item(search.view.time, &[has_transfers.into()]))
+            }),
             HistoryQuery::LookupLaterTotals { op, ids } => self.defer_later_totals(view, op, ids),
             HistoryQuery::SumTransfers { first_op, accounts } => {
                 self.defer_sums(view, first_op, accounts)

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use vsrlog::{ApplyContext, OpNumber};
+use zerocopy::IntoBytes;
 
 use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
 use super::{FIRST_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
-use crate::wire::history::{DeletionRequest, HistoryWrite, Import};
+use crate::wire::history::{DeletedRange, DeletionRequest, HistoryWrite, Import};
 
 impl Ledger {
     /// Returns why `edit` is refused.
@@ -87,6 +88,7 @@ impl Ledger {
     }
 
     pub(super) fn edit_history(&mut self, context: &ApplyContext, write: &HistoryWrite) -> Vec<u8> {
+        let first_op = self.edits.first_retained_op.max(1);
         let shortens_window = match write {
             HistoryWrite::Delete(request) => {
                 self.delete_history(context, *request);
@@ -111,6 +113,10 @@ impl Ledger {
         if shortens_window {
             let window_move = self.plan_window_move(context, 0);
             self.history.move_window(&WindowMove { max_resident_count: 0, ..window_move });
+        }
+        if let HistoryWrite::Delete(_) = write {
+            let ops = DeletedRange { first_op, end_op: self.edits.first_retained_op.max(1) };
+            return [&begin_reply::<u8>(self.get_time(), 1), ops.as_bytes()].concat();
         }
         begin_reply::<u8>(self.get_time(), 0)
     }

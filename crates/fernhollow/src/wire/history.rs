@@ -82,6 +82,14 @@ define_records! {
         awaits_plan: u64,
     }
 
+    /// The reply to a [`DeletionRequest`]: the ops that it has deleted, and no earlier request had.
+    DeletedRange {
+        /// The first op that was kept before the request.
+        first_op: u64,
+        /// The first op that is kept after the request.
+        end_op: u64,
+    }
+
     /// The item of [`Operation::DeleteHistory`] in the entries that commit `a31b98e` wrote.
     HistoryCut {
         /// The first op that is kept.
@@ -209,6 +217,7 @@ pub(crate) enum HistoryQuery<'a> {
     SumTransfers { first_op: u64, accounts: &'a [Unalign<SummedAccount>] },
     GetImportStatus,
     PlanDeletion(DeletionBound),
+    FindDeletedTransfer(DeletedRange),
 }
 
 impl<'a> HistoryQuery<'a> {
@@ -226,6 +235,8 @@ impl<'a> HistoryQuery<'a> {
             Ok(Self::SumTransfers { first_op, accounts: decode_batch(header, items)? })
         } else if header.operation == Operation::PlanDeletion as u8 {
             DeletionBound::decode_item(decode_single_item(header, items)?).map(Self::PlanDeletion)
+        } else if header.operation == Operation::FindDeletedTransfer as u8 {
+            decode_single_item(header, items).map(Self::FindDeletedTransfer)
         } else if header.operation != Operation::GetImportStatus as u8 {
             Err(Refusal::UnsupportedOperation)
         } else if header.item_count != 0 {

@@ -62,6 +62,8 @@ pub enum Operation {
     FindStoredIds = 14,
     /// A read of the [`DeletionPlan`](history::DeletionPlan) for a [`DeletionBound`](history::DeletionBound).
     PlanDeletion = 15,
+    /// A read of whether a [`DeletedRange`](history::DeletedRange) has a transfer that is still stored.
+    FindDeletedTransfer = 16,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

@@ -8,9 +8,11 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use fernhollow::{LedgerClient, LedgerError};
+use fernhollow::wire::Write;
+use fernhollow::wire::history::HistoryWrite;
+use fernhollow::{LedgerClient, LedgerError, Transfer};
 use serde_json::Value;
-use vsrlog::{ReplicaId, Wait, read_log};
+use vsrlog::{OpNumber, ReplicaId, Wait, read_log};
 
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
 
@@ -290,4 +292,34 @@ fn range_that_format_1_discarded_is_an_error() {
         let retry = format!("transfer --from 1 --to 2 --amount 100 --id {id}");
         expect_error(&mut cluster.build_client_command(&retry), "id_history_deleted");
     });
+}
+
+#[test]
+fn import_after_a_deletion_writes_no_deleted_transfer() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let operator_config = remove_operator_key(&mut cluster);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    let retained = &expected[ROUND_SIZE + 1..];
+    let first_op = retained[0]["op"].as_u64().unwrap();
+    let output = cluster.run_client(&format!("delete-history --before-op {first_op}"));
+    assert!(output.starts_with("Deleted the transfers"), "{output}");
+    let export_from = |transfer: &Value| format!("export --from-time {}", transfer["timestamp_ns"]);
+    assert_eq!(parse_lines(&cluster.run_client(&export_from(&retained[0]))), retained);
+    let deleted_export = export_from(&expected[ROUND_SIZE]);
+    expect_error(&mut cluster.build_client_command(&deleted_export), "is trimmed");
+
+    let ledger = LedgerClient::connect(&cluster.config).wait().unwrap();
+    let write_op = ledger.get_summary().wait().unwrap().time.write_op;
+    let (mut subscription, mut imported) =
+        (ledger.get_log_client().subscribe(OpNumber(1)), Vec::new());
+    while subscription.get_position().op.0 <= write_op {
+        for request in subscription.next_batch().wait().unwrap() {
+            if let Ok(Write::History(HistoryWrite::Import(import))) = Write::decode(&request.body) {
+                imported.extend(import.transfers);
+            }
+        }
+    }
+    imported.retain(|it| it.transfer != Transfer::default());
+    assert_eq!(imported.iter().map(|it| it.op.0).min(), Some(first_op));
 }

@@ -1,7 +1,10 @@
 //! The commands that read and delete the history.
 
-use fernhollow::{Transfer, generate_transfer_id};
+use std::time::Duration;
+
+use fernhollow::{LedgerError, Transfer, generate_transfer_id};
 use serde_json::Value;
+use vsrlog::{CallError, ClientError};
 
 use crate::clock_fixture::{OffsetClock, YEAR_S};
 use crate::fixture::{TestCluster, create_command, expect_error, wait_until};
@@ -107,8 +110,15 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
     drop(processes);
     std::fs::rename(&archive_path, directory.path().join("unavailable")).unwrap();
     let _processes = clock.start_replicas(&cluster, 1);
-    let export = format!("export --from-op {} --timeout-ms 1000", ops[2]);
-    assert!(cluster.build_command(&export).output().unwrap().stdout.is_empty());
+    // The cluster answers a read that needs no archive.
+    assert_eq!(cluster.get_balance("2"), 100);
+    let reader = cluster.connect_ledger().await.with_timeout(Duration::from_secs(1));
+    let error = reader.export_transfers(ops[2]).next_batch().await.unwrap_err();
+    eprintln!("G5B {error:?}");
+    assert!(
+        matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
+        "{error}"
+    );
 
     let deletion = format!("delete-history --before-op {} --timeout-ms 3000", ops[2]);
     wait_until("the deletion succeeds", || {

@@ -147,6 +147,23 @@ fn ops_from_which_transfers_were_discarded_are_an_error_unless_they_are_imported
     assert_eq!(ledger.create_transfer(oldest.transfer), IdOutOfWindow);
 }
 
+/// Known issue: the counters of release 0.1.0 do not distinguish a declined transfer from a repetition.
+#[test]
+#[should_panic(expected = "the export silently omits the declined transfer")]
+fn export_reports_a_discarded_transfer_that_was_declined() {
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    ledger.format = 1;
+    create_numbered_accounts(&mut ledger, 10);
+    ledger.create_transfer(Transfer { amount: 0, ..build_transfer(START_MS, 0) });
+    ledger.now_ms += 2 * DAY_MS;
+    ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+    ledger.take_checkpoint();
+    ledger.format = 2;
+    ledger.restore_checkpoint();
+    let transfer_count = ledger.export_transfers(1).map(|transfers| transfers.len());
+    assert_ne!(transfer_count, Ok(1), "the export silently omits the declined transfer");
+}
+
 #[test]
 fn stored_transfers_outlast_the_window_until_they_are_deleted() {
     let (mut ledger, transfers) = create_old_ledger(1_000, 100);

@@ -90,6 +90,11 @@ impl TestLedger {
         decode_reply::<u8, u8>(&self.apply_request(request), 0, Some).map(drop)
     }
 
+    fn apply_deletion(&mut self, request: DeletionRequest) -> Result<(), ReplyError> {
+        let reply = self.apply_request(&encode_request(Operation::DeleteHistory, &[request]));
+        decode_reply::<[u64; 2], _>(&reply, 1, Some).map(drop)
+    }
+
     fn plan_deletion(&mut self, bound: DeletionBound) -> DeletionPlan {
         let reply = self.read_query(&bound.encode_query());
         // Unlike the write that follows, this read may use the archive.
@@ -105,12 +110,12 @@ impl TestLedger {
     ) -> Result<(), ReplyError> {
         let request =
             DeletionRequest { op, end_timestamp_ns, requested_timestamp_ns, ..Default::default() };
-        self.apply_edit(&encode_request(Operation::DeleteHistory, &[request]))
+        self.apply_deletion(request)
     }
 
     pub(crate) fn delete_before_op(&mut self, op: u64) -> DeletionPlan {
         let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op) };
-        self.apply_edit(&encode_request(Operation::DeleteHistory, &[request])).unwrap();
+        self.apply_deletion(request).unwrap();
         let plan = self.plan_deletion(DeletionBound::Op(OpNumber(0)));
         self.submit_deletion(plan.op, plan.end_timestamp_ns, 0).unwrap();
         plan

@@ -212,3 +212,14 @@ fn reset_recovers_a_window_that_the_first_format_left_in_the_future() {
         assert_eq!(ledger.get_totals(1), (20, 0));
     }
 }
+
+/// Known issue: only a lookup after the write gives the first answer of an id below the window.
+#[test]
+#[should_panic(expected = "the reply lacks the first answer")]
+fn reply_to_a_repeated_id_below_the_window_has_its_first_answer() {
+    let mut ledger = TestLedger::new();
+    let transfer = build_transfer(START_MS, 0);
+    assert_eq!(ledger.create_transfer(transfer), Ok);
+    ledger.now_ms += 2 * DAY_MS;
+    assert_eq!(ledger.create_transfer(transfer), Exists, "the reply lacks the first answer");
+}

@@ -99,7 +99,7 @@ impl ClientError {
     }
 
     /// Converts the error of one step into that of a call in which an earlier step may have executed.
-    pub(super) fn into_unknown_outcome(mut self) -> Self {
+    pub fn into_unknown_outcome(mut self) -> Self {
         if let Self::Call(
             CallError::Timeout { execution, .. }
             | CallError::Cancelled { execution }

@@ -186,6 +186,23 @@ async fn unnamed_plain_log_is_refused_by_a_state_machine_without_a_validator() {
     drop(Replica::start(&config, FIRST, Default::default(), PlainLog::default()).unwrap());
 }
 
+/// Known issue: without a name or a checkpoint, only a validator can recognize another program's requests.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "another program opened the directory")]
+async fn unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator() {
+    let mut cluster = TestCluster::start(1, Sum::<1>::default).unwrap();
+    let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
+    for amount in [1, 2] {
+        client.submit(&amount).await.unwrap();
+    }
+    cluster.stop_all_replicas().unwrap();
+    let directory = create_directory();
+    let config = restore_without_name(&cluster, directory.path());
+
+    let result = Replica::start(&config, FIRST, Default::default(), RequestCounter::default());
+    assert!(result.is_err(), "another program opened the directory");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn client_of_another_state_machine_sends_nothing() {
     let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();

@@ -51,20 +51,36 @@ impl TimeSearch<'_> {
                 (end_op, end_ns) = (end_op.max(stretch_end_op), end_ns.max(stretch_end_ns));
             }
         }
+        let mut has_transfers = end_ns > 0;
         if let DeletionBound::Time { timestamp_ns } = bound {
+            // The records before `first_retained_op` belong to an unfinished deletion by op.
+            has_transfers = end_op > first_retained_op;
             earlier_op = self.find_earlier_op(op, timestamp_ns)?.unwrap_or(0);
             // The ops between two transfers are kept if they can be after `timestamp_ns`.
             let first_kept = self.find_first_record(op..op + 1, 0)?;
-            if end_ns == 0 || first_kept.is_none_or(|it| it.timestamp_ns > timestamp_ns) {
+            if !has_transfers || first_kept.is_none_or(|it| it.timestamp_ns > timestamp_ns) {
                 op = end_op;
             }
         }
         Ok(DeletionPlan {
             op,
             end_timestamp_ns: end_ns.max(self.estimate_end_ns(first_stored_op)?),
-            has_transfers: (end_ns > 0).into(),
+            has_transfers: has_transfers.into(),
             earlier_op,
         })
+    }
+
+    /// Returns whether `ops` have a transfer that no checkpoint has freed.
+    pub(in crate::ledger) fn has_transfers(
+        &self,
+        ops: Range<u64>,
+    ) -> Result<bool, CheckpointError> {
+        for stretch in self.list_stretches(ops) {
+            if self.find_transfer_end(stretch.ops)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns a time after the timestamp of each deleted transfer. It reads a record only if the latest
