@@ -6,4 +6,5 @@
 - **Fix:** Partial. The requests of a plain log count only for a state machine with `supports_first_format`. Those of other programs cannot be told apart,
   and a required confirmation would stop the upgrade of every program without a validator.
 - **Test:** `data_directories::unnamed_plain_log_is_refused_by_a_state_machine_without_a_validator`.
+  `unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator` is expected to fail.
 - **Cost:** None.

@@ -3,7 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **How it showed:** With one backup cut off, `export` sometimes printed transfers after their deletion had succeeded.
 - **Cause:** Any replica that had the first op of the export could answer.
-- **Fix:** An export begins with a linearizable read, and accepts only replicas that have its op. A past balance still needs no quorum,
-  so a replica that is cut off can give the correct totals of an op that is deleted.
+- **Fix:** An export begins with a linearizable read, and accepts only replicas that have its op. A past balance ends with a linearizable read of the first retained op.
 - **Test:** `isolated_replica_neither_denies_an_account_nor_exports_deleted_transfers`.
-- **Cost:** The start of an export needs a quorum and one more round trip.
+- **Cost:** A past balance and the start of an export need a quorum and one more round trip.

@@ -114,7 +114,6 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
     assert_eq!(cluster.get_balance("2"), 100);
     let reader = cluster.connect_ledger().await.with_timeout(Duration::from_secs(1));
     let error = reader.export_transfers(ops[2]).next_batch().await.unwrap_err();
-    eprintln!("G5B {error:?}");
     assert!(
         matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
         "{error}"

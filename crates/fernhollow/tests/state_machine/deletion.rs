@@ -2,6 +2,8 @@
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::TransferState::{Deleted, NotFound};
+use fernhollow::wire::history::{DeletedRange, DeletionRequest};
+use fernhollow::wire::{Operation, decode_reply, encode_request};
 use fernhollow::{Transfer, TransferResult};
 
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
@@ -204,4 +206,24 @@ fn deletion_by_time_keeps_the_ops_between_its_time_and_the_next_transfer() {
     ledger.commit_at(START_MS + 4 * DAY_MS);
     assert_eq!(ledger.delete_before_time(START_MS + DAY_MS).unwrap().op, op + 1);
     assert_eq!(ledger.read_past_totals(op + 1, &[1]).unwrap(), [[10, 0]]);
+}
+
+/// Known issue: a deletion reads its result from records that a later deletion can free first.
+#[test]
+#[should_panic(expected = "the deletion reports no transfer")]
+fn unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it() {
+    let mut ledger = TestLedger::new();
+    ledger.create_transfer(build_transfer(START_MS, 0));
+    ledger.take_checkpoint();
+    let ops = DeletedRange { first_op: 1, end_op: ledger.op.0 + 1 };
+    ledger.now_ms += 3 * DAY_MS;
+    ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+    let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(ops.end_op) };
+    ledger.apply_request(&encode_request(Operation::DeleteHistory, &[request]));
+
+    ledger.delete_before_op(ledger.op.0);
+    ledger.take_checkpoint();
+    let reply = ledger.read_query(&encode_request(Operation::FindDeletedTransfer, &[ops]));
+    let (_, flags) = decode_reply::<u8, _>(&reply, 1, Some).unwrap();
+    assert_eq!(flags, [1], "the deletion reports no transfer");
 }
