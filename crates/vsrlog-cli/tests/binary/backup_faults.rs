@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 
 use vsrlog::LogClient;
 use vsrlog_harness::launcher::ReplicaProcesses;
+use vsrlog_storage::{BLOCK_SIZE, BlockContent, FileDisk, list_used_blocks};
 
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
@@ -315,4 +317,105 @@ fn verification_reports_no_file_that_a_concurrent_prune_has_deleted() {
     let repository = vsrlog::backup::Repository::open(&store.url).unwrap();
     expect_success(&mut fixture.build_command("backup prune --keep 1"));
     assert!(repository.verify_files().unwrap().damaged_paths.is_empty());
+}
+
+/// Zeroes the blocks of the first log segment from the one with `first_text` to the one with `last_text`.
+fn zero_log_blocks(data_directory: &Path, first_text: &str, last_text: &str) {
+    let used = list_used_blocks(&FileDisk::open_unlocked(data_directory).unwrap()).unwrap();
+    let segment = used.iter().find(|it| it.content == BlockContent::Log).unwrap();
+    let path = data_directory.join(&segment.file_name);
+    let mut bytes = fs::read(&path).unwrap();
+    let [first_block, last_block] = [first_text, last_text].map(|text| {
+        bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap() / BLOCK_SIZE
+    });
+    bytes[first_block * BLOCK_SIZE..(last_block + 1) * BLOCK_SIZE].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Segments that the replica reuses during a backup also read as one such damaged range.
+fn check_damage_across_checkpoint(has_backup_after_checkpoint: bool) {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.cluster.append_record("before-checkpoint");
+    fixture.trim_records(1);
+    if has_backup_after_checkpoint {
+        fixture.back_up_record("second");
+    }
+    fixture.cluster.append_record("after-checkpoint");
+    fixture.cluster.append_record("last");
+    terminate_replica(&fixture.processes, 0);
+    let data_directory = &fixture.cluster.config.replicas[0].data_directory;
+    zero_log_blocks(data_directory, "before-checkpoint", "after-checkpoint");
+    expect_error(fixture.build_create().arg("--offline"), "damaged");
+}
+
+#[test]
+fn damage_across_the_checkpoint_fails_a_first_backup() {
+    check_damage_across_checkpoint(false);
+}
+
+#[test]
+fn damage_across_the_checkpoint_fails_an_incremental_backup() {
+    check_damage_across_checkpoint(true);
+}
+
+#[test]
+fn restore_of_a_kept_backup_survives_a_concurrent_prune() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    fixture.trim_records(1);
+    fixture.back_up_record("second");
+    let repository = vsrlog::backup::Repository::open(&store.url).unwrap();
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    let (directory, locations) = (tempfile::tempdir().unwrap(), repository.list_locations());
+    let path = directory.path().join("restored");
+    let result = vsrlog::backup::restore_backup(&repository, None, path, &locations.unwrap());
+    assert_eq!(result.unwrap().1, repository.list_ranges().last().unwrap().head);
+}
+
+#[test]
+fn prune_deletes_the_objects_of_a_lost_catalog() {
+    run_on_each_store(|store| {
+        let fixture = BackupFixture::start_cluster(store);
+        fixture.back_up_record("first");
+        for _ in 0..3 {
+            expect_success(&mut fixture.build_command("backup prune --keep 1"));
+        }
+        fixture.trim_records(fixture.back_up_record("SECRET") + 1);
+        ["catalog", "catalog-copy"].into_iter().for_each(|name| store.delete_object(name));
+        fixture.cluster.append_record("second");
+        expect_success(fixture.build_create().arg("--repair"));
+        expect_success(&mut fixture.build_command("backup prune --keep 1"));
+        assert_eq!(fixture.find_chunk("SECRET"), None);
+        assert_eq!(fixture.restore_records(""), "second\n");
+    });
+}
+
+/// A known issue: the state, the log and the other segments are intact, and get no backup.
+#[test]
+#[should_panic(expected = "segment 000000000000 of the history is missing or damaged")]
+fn backup_continues_after_a_lost_segment() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    terminate_replica(&fixture.processes, 0);
+    let data_directory = &fixture.cluster.config.replicas[0].data_directory;
+    fs::remove_file(data_directory.join(vsrlog_storage::format_history_file_name(0))).unwrap();
+    expect_success(fixture.build_create().arg("--offline"));
+}
+
+/// A known issue: the state, the log and the other segments are intact, and cannot be restored.
+#[test]
+#[should_panic(expected = "segment 000000000000 of the history is missing or damaged")]
+fn restore_continues_after_a_lost_segment() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    fixture.back_up_record("last");
+    store.delete_object(store.list_objects("history").first_key_value().unwrap().0);
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(fixture.build_command("restore").arg(directory.path().join("restored")));
 }

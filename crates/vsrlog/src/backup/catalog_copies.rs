@@ -110,8 +110,10 @@ impl CatalogCopies {
     ) -> Result<(), BackupError> {
         catalog.sequence_number += 1;
         let bytes = Bytes::from(catalog.encode());
-        // The best copy is replaced last, so the only intact one is never overwritten.
-        self.0.sort_by_key(|copy| copy.find_catalog().map(|catalog| catalog.sequence_number));
+        // The best copy is replaced last, so the only intact one is never overwritten. But a catalog of
+        // an old format, with sequence number 0, is replaced first: until then, an earlier release can
+        // add backups to it, which the other copy would hide.
+        self.0.sort_by_key(|copy| copy.find_catalog().map_or(0, |catalog| catalog.sequence_number));
         for copy in &mut self.0 {
             // The content decides, because the retry of a successful write fails its condition.
             storage.write_if_unchanged(copy.name, bytes.clone(), copy.version.clone())?;
@@ -159,5 +161,17 @@ mod tests {
                 assert_eq!(storage.read_object(name).unwrap().unwrap(), expected.encode());
             }
         }
+    }
+
+    /// Earlier releases read and write only the first name. Their catalogs have sequence number 0.
+    #[test]
+    fn conversion_first_replaces_the_catalog_of_earlier_releases() {
+        let storage = ObjectStorage::create_in_memory();
+        storage.write_object(CATALOG_NAMES[0], Catalog::default().encode().into()).unwrap();
+        let (mut copies, mut catalog) = prepare_save(&storage, 1);
+        // This fails the write of the second copy.
+        storage.write_object(CATALOG_NAMES[1], Bytes::new()).unwrap();
+        copies.save_catalog(&storage, &mut catalog).unwrap_err();
+        assert_eq!(storage.read_object(CATALOG_NAMES[0]).unwrap().unwrap(), catalog.encode());
     }
 }

@@ -29,6 +29,22 @@ pub(super) struct ChunkGenerations {
 }
 
 impl ChunkGenerations {
+    /// Continues after the generation of every object in `storage`, whose catalog is lost.
+    pub(super) fn recover_from(storage: &ObjectStorage) -> Result<Self, ObjectError> {
+        let mut current = 0;
+        for prefix in storage.list_children(CHUNK_PREFIX)? {
+            for name in storage.list_children(&prefix)? {
+                current = current.max(parse_generation(&name) + 1);
+            }
+        }
+        Ok(Self { current, ..Self::default() })
+    }
+
+    /// Returns whether a prune has started since `earlier`.
+    pub(super) fn is_after(&self, earlier: &Self) -> bool {
+        self.current > earlier.current
+    }
+
     /// Forgets all chunks but `retained`, and returns the new generation.
     pub(super) fn start_generation(&mut self, retained: &BTreeSet<ChunkId>) -> u64 {
         let ids = retained.iter().filter(|&&id| SegmentId::from_chunk_id(id).is_none());

@@ -209,8 +209,14 @@ impl Backup<'_> {
         if has_gap {
             catalog.log_pieces.extend(self.copy_log(&mut log, checkpoint.head, commit)?);
         }
-        let suffix =
-            self.select_suffix(&mut log, catalog.find_head().unwrap_or_default(), previous_suffix)?;
+        let committed = catalog.find_head().unwrap_or_default();
+        if committed.op < commit {
+            return Err(self.source.report_unavailable(format!(
+                "its log is readable only up to op {}, and op {commit} is committed",
+                committed.op
+            )));
+        }
+        let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
         catalog.log_pieces.extend(suffix);
         self.repository.catalog = catalog;
@@ -296,7 +302,7 @@ impl Backup<'_> {
         self.copy_intact_log(log, parent, commit, parent.op)
     }
 
-    /// Does the same, but damage up to `checkpoint_op` ends the copy without an error.
+    /// Does the same, but a damaged range with no op after `checkpoint_op` ends the copy without an error.
     fn copy_intact_log(
         &self,
         log: &mut LogIterator,
@@ -307,7 +313,7 @@ impl Backup<'_> {
         let (mut pieces, mut head) = (Vec::new(), parent);
         log.seek_to_op(parent.op + 1);
         let ends_copy = |entry: &Result<Entry, StorageError>| match entry {
-            Err(StorageError::DamagedEntries(ops)) => *ops.start() <= checkpoint_op,
+            Err(StorageError::DamagedEntries(ops)) => *ops.end() <= checkpoint_op,
             _ => false,
         };
         let entries = log.take(commit.count_since(parent.op) as usize);

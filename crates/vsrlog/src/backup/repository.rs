@@ -16,7 +16,7 @@ use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
-use super::contents::{CHUNK_PREFIX, Contents};
+use super::contents::{CHUNK_PREFIX, ChunkGenerations, Contents};
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
@@ -149,7 +149,8 @@ impl Repository {
             Ok(None) | Err(BackupError::InvalidCatalog { .. }) if repairs => {
                 check_cluster(&path, read_config(&storage, None)?.cluster_id, config.cluster_id)?;
                 copies.preserve_damaged(&storage)?;
-                empty_catalog
+                let chunk_generations = ChunkGenerations::recover_from(&storage)?;
+                Catalog { chunk_generations, ..empty_catalog }
             }
             Ok(None) => {
                 let reason = "it is missing; `backup create --repair` starts a new catalog".into();
@@ -184,6 +185,14 @@ impl Repository {
         let Self { storage, .. } = Self::open(location)?;
         let lock = acquire_lock(&storage)?;
         Self::read_from(storage, Some(lock))
+    }
+
+    /// Returns the current repository if a prune has started since this one was opened. A reader has no
+    /// lock, so that prune may have deleted what its catalog names.
+    pub(super) fn reopen_if_pruned(&self) -> Result<Option<Self>, BackupError> {
+        let current = Self::read_from(Arc::clone(&self.storage), None)?;
+        let is_pruned = current.catalog.chunk_generations.is_after(&self.catalog.chunk_generations);
+        Ok(is_pruned.then_some(current))
     }
 
     /// Reads those entries of `piece` that are in `ops`. If there are none, it reads nothing.
@@ -233,7 +242,7 @@ impl Repository {
             .ok_or_else(|| BackupError::Locked(self.storage.get_location().to_path()))
     }
 
-    pub(super) fn read_from(
+    fn read_from(
         storage: Arc<ObjectStorage>,
         lock: Option<WriterLock>,
     ) -> Result<Self, BackupError> {

@@ -70,6 +70,13 @@ pub fn restore_backup_with_archive(
         let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
         state.create_cluster(&previous, directory.as_ref(), locations, &roles)
     });
+    if let Some(Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) = result
+        && let Some(current) = repository.reopen_if_pruned()?
+        && usable.iter().any(|it| current.catalog.checkpoints.contains(&it.checkpoint))
+    {
+        let archive = previous.archive;
+        return restore_backup_with_archive(&current, last_op, directory, locations, archive);
+    }
     let (config, head) =
         result.ok_or(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges })??;
     Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))

@@ -52,10 +52,8 @@ impl Repository {
         self.load_config()?;
         let ContentCheck { ids, damaged, intact_checkpoints, .. } =
             self.check_contents(&BTreeSet::new())?;
-        // A reader has no lock, so a concurrent prune may have deleted what this catalog names.
         if !damaged.is_empty()
-            && let current = Self::read_from(std::sync::Arc::clone(&self.storage), None)?
-            && current.catalog != self.catalog
+            && let Some(current) = self.reopen_if_pruned()?
         {
             return current.verify_files();
         }
