@@ -13,13 +13,19 @@ use fastrand::Rng;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
-use vsrlog_storage::{BLOCK_SIZE, Block, Disk, DiskSpace, EntryLocation, LogIterator};
+use vsrlog_storage::{
+    BLOCK_SIZE, Block, Disk, DiskSpace, EntryLocation, LogIterator, SUPERBLOCK_FILE_NAMES,
+    StorageError,
+};
 use vsrlog_storage::{
     CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, ReplicaIdentity, Storage, StorageOptions,
 };
 use zerocopy::IntoBytes;
 
 use crate::random::RngExt;
+
+/// The byte of a record header that is 1 in a sync marker.
+const SYNC_MARKER_FLAG_OFFSET: usize = 205;
 
 /// The probabilities of random disk faults per operation. The default is no faults.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,13 +62,17 @@ struct Observations {
     next_record_fault: Option<WriteFault>,
     /// The log records that were completed since the last check.
     written_bytes: Vec<u8>,
-    /// The file and the blocks of the last log record or sync marker.
+    /// The file and the blocks of the last log record.
     last_record: (String, Range<u64>),
     /// Whether the last log record is damaged. The next record makes that detectable.
     is_last_record_damaged: bool,
+    /// The file and the block of the sync marker after the last record, while that marker is intact.
+    intact_sync_marker: Option<(String, u64)>,
     /// Whether any file may be an old version of itself.
     may_be_stale: bool,
     may_have_lost_chunks: bool,
+    /// Whether a fault other than a crash or a transient read error has ever hit a superblock file.
+    may_have_damaged_superblock: bool,
     /// Whether a single file has ever been replaced with an old version.
     may_have_old_files: bool,
     /// Whether a write to the log has been lost or misdirected since the last boot.
@@ -107,8 +117,10 @@ impl SimulatedDisk {
             written_bytes: Vec::new(),
             last_record: Default::default(),
             is_last_record_damaged: false,
+            intact_sync_marker: None,
             may_be_stale: false,
             may_have_lost_chunks: false,
+            may_have_damaged_superblock: false,
             may_have_old_files: false,
             has_lost_log_write: false,
             unreadable_prefix: None,
@@ -164,19 +176,29 @@ impl SimulatedDisk {
         let memory = self.copy_image().memory;
         memory.set_capacity(u64::MAX);
         memory.corrupt_unreadable_blocks();
-        Storage::open(Arc::new(memory), identity, options).expect("an image has no faults")
+        let memory = Arc::new(memory);
+        let mut result = Storage::open(Arc::clone(&memory) as _, identity, options);
+        if matches!(result, Err(StorageError::InvalidSuperblock)) {
+            SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| memory.remove_file(name));
+            result = Storage::open(memory, identity, options);
+        }
+        result.expect("an image has no faults")
     }
 
     /// Removes the file `name`, if it exists.
     pub fn remove_file(&self, name: &str) {
         self.memory.remove_file(name);
         self.lock_observations().may_have_lost_chunks |= is_chunk_file(name);
+        self.lock_observations().may_have_damaged_superblock |=
+            SUPERBLOCK_FILE_NAMES.contains(&name);
     }
 
     /// Shortens the file `name` to at most `block_count` blocks.
     pub fn truncate_file(&self, name: &str, block_count: u64) {
         self.memory.truncate_file(name, block_count);
         self.lock_observations().may_have_lost_chunks |= is_chunk_file(name);
+        self.lock_observations().may_have_damaged_superblock |=
+            SUPERBLOCK_FILE_NAMES.contains(&name);
     }
 
     /// Replaces the file `name` with its version in `image`, or removes it if `image` lacks it.
@@ -187,6 +209,7 @@ impl SimulatedDisk {
         }
         let mut observations = self.lock_observations();
         (observations.may_be_stale, observations.may_have_old_files) = (true, true);
+        observations.may_have_damaged_superblock |= SUPERBLOCK_FILE_NAMES.contains(&name);
         observations.may_have_lost_chunks |= !is_log_file(name);
     }
 
@@ -233,23 +256,30 @@ impl SimulatedDisk {
     fn record_damage(&self, name: &str, block_index: u64) {
         let mut observations = self.lock_observations();
         observations.may_have_lost_chunks |= is_chunk_file(name);
+        observations.may_have_damaged_superblock |= SUPERBLOCK_FILE_NAMES.contains(&name);
         let (last_name, last_blocks) = &observations.last_record;
         observations.is_last_record_damaged |=
             name == last_name && last_blocks.contains(&block_index);
+        observations.intact_sync_marker.take_if(|it| it.0 == name && it.1 == block_index);
     }
 
     /// Returns whether a fault since the last call can look like a torn write or an intact disk:
-    /// damage to the last sync marker, a lost superblock write, or a restored file.
+    /// damage to both the last record and its sync marker, a lost superblock write, or a restored file.
     pub(crate) fn take_undetectable_fault(&self) -> bool {
         let observations = &mut *self.lock_observations();
-        std::mem::take(&mut observations.is_last_record_damaged)
-            | std::mem::take(&mut observations.may_be_stale)
+        let is_last_write_lost = observations.intact_sync_marker.is_none()
+            && std::mem::take(&mut observations.is_last_record_damaged);
+        is_last_write_lost | std::mem::take(&mut observations.may_be_stale)
     }
 
     /// Returns whether a fault has ever hit the chunk files, or has left an old superblock whose
     /// chunks may be freed.
     pub(crate) fn may_have_lost_chunks(&self) -> bool {
         self.lock_observations().may_have_lost_chunks
+    }
+
+    pub(crate) fn may_have_damaged_superblock(&self) -> bool {
+        self.lock_observations().may_have_damaged_superblock
     }
 
     pub(crate) fn may_have_old_files(&self) -> bool {
@@ -289,6 +319,13 @@ impl SimulatedDisk {
         observations.written_bytes.clear();
     }
 
+    /// Returns the bytes of `range` of the file `name`, or `None` if a block is unreadable.
+    fn copy_blocks(&self, (name, range): &(String, Range<u64>)) -> Option<Vec<u8>> {
+        let mut blocks = Block::allocate_zeroed((range.end - range.start) as usize);
+        self.memory.clone().read_blocks(name, range.start, &mut blocks).ok()?;
+        Some(blocks.as_bytes().to_vec())
+    }
+
     fn count_failure<T>(&self, result: io::Result<T>) -> io::Result<T> {
         self.lock_observations().count_failure(result)
     }
@@ -313,11 +350,11 @@ impl Disk for SimulatedDisk {
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         let observations = &mut *self.lock_observations();
-        if observations.unreadable_prefix.is_some_and(|prefix| name.starts_with(prefix))
-            || observations.rng.draw_chance(observations.faults.read_error)
-        {
+        let is_file_unreadable =
+            observations.unreadable_prefix.is_some_and(|prefix| name.starts_with(prefix));
+        if is_file_unreadable || observations.rng.draw_chance(observations.faults.read_error) {
             observations.read_error_count += 1;
-            observations.may_have_lost_chunks |= !is_log_file(name);
+            observations.may_have_lost_chunks |= !is_file_unreadable && !is_log_file(name);
             return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated medium error"));
         }
         observations.count_failure(self.memory.read_blocks(name, first_block, blocks))
@@ -336,13 +373,27 @@ impl Disk for SimulatedDisk {
         if let Some(fault) = fault {
             self.memory.schedule_write_fault(0, fault);
         }
+        let is_sync_marker =
+            matches!(blocks, [block] if is_record && block.0[SYNC_MARKER_FLAG_OFFSET] == 1);
+        // A misdirected sync marker may overwrite its own record.
+        let previous_record = (is_sync_marker && matches!(fault, Some(WriteFault::Misdirected)))
+            .then(|| self.copy_blocks(&observations.last_record));
         let result = self.memory.write_blocks(name, first_block, blocks);
         let is_silent_fault = matches!(fault, Some(WriteFault::Lost | WriteFault::Misdirected));
         observations.has_lost_log_write |= is_silent_fault && is_log_file(name);
         if !is_record {
+            observations.may_have_damaged_superblock |=
+                is_silent_fault && SUPERBLOCK_FILE_NAMES.contains(&name);
             observations.may_be_stale |= is_silent_fault && !is_chunk_file(name);
             observations.may_have_lost_chunks |= is_silent_fault && !is_log_file(name);
+        } else if is_sync_marker {
+            observations.is_last_record_damaged |=
+                previous_record.is_some_and(|it| it != self.copy_blocks(&observations.last_record));
+            if result.is_ok() && !is_silent_fault {
+                observations.intact_sync_marker = Some((name.to_owned(), first_block));
+            }
         } else if result.is_ok() {
+            observations.intact_sync_marker = None;
             observations.written_bytes.extend_from_slice(blocks.as_bytes());
             observations.last_record.0.replace_range(.., name);
             // The block of zeros after a record is not part of it.

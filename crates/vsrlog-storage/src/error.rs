@@ -25,6 +25,12 @@ pub enum StorageError {
          the other replicas are intact, move the data directory away to recover it from them"
     )]
     UnreadableBlock { name: String, block: u64 },
+    #[error(
+        "no copy of the superblock has a valid checksum; nothing was discarded, so start the replica again \
+         once the device reads correctly. If the error is permanent and the other replicas are intact, \
+         move the data directory away to recover it from them"
+    )]
+    InvalidSuperblock,
     #[error("data directory {} is in use by another process", .0.display())]
     DirectoryLocked(PathBuf),
     #[error("the data directory already holds a replica (found file {0})")]

@@ -82,11 +82,12 @@ impl Storage {
     /// Opens the directory of `identity`, and reads and verifies its log, or
     /// [the part after its checkpoint](StorageOptions::defers_retained_log).
     ///
-    /// Damage is never an error: it is reported in [`Storage::stored_state`]. A directory without
+    /// Damage to entries is reported in [`Storage::stored_state`]. A directory without
     /// files opens as an empty replica. A directory of another replica or format is not changed.
     ///
     /// Fails with [`StorageError::UnreadableBlock`] if read errors hide the superblock, a page of the chunk
-    /// index or the end of the log. The call may be repeated.
+    /// index or the end of the log, and with [`StorageError::InvalidSuperblock`] if every copy of the superblock
+    /// is invalid. The call may be repeated.
     pub fn open(
         disk: Arc<dyn Disk>,
         identity: &ReplicaIdentity,
@@ -102,6 +103,10 @@ impl Storage {
         sync_directory(&*disk)?;
 
         let (mut superblock_files, superblock) = SuperblockFiles::read_copies(&*disk)?;
+        // Without a log or chunks, starting empty discards nothing.
+        if file_names.iter().any(|name| !SUPERBLOCK_FILE_NAMES.contains(&name.as_str())) {
+            superblock_files.check_valid_or_absent()?;
+        }
         let stored = superblock.as_ref().map_or(identity, |it| &it.identity).clone();
         identity.check_owner(stored.cluster, stored.replica)?;
         let membership = stored.membership.clone();

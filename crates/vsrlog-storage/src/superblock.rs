@@ -254,6 +254,17 @@ impl SuperblockFiles {
         })
     }
 
+    /// Fails if a superblock was written completely and no copy is valid, because the reads may be wrong.
+    ///
+    /// A crash cannot cause that: the second file is created only after the first holds a valid copy.
+    pub(crate) fn check_valid_or_absent(&self) -> Result<(), StorageError> {
+        if self.current_copy_counts == [0; 2] && self.block_counts[1] > 0 {
+            self.check_readable()?;
+            return Err(StorageError::InvalidSuperblock);
+        }
+        Ok(())
+    }
+
     /// Learns which files are damaged, so that the next update recreates or overwrites them first.
     pub(crate) fn reload_copy_counts(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
         let (files, _) = Self::read_copies(disk)?;

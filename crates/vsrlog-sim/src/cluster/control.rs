@@ -7,7 +7,7 @@ use std::time::Duration;
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId};
 use vsrlog_core::{Executor, Replica, ReplicaOptions};
-use vsrlog_storage::{Storage, StorageError, StorageOptions};
+use vsrlog_storage::{SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions};
 
 use super::Cluster;
 use super::checkpoints::Workers;
@@ -254,6 +254,13 @@ impl Cluster {
             // The errors are permanent, so the operator copies the directory to a new device.
             host.disk.get_memory().corrupt_unreadable_blocks();
             self.coverage.record_mark("boot: OperatorReplacedDevice");
+            return self.open_storage(replica);
+        }
+        if matches!(result, Err(StorageError::InvalidSuperblock)) {
+            assert!(host.disk.may_have_damaged_superblock(), "a crash left no valid superblock");
+            // The damage is permanent, so the operator lets the replica start empty.
+            SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| host.disk.remove_file(name));
+            self.coverage.record_mark("boot: OperatorRemovedSuperblock");
             return self.open_storage(replica);
         }
         // Only the blocks after a lost write reveal it.

@@ -3,6 +3,9 @@
 //! A page is overwritten in one file only while the other holds a valid copy of it, so a crash
 //! leaves its old or its new content. Pages are independent: losing both copies of one loses only
 //! its chunks. An unreadable copy is not lost, so loading fails if the other one is not valid.
+//!
+//! Two invalid copies may be wrong reads, so such a page is *quarantined*: neither it nor a block that it may
+//! list is overwritten until a copy is valid again, or every needed chunk is durable elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -57,6 +60,8 @@ pub(super) struct IndexFiles {
     page_counts: [usize; 2],
     /// The pages of each file that are damaged, torn or outdated.
     invalid_pages: [BTreeSet<usize>; 2],
+    /// The pages that have had no valid copy since loading. They are not in `invalid_pages`.
+    pub(super) quarantined_pages: BTreeSet<usize>,
     /// Changes whose save has started and not completed.
     unsaved: Changes,
     next_scrubbed_page: usize,
@@ -78,17 +83,16 @@ impl IndexFiles {
             let pages = start..page_count.min(start + LOAD_PAGE_COUNT);
             let (files, unreadable_pages) = self.read_pages(disk, pages.clone())?;
             for page_index in pages {
-                let copies = files
-                    .each_ref()
-                    .map(|blocks| Page::decode(blocks.get(page_index - start)?, page_index));
-                let current = copies.into_iter().flatten().max_by_key(|page| page.sequence);
+                let (copies, current) = decode_copies(&files, start, page_index);
                 if let (None, Some(&name)) = (current, unreadable_pages.get(&page_index)) {
                     let (name, block) = (name.to_owned(), page_index as u64);
                     return Err(StorageError::UnreadableBlock { name, block });
                 }
+                let is_quarantined = current.is_none();
+                self.quarantined_pages.extend(is_quarantined.then_some(page_index));
                 let current = current.unwrap_or(&empty_page);
                 for (copy, invalid_pages) in copies.into_iter().zip(&mut self.invalid_pages) {
-                    if copy.is_none_or(|copy| copy.slots != current.slots) {
+                    if !is_quarantined && copy.is_none_or(|copy| copy.slots != current.slots) {
                         invalid_pages.insert(page_index);
                     }
                 }
@@ -101,7 +105,32 @@ impl IndexFiles {
     }
 
     pub(super) fn has_all_copies(&self) -> bool {
-        self.invalid_pages.iter().all(BTreeSet::is_empty)
+        self.quarantined_pages.is_empty() && self.invalid_pages.iter().all(BTreeSet::is_empty)
+    }
+
+    /// Replaces the quarantined pages with empty ones. Every needed chunk must be in a saved page.
+    pub(super) fn clear_quarantined_pages(
+        &mut self,
+        disk: &dyn Disk,
+        table: &SharedTable,
+    ) -> Result<(), StorageError> {
+        while let Some(&page_index) = self.quarantined_pages.first() {
+            self.restore_page(table, page_index, &Page::new_zeroed());
+            self.invalid_pages.iter_mut().for_each(|pages| pages.extend([page_index]));
+        }
+        self.save_changes(disk, table)
+    }
+
+    /// Enters `page` in `table` if page `page_index` is quarantined.
+    fn restore_page(&mut self, table: &SharedTable, page_index: usize, page: &Page) {
+        if self.quarantined_pages.remove(&page_index) {
+            let mut table = table.lock_exclusive();
+            table.restore_page(page_index, &page.slots);
+            self.sequence = self.sequence.max(page.sequence);
+            if self.quarantined_pages.is_empty() {
+                table.release_quarantined_blocks();
+            }
+        }
     }
 
     /// Makes both files at least `page_count` pages long.
@@ -146,8 +175,10 @@ impl IndexFiles {
             }
         }
         self.sequence += 1;
+        let max_distance =
+            if self.quarantined_pages.is_empty() { MAX_WRITE_BLOCK_COUNT } else { 1 };
         for file_index in 0..2 {
-            for pages in group_pages(&self.unsaved.dirty_pages, MAX_WRITE_BLOCK_COUNT) {
+            for pages in group_pages(&self.unsaved.dirty_pages, max_distance) {
                 self.write_pages(disk, table, file_index, pages)?;
             }
         }
@@ -167,14 +198,20 @@ impl IndexFiles {
         let start = self.next_scrubbed_page;
         let end = page_count.min(start + SCRUB_PAGE_COUNT);
         self.next_scrubbed_page = if end == page_count { 0 } else { end };
-        for (file_index, blocks) in self.read_pages(disk, start..end)?.0.iter().enumerate() {
+        let (files, _) = self.read_pages(disk, start..end)?;
+        for page_index in start..end {
+            if let (_, Some(page)) = decode_copies(&files, start, page_index) {
+                self.restore_page(table, page_index, page);
+            }
+        }
+        for (file_index, blocks) in files.iter().enumerate() {
             let table = table.lock_shared();
             for (page_index, block) in (start..).zip(blocks) {
                 let is_dirty = table.changes.dirty_pages.contains(&page_index)
                     || self.unsaved.dirty_pages.contains(&page_index);
                 let is_valid = Page::decode(block, page_index)
                     .is_some_and(|page| is_dirty || page.slots == table.get_page(page_index));
-                if !is_valid {
+                if !is_valid && !self.quarantined_pages.contains(&page_index) {
                     self.invalid_pages[file_index].insert(page_index);
                 }
             }
@@ -229,6 +266,17 @@ impl IndexFiles {
         }
         result.map_err(StorageError::from_io("write", name))
     }
+}
+
+/// Returns the valid copies of page `page_index` in `files`, which begin at page `start`, and the current one.
+fn decode_copies(
+    files: &[Vec<Block>; 2],
+    start: usize,
+    page_index: usize,
+) -> ([Option<&Page>; 2], Option<&Page>) {
+    let copies =
+        files.each_ref().map(|blocks| Page::decode(blocks.get(page_index - start)?, page_index));
+    (copies, copies.into_iter().flatten().max_by_key(|page| page.sequence))
 }
 
 /// Returns ranges, each small enough for one write, that cover `page_indexes`. Indexes share a range

@@ -113,6 +113,7 @@ impl DiskChunkStore {
         let table = SharedTable(ChunkTable::from_slots(slots, &sequences, block_count).into());
         let has_all_copies = index.has_all_copies();
         let peak_used_count = block_count - table.count_free_blocks();
+        table.lock_exclusive().quarantine_pages(&index.quarantined_pages);
         let files = Files { index, block_count, peak_used_count }.into();
         Ok((Self { disk, space: None, growth_block_count: 0, files, table }, has_all_copies))
     }
@@ -189,6 +190,18 @@ impl DiskChunkStore {
         files.block_count = added_blocks.end;
         self.table.lock_exclusive().allocator.free_blocks(added_blocks);
         Ok(())
+    }
+
+    /// Clears the quarantined pages of the index if the other pages list every chunk of `retained`.
+    fn end_quarantine(&self, retained: &BTreeSet<ChunkId>) -> Result<(), StorageError> {
+        let index = &mut self.lock_files().index;
+        if index.quarantined_pages.is_empty() || !retained.iter().all(|&id| self.contains_chunk(id))
+        {
+            return Ok(());
+        }
+        // Another thread may have written one of them since the last sync.
+        index.save_changes(&*self.disk, &self.table)?;
+        index.clear_quarantined_pages(&*self.disk, &self.table)
     }
 
     /// Otherwise a state that has shrunk, or has moved to the history, would keep its space for ever.
@@ -333,6 +346,7 @@ impl ChunkStore for DiskChunkStore {
             previous = last;
         }
         self.sync_chunks()?;
+        self.end_quarantine(retained)?;
         Ok(ignore_full_disk(self.discard_surplus())?)
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct ChunkTable {
     free_slots: BTreeSet<u32>,
     write_count: u32,
     pub(super) allocator: BlockAllocator,
+    /// The blocks that a quarantined page may list. They are not allocated.
+    quarantined_blocks: Vec<Range<u64>>,
     pub(super) changes: Changes,
 }
 
@@ -116,6 +118,48 @@ impl ChunkTable {
             table.free_slots.insert(index);
         }
         table
+    }
+
+    /// Withholds from allocation the slots of `page_indexes`, whose content is unknown, and all unlisted blocks.
+    pub(super) fn quarantine_pages(&mut self, page_indexes: &BTreeSet<usize>) {
+        if !page_indexes.is_empty() {
+            self.free_slots.retain(|&it| !page_indexes.contains(&(it as usize / SLOTS_PER_PAGE)));
+            self.quarantined_blocks = std::mem::take(&mut self.allocator).iter_ranges().collect();
+        }
+    }
+
+    /// Ends the quarantine of page `page_index`, and adds those of its stored `slots` that conflict with no other.
+    pub(super) fn restore_page(&mut self, page_index: usize, slots: &[Slot; SLOTS_PER_PAGE]) {
+        for (slot_index, &slot) in ((page_index * SLOTS_PER_PAGE) as u32..).zip(slots) {
+            self.slots[slot_index as usize] = slot;
+            if slot != Slot::default()
+                && slot.id.size <= MAX_CHUNK_SIZE as u64
+                && !self.handles.contains_key(&slot.id)
+                && self.take_quarantined_blocks(slot.get_blocks())
+            {
+                self.insert_chunk(slot.id, Reservation { slot_index, blocks: slot.get_blocks() });
+            } else {
+                self.set_slot(slot_index, Slot::default());
+                self.free_slots.insert(slot_index);
+            }
+        }
+    }
+
+    /// Removes `blocks` from the quarantine if all of them are in it, and returns whether it did.
+    fn take_quarantined_blocks(&mut self, blocks: Range<u64>) -> bool {
+        let contains_blocks = |it: &Range<u64>| it.start <= blocks.start && blocks.end <= it.end;
+        let Some(index) = self.quarantined_blocks.iter().position(contains_blocks) else {
+            return false;
+        };
+        let range = self.quarantined_blocks.swap_remove(index);
+        let remainders = [range.start..blocks.start, blocks.end..range.end];
+        self.quarantined_blocks.extend(remainders.into_iter().filter(|it| !it.is_empty()));
+        true
+    }
+
+    /// Lets the next save free the quarantined blocks.
+    pub(super) fn release_quarantined_blocks(&mut self) {
+        self.changes.removed_blocks.append(&mut self.quarantined_blocks);
     }
 
     pub(super) fn find_chunk(&self, id: ChunkId) -> Option<(ChunkHandle, Range<u64>)> {

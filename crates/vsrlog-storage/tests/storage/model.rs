@@ -355,6 +355,10 @@ pub(crate) fn open_with_crashes(
                 disk.read_blocks(&name, block, &mut Block::allocate_zeroed(1)).unwrap_err();
                 disk.corrupt_unreadable_blocks();
             }
+            // The replica then opens as empty, which the model accepts only after arbitrary damage.
+            Err(StorageError::InvalidSuperblock) => {
+                SUPERBLOCK_FILE_NAMES.into_iter().for_each(|name| disk.remove_file(name));
+            }
             Err(error) => assert!(!has_power, "open failed: {error}"),
         }
     }

@@ -6,7 +6,8 @@ use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::types::Checksum;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk};
 use vsrlog_storage::{
-    Block, CHUNK_FILE_NAME, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
+    Block, CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, Disk, LogIterator, SUPERBLOCK_FILE_NAMES,
+    Storage, StorageError,
 };
 
 use crate::fixture::*;
@@ -167,4 +168,122 @@ fn repairs_take_no_space_while_all_reads_fail() {
     fixture.disk.mark_unreadable(&name, 6);
     fixture.repair_entries(to_op_range(1..=1));
     assert_eq!(fixture.restart_and_compare().damaged_ranges, []);
+}
+
+#[test]
+fn misread_superblock_fails_open_and_is_not_overwritten() {
+    for returns_zeros in [false, true] {
+        let mut fixture = create_directory();
+        let intact_copy = MemoryDisk::clone(&fixture.disk);
+        for name in SUPERBLOCK_FILE_NAMES {
+            match returns_zeros {
+                true => fixture.disk.write_blocks(name, 0, &Block::allocate_zeroed(2)).unwrap(),
+                false => (0..2).for_each(|block| fixture.disk.corrupt_block(name, block)),
+            }
+        }
+        let write_count = fixture.disk.get_write_count();
+        let message = open_storage(&fixture).err().expect("open fails").to_string();
+        assert!(message.contains("no copy of the superblock"), "{message}");
+        assert_eq!(fixture.disk.get_write_count(), write_count);
+
+        SUPERBLOCK_FILE_NAMES.iter().for_each(|name| fixture.disk.restore_file(name, &intact_copy));
+        assert!(!fixture.restart_and_compare().durable_state.is_empty);
+    }
+}
+
+#[test]
+fn repeatedly_torn_first_superblock_does_not_fail_open() {
+    run_seeds(|seed| {
+        let mut fixture = Fixture::new(create_options());
+        fixture.disk.erase_files();
+        fixture.disk.set_seed(seed);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for _ in 0..4 {
+            fixture.disk.schedule_power_loss(rng.u64(..12));
+            drop(open_storage(&fixture));
+            fixture.disk.cut_power();
+            fixture.disk.restore_power();
+        }
+        assert!(fixture.restart_storage().durable_state.is_empty);
+    });
+}
+
+/// Restarts with both copies of the first index page invalid. A second call of [`flip_index_bits`] ends the fault.
+fn create_misread_index() -> Fixture {
+    let mut fixture = create_directory();
+    flip_index_bits(&fixture.disk);
+    fixture.restart_storage();
+    assert!(!fixture.storage.chunks.contains_chunk(ChunkId::compute(CHUNK)));
+    fixture
+}
+
+fn flip_index_bits(disk: &MemoryDisk) {
+    for name in CHUNK_INDEX_FILE_NAMES {
+        let mut blocks = Block::allocate_zeroed(1);
+        disk.read_blocks(name, 0, &mut blocks).unwrap();
+        blocks[0].0[100] ^= 1;
+        disk.write_blocks(name, 0, &blocks).unwrap();
+    }
+}
+
+#[test]
+fn misread_index_page_keeps_its_chunks_until_it_is_read_again() {
+    for is_restarted in [false, true] {
+        let mut fixture = create_misread_index();
+        let contents = [CHUNK, &[8; 5000]];
+        let ids = contents.map(ChunkId::compute);
+        fixture.storage.chunks.write_chunk(ids[1], contents[1]).unwrap();
+        fixture.storage.chunks.retain_chunks(&ids.into()).unwrap();
+        fixture.storage.scrubber.run_step().unwrap();
+
+        flip_index_bits(&fixture.disk);
+        if is_restarted {
+            fixture.restart_storage();
+        }
+        for _ in 0..40 {
+            fixture.storage.scrubber.run_step().unwrap();
+        }
+        for bytes in [[9; 5000], [10; 5000]] {
+            let chunks = &fixture.storage.chunks;
+            chunks.sync_chunks().unwrap();
+            chunks.write_chunk(ChunkId::compute(&bytes), &bytes).unwrap();
+            assert_eq!(ids.map(|id| chunks.read_chunk(id).unwrap()), contents);
+            fixture.restart_storage();
+        }
+    }
+}
+
+#[test]
+fn damaged_index_page_frees_its_blocks_once_its_chunks_are_stored_again() {
+    let fixture = create_misread_index();
+    let (chunks, id) = (&fixture.storage.chunks, ChunkId::compute(CHUNK));
+    chunks.write_chunk(id, CHUNK).unwrap();
+    chunks.retain_chunks(&[id].into()).unwrap();
+    // Only the 16 blocks that were quarantined have room for these 15.
+    let bytes = [8; 60_000];
+    chunks.write_chunk(ChunkId::compute(&bytes), &bytes).unwrap();
+    assert_eq!(chunks.locate_chunk(ChunkId::compute(&bytes))[0], 0);
+}
+
+#[test]
+fn two_bad_sectors_fail_open_only_if_they_hide_an_index_page_or_the_end_of_the_log() {
+    let mut original = create_directory();
+    let last_name = original.locate_entry(22).file_name;
+    let mut blocks = original.disk.list_used_blocks();
+    blocks.sort();
+    for (index, first) in blocks.iter().enumerate() {
+        for second in &blocks[index + 1..] {
+            let disk = MemoryDisk::clone(&original.disk);
+            [first, second].iter().for_each(|(name, block)| disk.mark_unreadable(name, *block));
+            // Blocks 4 and 5 hold the last record, and block 6 its sync marker.
+            let hides_log_end = [&first.0, &second.0] == [&last_name; 2]
+                && matches!((first.1, second.1), (4 | 5, 6));
+            let hides_index_page = [&first.0, &second.0] == CHUNK_INDEX_FILE_NAMES;
+            let result = Storage::open(Arc::new(disk), &create_identity(), &original.options);
+            assert_eq!(result.is_err(), hides_log_end || hides_index_page, "{first:?}, {second:?}");
+            if let Ok(mut storage) = result {
+                assert_opened_log(&mut storage, &original.log);
+            }
+        }
+    }
 }
