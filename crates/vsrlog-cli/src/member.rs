@@ -317,8 +317,8 @@ fn add_remedy(error: anyhow::Error) -> anyhow::Error {
             | ChangeRefusal::TooFewVoters { .. }
             | ChangeRefusal::AllVotersRequired { .. },
         ) => "pass --allow-single-point-of-failure to accept that",
-        Some(ChangeRefusal::HistoryNotCopied { .. }) => {
-            "if its disk is gone, pass --allow-history-loss"
+        Some(ChangeRefusal::HistoryNotCopied { .. } | ChangeRefusal::LogNotImported { .. }) => {
+            "if its disk is gone or its copy is permanently damaged, pass --allow-history-loss"
         }
         Some(ChangeRefusal::VotersLackHistory { .. }) => {
             "if no copy is left, pass --allow-history-loss"

@@ -103,6 +103,11 @@ pub enum ChangeRefusal {
          the primary: repair the links that `status` reports"
     )]
     NoLinkedSuccessor,
+    #[error(
+        "the log of replica {replica} may have ops that the state machine requires and that too few of the \
+         remaining voters have: import them first, for a ledger with `import-log`"
+    )]
+    LogNotImported { replica: ReplicaId },
 }
 
 /// The result of an accepted [`OperatorCommand`].

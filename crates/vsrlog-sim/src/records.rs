@@ -21,6 +21,8 @@ pub struct HistoryOptions {
     pub deleted_count: u64,
     /// Whether the cluster has an archive.
     pub has_archive: bool,
+    /// The result of `get_last_required_op`. The simulated storage trims regardless.
+    pub last_required_op: u64,
 }
 
 impl Default for HistoryOptions {
@@ -33,6 +35,7 @@ impl Default for HistoryOptions {
             deletion_period: u64::MAX,
             deleted_count: 0,
             has_archive: false,
+            last_required_op: 0,
         }
     }
 }

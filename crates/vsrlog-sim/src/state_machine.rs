@@ -153,6 +153,10 @@ impl StateMachine for HashChain {
         "hash-chain"
     }
 
+    fn get_last_required_op(&self) -> OpNumber {
+        OpNumber(self.history.map_or(0, |it| it.last_required_op))
+    }
+
     fn frees_space(request: &[u8]) -> bool {
         request.len() >= MIN_PAYLOAD_SIZE && get_word(request, 2) == 1
     }

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
 use crate::fixture::{TestCluster, expect_error, send_signal, wait_until};
+use crate::member::add_replica;
 
 const DISK_SIZE_MIB: u64 = 96;
 
@@ -109,4 +110,15 @@ fn replica_whose_disk_fills_before_a_transfer_gets_every_record_when_space_retur
 
     cluster.wait_until_ready(&processes, 3);
     assert!(cluster.read_output("tail --replica 2") == format!("{lines}last\n").as_bytes());
+}
+
+#[test]
+fn member_with_a_full_disk_is_replaced() {
+    let (mut cluster, _disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB]);
+    let _processes = cluster.start_replicas();
+    cluster.append_until_refused();
+
+    let _replacement = add_replica(&mut cluster, "member replace 0", 1);
+
+    cluster.append_lines("b", 10);
 }

@@ -45,10 +45,11 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 8] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 9] = [
         Self::adopt_archive_hint,
         Self::mark_archive,
         Self::delete_objects,
+        Self::check_reported_object,
         Self::verify_evicted_segment,
         Self::replace_damaged_object,
         Self::upload_segment,
@@ -116,6 +117,20 @@ impl HistoryWorker {
         self.get_archive().delete_segments_before(end)?;
         step.has_reached_archive = true;
         self.update_state(step, |state| state.holdings.archive.deleted_end = end)
+    }
+
+    /// Reads the object that a peer reports as damaged, so that the damage is still known without that peer.
+    fn check_reported_object(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let end = step.command.peer_damaged_object_end;
+        let archived_end = self.store.lock_state().holdings.archive.archived_end;
+        if end == self.checked_damage_end || end > archived_end.number {
+            return Ok(StepOutcome::Idle);
+        }
+        if let Some(number) = end.checked_sub(1) {
+            self.check_object(step, number)?;
+        }
+        self.checked_damage_end = end;
+        Ok(StepOutcome::Idle)
     }
 
     /// Goes by the files, not the holdings: after a crash, those can omit the last intact copy.
@@ -257,13 +272,19 @@ impl HistoryWorker {
             }
         })?;
         let Some(number) = number else { return Ok(StepOutcome::Scrubbed(None)) };
+        Ok(StepOutcome::Scrubbed(self.check_object(step, number)?))
+    }
+
+    /// Reads the object of segment `number` and records damage. Returns its size, or `None` if there is no such
+    /// segment.
+    fn check_object(&self, step: &mut Step<'_>, number: u64) -> Result<Option<u64>, StepOutcome> {
         let entry = step.history.find_segment(number)?;
-        let Some(SegmentEntry { id, .. }) = entry else { return Ok(StepOutcome::Scrubbed(None)) };
+        let Some(SegmentEntry { id, .. }) = entry else { return Ok(None) };
         let whole = Piece::cover_segment(id);
         if !whole.matches_bytes(&self.read_object(step, id, &whole)?) {
             self.store.lock_state().record_damaged_object(number);
         }
-        Ok(StepOutcome::Scrubbed(Some(id.get_object_size())))
+        Ok(Some(id.get_object_size()))
     }
 
     /// Reads the object of segment `number`, after an upload if it is missing or damaged. If `is_lost`, it

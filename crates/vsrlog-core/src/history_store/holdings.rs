@@ -98,19 +98,9 @@ impl Holdings {
         self.local.get(&start).map_or(start, |range| range.end)
     }
 
-    /// Returns a hash of the numbers of the lost segments that are not evicted, or zero if there are none.
-    pub(super) fn compute_lost_hash(&self) -> [u8; 3] {
-        let (kept, mut hasher) = (self.get_kept_start().number..u64::MAX, blake3::Hasher::new());
-        for range in self.lost.overlapping(&kept) {
-            hasher.update(
-                [range.start.max(kept.start), range.end].map(u64::to_le_bytes).as_flattened(),
-            );
-        }
-        if hasher.count() == 0 {
-            return [0; 3];
-        }
-        let [first, second, third, ..] = *hasher.finalize().as_bytes();
-        [first.max(1), second, third]
+    /// Returns whether a segment is lost and not evicted.
+    pub(super) fn has_lost_segments(&self) -> bool {
+        self.lost.overlaps(&(self.get_kept_start().number..u64::MAX))
     }
 
     pub(super) fn iter_local_numbers(&self) -> impl Iterator<Item = Range<u64>> {

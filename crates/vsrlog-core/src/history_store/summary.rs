@@ -21,8 +21,8 @@ pub struct HistorySummary {
     pub archive_tag: u64,
     /// The end of the last evicted segment whose object is known to be missing or damaged, or zero.
     pub damaged_object_end: u64,
-    /// Identifies the set of lost segments that are not evicted. It is zero if there are none.
-    pub lost_hash: [u8; 3],
+    /// Whether a segment that is not evicted has a block that the sender could read nowhere.
+    pub has_lost_segments: bool,
     /// Whether the sender is known to have all of its checkpoint's history, apart from evicted segments
     /// and lost blocks.
     pub is_complete: bool,
@@ -47,8 +47,7 @@ pub struct PackedHistorySummary {
     archive_tag: u64,
     /// The number of a segment has 48 bits.
     numbers: [[u8; 6]; 6],
-    lost_hash: [u8; 3],
-    flags: u8,
+    flags: u32,
 }
 
 impl From<HistorySummary> for PackedHistorySummary {
@@ -65,8 +64,9 @@ impl From<HistorySummary> for PackedHistorySummary {
             lineage_hash: summary.lineage.hash,
             archive_tag: summary.archive_tag,
             numbers: numbers.map(|number| std::array::from_fn(|index| number.to_le_bytes()[index])),
-            lost_hash: summary.lost_hash,
-            flags: u8::from(summary.is_complete) | u8::from(summary.can_compute_segments) << 1,
+            flags: u32::from(summary.is_complete)
+                | u32::from(summary.can_compute_segments) << 1
+                | u32::from(summary.has_lost_segments) << 2,
         }
     }
 }
@@ -91,7 +91,7 @@ impl From<PackedHistorySummary> for HistorySummary {
             archived_end,
             archive_tag: packed.archive_tag,
             damaged_object_end,
-            lost_hash: packed.lost_hash,
+            has_lost_segments: packed.flags & 4 != 0,
             is_complete: packed.flags & 1 != 0,
             can_compute_segments: packed.flags & 2 != 0,
         }
@@ -105,8 +105,8 @@ mod tests {
     #[test]
     fn packing_keeps_every_field() {
         let mut bytes: [u8; 56] = std::array::from_fn(|index| 255 - index as u8);
-        for flags in 0..4 {
-            bytes[55] = flags;
+        for flags in 0..8_u32 {
+            bytes[52..].copy_from_slice(flags.as_bytes());
             let packed = PackedHistorySummary::read_from_bytes(&bytes).unwrap();
             assert_eq!(PackedHistorySummary::from(HistorySummary::from(packed)), packed);
         }

@@ -97,6 +97,8 @@ pub struct HistoryCommand {
     pub(crate) is_primary: bool,
     /// The summary of the peer that reports the most archived segments of `root`.
     pub(crate) archive_hint: HistorySummary,
+    /// The highest `damaged_object_end` of a linked peer.
+    pub(crate) peer_damaged_object_end: u64,
     /// A replication quorum has deleted the segments below this number.
     pub(crate) deleted_end: u64,
     /// The lowest number of a segment that a linked peer reports on its disk.
@@ -187,6 +189,8 @@ pub struct HistoryWorker {
     pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
     /// The segment whose file is the next to be checked for existence.
     pub(super) next_probed_number: u64,
+    /// The last `peer_damaged_object_end` that needs no further read.
+    pub(super) checked_damage_end: u64,
 }
 
 impl HistoryWorker {
@@ -205,6 +209,7 @@ impl HistoryWorker {
             incomplete_segment: None,
             plan: None,
             next_probed_number: 0,
+            checked_damage_end: 0,
         }
     }
 
@@ -339,7 +344,7 @@ impl HistoryWorker {
             complete_end,
             archived_end: archive.archived_end.number,
             archive_tag: archive.tag,
-            lost_hash: holdings.compute_lost_hash(),
+            has_lost_segments: holdings.has_lost_segments(),
             damaged_object_end: last_damaged_object.map_or(0, |number| number + 1),
             is_complete: complete_end >= root.count_segments()
                 && state.damaged.iter().all(|number| holdings.lost.contains(number)),

@@ -26,7 +26,8 @@ impl Replica {
     /// Returns the replicas, among this one and the linked ones, that have every segment of the newest
     /// known checkpoint: in a file, in the archive after a read-back, or as the entries that compute it.
     ///
-    /// A replica may lack lost blocks, unless the member `removed` may have them.
+    /// For the removal of the member `removed`, a replica must also lack no lost block and no required op that
+    /// this member may have. Its own report of a loss proves nothing, because its reads may succeed later.
     pub(super) fn find_history_holders(&self, removed: Option<ReplicaId>) -> ReplicaSet {
         let own_heartbeat = self.describe_self();
         let reports = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
@@ -35,23 +36,35 @@ impl Replica {
             .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
         let removed_summary = removed.map(|removed| {
             let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
-            // The default summary reports no loss and no eviction, so it rules out no copy.
+            // The default summary reports no eviction, so it rules out no copy.
             heartbeat.map(|(_, it)| HistorySummary::from(it.history)).unwrap_or_default()
         });
-        // All replicas share the archive, so the damage that one has found applies to each.
-        let damaged_object_end =
-            reports.clone().map(|(.., it)| it.damaged_object_end).fold(0, u64::max);
+        let required_op = removed.and_then(|removed| self.find_first_required_op(removed));
+        // All replicas share the archive, so the damage that one has found applies to each, even if that one
+        // is now silent.
+        let damaged_object_end = (self.peers.iter_last_heartbeats())
+            .map(|(_, it)| HistorySummary::from(it.history).damaged_object_end)
+            .fold(self.history.summary.damaged_object_end, u64::max);
         let holders = reports.filter(|(_, heartbeat, summary)| {
             summary.is_complete
                 && (heartbeat.checkpoint.head.op == newest_op
                     || summary.can_compute_segments && heartbeat.processed_op >= newest_op)
                 && !summary.lineage.conflicts_with(self.history.summary.lineage)
                 && removed_summary.is_none_or(|removed| {
-                    damaged_object_end <= removed.get_dropped_end()
-                        && [[0; 3], removed.lost_hash].contains(&summary.lost_hash)
+                    damaged_object_end <= removed.get_dropped_end() && !summary.has_lost_segments
                 })
+                && required_op.is_none_or(|op| heartbeat.trimmed_op < op)
         });
         holders.map(|(id, ..)| id).collect()
+    }
+
+    /// Returns the first op that the state machine requires and that the log of `member` may have. Only ops up
+    /// to the checkpoint count, because a state transfer omits them.
+    fn find_first_required_op(&self, member: ReplicaId) -> Option<OpNumber> {
+        let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+        let trimmed_op = heartbeat.map(|(_, it)| it.trimmed_op).unwrap_or_default();
+        let last_op = self.disk_space.last_required_op.min(self.log.get_checkpoint().head.op);
+        (trimmed_op < last_op).then(|| trimmed_op + 1)
     }
 
     /// Returns the number of `holders` that know of no lost segment.
@@ -92,7 +105,7 @@ impl Replica {
         next: &Membership,
         change: &MembershipChange,
     ) -> Result<(), ChangeRefusal> {
-        if change.allows_history_loss || !self.may_have_history() {
+        if change.allows_history_loss {
             return Ok(());
         }
         let required_count = next.get_replication_quorum();
@@ -101,7 +114,10 @@ impl Replica {
             (copy_count < required_count).then_some(copy_count)
         };
         for replica in self.membership.iter_replicas().filter(|&id| !next.contains(id)) {
-            if let Some(copy_count) = find_shortage(Some(replica)) {
+            let Some(copy_count) = find_shortage(Some(replica)) else { continue };
+            if self.find_first_required_op(replica).is_some() {
+                return Err(ChangeRefusal::LogNotImported { replica });
+            } else if self.may_have_history() {
                 return Err(ChangeRefusal::HistoryNotCopied {
                     replica,
                     copy_count,
@@ -111,6 +127,7 @@ impl Replica {
         }
         // This drops no copy, but requests would depend on the few replicas that have one.
         if next.get_voters() != self.membership.get_voters()
+            && self.may_have_history()
             && let Some(copy_count) = find_shortage(None)
         {
             return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });

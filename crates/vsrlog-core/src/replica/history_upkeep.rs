@@ -203,6 +203,9 @@ impl Replica {
             budget_bytes: self.config.get_kept_history_bytes(),
             is_primary: self.get_role() == Role::Primary,
             archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
+            peer_damaged_object_end: (self.iter_peer_histories())
+                .map(|(_, it)| it.damaged_object_end)
+                .fold(0, u64::max),
             deleted_end: (self.membership)
                 .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
             first_peer_number: (self.iter_peer_histories())

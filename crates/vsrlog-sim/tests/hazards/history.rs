@@ -8,6 +8,7 @@ use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
 use vsrlog_sim::{HistoryOptions, Nondeterminism, RuleId, Stage};
 
+use crate::history_copies::assert_removal_requires_waiver;
 use crate::script::*;
 
 const BUDGET_BYTES: u64 = 32 << 10;
@@ -154,7 +155,7 @@ pub(crate) fn has_only_lost_segments(cluster: &Cluster, replica: ReplicaId, coun
 }
 
 /// Returns an old segment of several blocks, which only records fill.
-fn find_record_segment(cluster: &Cluster) -> SegmentId {
+pub(crate) fn find_record_segment(cluster: &Cluster) -> SegmentId {
     *cluster.list_segments(A)[10..].iter().find(|id| id.get_object_size() > 8 << 10).unwrap()
 }
 
@@ -434,7 +435,7 @@ fn replica_with_one_damaged_segment_is_not_removed_before_the_others_are_copied(
     assert!(cluster.run_until(Duration::from_secs(60), is_copied));
     cluster.crash_replica(A);
     cluster.run_for_timeouts(2);
-    cluster.commit_membership(&[B], &[]);
+    assert_removal_requires_waiver(&mut cluster, B);
 }
 
 #[test]
@@ -449,7 +450,7 @@ fn segment_that_is_damaged_everywhere_does_not_prevent_the_removal_of_a_member()
     }
     cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 0);
 
-    cluster.commit_membership(&[A], &[]);
+    assert_removal_requires_waiver(&mut cluster, A);
 
     assert!(!cluster.get_membership().contains(B));
 }

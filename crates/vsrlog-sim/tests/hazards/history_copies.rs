@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vsrlog_core::operator::MembershipChange;
+use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
 use vsrlog_storage::format_history_file_name;
 
@@ -18,6 +19,14 @@ fn try_change(cluster: &mut Cluster, change: MembershipChange) -> bool {
         cluster.run_for_timeouts(1);
     }
     cluster.get_membership().get_epoch() > change.epoch
+}
+
+/// Once `voter` has lost one segment, removes all other members, which must need `allows_history_loss`.
+pub(crate) fn assert_removal_requires_waiver(cluster: &mut Cluster, voter: ReplicaId) {
+    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, voter, 1)));
+    let removal = cluster.create_change(&[voter], &[]);
+    assert!(!try_change(cluster, removal.clone()));
+    assert!(try_change(cluster, MembershipChange { allows_history_loss: true, ..removal }));
 }
 
 /// A is the only voter, and the standby B does not copy the history.
@@ -224,4 +233,70 @@ fn last_holder_of_the_history_stays_a_voter_until_its_successor_has_a_copy() {
     cluster.resume_stage(B, Stage::History);
     cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
     assert!(try_change(&mut cluster, change));
+}
+
+#[test]
+fn member_with_read_errors_is_not_removed_with_the_last_copy() {
+    let (mut cluster, removal) = start_with_last_copy_on_standby();
+    let name = format_history_file_name(find_record_segment(&cluster).number);
+    cluster.get_disk(A).set_unreadable_prefix(Some(name.leak()));
+    cluster.resume_stage(B, Stage::History);
+    let is_lost = |it: &Cluster| [A, B].iter().all(|&id| has_only_lost_segments(it, id, 1));
+    assert!(cluster.run_until(Duration::from_secs(20), is_lost));
+    assert!(!try_change(&mut cluster, removal));
+
+    cluster.get_disk(A).set_unreadable_prefix(None);
+    cluster.commit_membership(&[B], &[]);
+    assert_history_is_readable(&mut cluster, B);
+}
+
+#[test]
+fn damaged_object_prevents_a_removal_after_the_primary_that_found_it_is_erased() {
+    let mut options =
+        ClusterOptions { zones: vec![0, 1, 2], spare_zones: vec![1], ..create_options(true) };
+    options.protocol.scrub_interval_ms = 100;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_membership(&[A, B, C], &[D]);
+    commit_checkpoints(&mut cluster, client, &[A, B, C, D], 10);
+    let mut segments = cluster.select_stored_segments(D, &cluster.list_segments(D)).into_iter();
+    let id = segments.rfind(|id| id.get_object_size() > 8 << 10).unwrap();
+    cluster.crash_replica(D);
+    commit_checkpoints(&mut cluster, client, &[A, B, C], 30);
+    cluster.wait_until(|cluster| {
+        [A, B, C].iter().all(|&it| cluster.select_stored_segments(it, &[id]).is_empty())
+    });
+    cluster.corrupt_object(id, 0);
+    let is_found = |it: &Cluster| get_history(it, A).damaged_object_count == 1;
+    assert!(cluster.run_until(Duration::from_secs(20), is_found));
+    let removal = cluster.create_change(&[A, B, C], &[]);
+    assert!(!try_change(&mut cluster, removal.clone()));
+
+    cluster.erase_disk(A);
+    [B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::History));
+    assert!(!try_change(&mut cluster, removal));
+
+    [B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::History));
+    cluster.restart_replica(D);
+    cluster.commit_membership(&[A, B, C], &[]);
+    assert!(cluster.list_objects().contains(&(id, true)));
+}
+
+#[test]
+fn member_is_not_removed_with_the_last_log_that_has_required_ops() {
+    for last_required_op in [u64::MAX, 1] {
+        let mut options =
+            ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+        options.storage.log_retention = 256 << 10;
+        options.history.as_mut().unwrap().last_required_op = last_required_op;
+        let (mut cluster, _) = start_with_history(options);
+        cluster.commit_membership(&[A], &[B]);
+        cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+        cluster.commit_membership(&[B], &[A]);
+        cluster.wait_for_convergence();
+        let [old_op, new_op] = [A, B].map(|id| cluster.get_status(id).trimmed_op.0);
+        assert!(old_op < new_op, "{old_op} and {new_op}");
+
+        let removal = cluster.create_change(&[B], &[]);
+        assert_eq!(try_change(&mut cluster, removal), last_required_op == 1);
+    }
 }

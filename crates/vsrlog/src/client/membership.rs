@@ -5,11 +5,11 @@
 
 use std::time::{Duration, Instant};
 
-use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
 use vsrlog_core::quorum::{Member, MemberRole, Membership};
 use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use super::{Client, ClientError};
 
@@ -133,7 +133,8 @@ impl Client {
         .await
     }
 
-    /// Waits, without a time limit, until the member `id` is [ready](ReplicaStatus::is_ready).
+    /// Waits, without a time limit, until the member `id` is [ready](ReplicaStatus::is_ready), or has the
+    /// committed log and waits only for a primary that cannot commit, as on full disks.
     /// Meanwhile `report_progress` gets its status, or `None` if it does not answer, up to ten times per
     /// second.
     pub async fn wait_until_caught_up(
@@ -142,7 +143,7 @@ impl Client {
         mut report_progress: impl FnMut(Option<&ReplicaStatus>),
     ) -> Result<(), ClientError> {
         // The answer tells this client where the member is.
-        self.find_current_status().await?;
+        let commit = self.find_current_status().await?.commit;
         let client = self.with_timeout(STATUS_TIMEOUT);
         loop {
             let status = match client.get_status(id).await {
@@ -150,7 +151,13 @@ impl Client {
                 result => Some(result?),
             };
             report_progress(status.as_ref());
-            if status.is_some_and(|status| status.is_ready()) {
+            let is_caught_up = status.is_some_and(|status| match status.wait_reason {
+                Some(WaitReason::PrimaryNotServing { .. }) => {
+                    status.synced_op >= commit.max(status.commit)
+                }
+                _ => status.is_ready(),
+            });
+            if is_caught_up {
                 return Ok(());
             }
             self.sleep_for(PROGRESS_INTERVAL).await;
@@ -243,6 +250,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | HistoryNotCopied { .. }
                             | ChangeRefusal::VotersLackHistory { .. }
                             | ChangeRefusal::NoLinkedSuccessor
+                            | ChangeRefusal::LogNotImported { .. }
                     )
             )
     )
