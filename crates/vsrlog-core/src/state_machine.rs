@@ -37,6 +37,8 @@ pub struct ApplyContext {
     pub caller: ClientIdentity,
     pub(crate) time_steps: TimeSteps,
     pub(crate) op_gaps: &'static OpGaps,
+    /// The address of the validator that has accepted the request, if the request is not empty.
+    pub(crate) validator_address: Option<usize>,
 }
 
 /// The cluster has activated a version of the state machine that this binary does not have.
@@ -65,6 +67,7 @@ impl ApplyContext {
             history_budget_bytes: None,
             time_steps: TimeSteps::default(),
             op_gaps: &NO_GAPS,
+            validator_address: None,
         }
     }
 

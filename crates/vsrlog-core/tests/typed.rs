@@ -1,6 +1,8 @@
 //! A typed value decodes to the value that was encoded, in bounded memory, or is refused.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -269,4 +271,152 @@ fn data_of_the_first_format_is_reported_until_a_checkpoint_replaces_it() {
         }
         assert_eq!(is_reported, expected, "format {format}, captured: {is_captured}");
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Route {
+    Card,
+    Wire,
+}
+
+#[test]
+fn aliases_in_a_hashed_collection_are_accepted_in_every_order() {
+    #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    enum Renamed {
+        #[serde(alias = "Card")]
+        Debit,
+        Wire,
+    }
+    #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    struct RenamedTerms {
+        #[serde(alias = "limit")]
+        maximum: u64,
+    }
+    for _ in 0..100 {
+        let expected = HashSet::from([Renamed::Debit, Renamed::Wire]);
+        assert_eq!(convert_value(HashSet::from([Route::Card, Route::Wire])), Ok(expected));
+    }
+    let stored: HashSet<_> = (0..100).map(|limit| (Route::Card, Terms { limit })).collect();
+    let expected = (0..100).map(|maximum| (Renamed::Debit, RenamedTerms { maximum }));
+    assert_eq!(convert_value(stored), Ok(expected.collect::<HashSet<_>>()));
+}
+
+#[test]
+fn nested_hash_map_that_is_written_as_pairs_is_accepted_in_every_order() {
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+    struct Posting(HashMap<u64, u64>);
+    impl From<Vec<(u64, u64)>> for Posting {
+        fn from(pairs: Vec<(u64, u64)>) -> Self {
+            Self(pairs.into_iter().collect())
+        }
+    }
+    impl From<Posting> for Vec<(u64, u64)> {
+        fn from(posting: Posting) -> Self {
+            posting.0.into_iter().collect()
+        }
+    }
+    let create_posting = |count| Posting((0..count).map(|key| (key, count - key)).collect());
+    let postings: Vec<_> = (0..20).map(create_posting).collect();
+    assert_eq!(convert_value(postings.clone()), Ok(postings));
+}
+
+#[test]
+fn variant_that_is_decoded_as_another_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    enum Reduced {
+        Card,
+        #[serde(other)]
+        Unknown,
+    }
+    assert_refused::<BTreeSet<Route>>(vec![Route::Wire, Route::Card], "order");
+    assert_refused::<Reduced>(Route::Wire, "changes a stored value");
+}
+
+#[test]
+fn set_accepts_reordered_fields_and_variants() {
+    #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Grant {
+        user: u64,
+        account: u64,
+    }
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct ReorderedGrant {
+        account: u64,
+        user: u64,
+    }
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum ReorderedRoute {
+        Wire,
+        Card,
+    }
+    let pairs = [(1, 9), (2, 8)];
+    let grants = pairs.map(|(user, account)| Grant { user, account });
+    assert_refused::<BTreeSet<ReorderedGrant>>(grants.to_vec(), "order");
+    let expected = BTreeSet::from(pairs.map(|(user, account)| ReorderedGrant { account, user }));
+    let stored = BTreeSet::from([BTreeSet::from(grants)]);
+    assert_eq!(convert_value(stored), Ok(BTreeSet::from([expected])));
+    let expected = BTreeSet::from([ReorderedRoute::Card, ReorderedRoute::Wire]);
+    assert_eq!(convert_value(BTreeSet::from([Route::Card, Route::Wire])), Ok(expected));
+}
+
+#[test]
+fn borrowed_cow_is_encoded() {
+    assert_eq!(convert_value(Cow::Borrowed("ok")), Ok("ok".to_owned()));
+}
+
+#[test]
+fn buffered_hash_map_with_a_fixed_hasher_is_encoded() {
+    type Labels = HashMap<String, u64, BuildHasherDefault<DefaultHasher>>;
+    #[derive(Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        labels: Labels,
+    }
+    let mut labels = Labels::with_capacity_and_hasher(1000, Default::default());
+    labels.extend((0..20).map(|index| (format!("label-{index}"), index)));
+    convert_value::<Tagged<Labels>>(Tagged::Account(labels.clone())).unwrap();
+    convert_value::<Flattened>(Flattened { labels }).unwrap();
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RouteService;
+
+impl TypedStateMachine for RouteService {
+    const NAME: &'static str = "test";
+
+    type Request = BTreeSet<Route>;
+    type Reply = BTreeSet<Route>;
+    type Query = ();
+    type Answer = ();
+
+    fn apply_request(&mut self, _: &ApplyContext, routes: Self::Request) -> Self::Reply {
+        routes
+    }
+
+    fn answer_query(&self, (): ()) {}
+}
+
+#[test]
+fn converted_request_of_the_second_format_replays_with_its_old_reply() {
+    fn encode_old_input(value: impl Value) -> Vec<u8> {
+        [&encode_value(&value, Vec::new()).unwrap()[..], b"\xffvsr2\xc0\x9e\xfe"].concat()
+    }
+    let routes = vec![Route::Wire, Route::Card, Route::Wire];
+    let validate_replay = RouteService.get_replay_validator().unwrap();
+    assert!(validate_replay(&encode_input(&routes).unwrap(), 1).is_err());
+
+    let request = encode_old_input(routes);
+    assert!(RouteService.get_request_validator().unwrap()(&request, 1).is_err());
+    assert_eq!(validate_replay(&request, 1), Ok(()));
+    let context = ApplyContext::new(Default::default(), Default::default());
+    let expected = encode_value(&[Route::Card, Route::Wire], vec![3]).unwrap();
+    assert_eq!(RouteService.apply(&context, &request), expected);
+
+    #[derive(Serialize, Deserialize)]
+    struct Empty {}
+    let create_terms = || Terms { limit: "none".to_owned() };
+    assert!(decode_input::<Empty>(&encode_old_input(create_terms())).is_err());
+    let request = encode_old_input(Tagged::Account(create_terms()));
+    assert!(decode_input::<Tagged<Empty>>(&request).is_err());
 }

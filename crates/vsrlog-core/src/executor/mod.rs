@@ -342,6 +342,7 @@ impl<S: StateMachine> Executor<S> {
             history_budget_bytes: self.state.history_budget_bytes,
             time_steps,
             op_gaps: self.context_op_gaps,
+            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A request or a query is the [self-describing encoding](crate::value) of its value and then
 //! `INPUT_SUFFIX`, so it is never empty. A reply is an `Outcome` in `postcard`, and after
-//! `Outcome::Encoded` the encoding of its value. A log may also hold requests of release 0.1.0.
+//! `Outcome::Encoded` the encoding of its value. A log may also hold requests of earlier formats.
 
 mod first_format;
 mod shape;
@@ -15,10 +15,14 @@ use serde::de::DeserializeOwned;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
-use crate::value::{decode_untrusted, decode_value, encode_message};
+use crate::value::{
+    SetEncoding, decode_second_format, decode_untrusted, decode_value, encode_message,
+};
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
-const INPUT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
+const INPUT_SUFFIX: &[u8] = b"\xffvsr3\xc0\x9e\xfe";
+/// A committed request with this suffix may have been admitted although its type converts it.
+const SECOND_FORMAT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
 
 /// A deterministic application whose state fits in memory. Every such type is a [`StateMachine`].
 ///
@@ -89,10 +93,11 @@ impl Outcome<()> {
 
 /// Encodes a request or a query. Fails if a replica would decode another value than `value`.
 pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, EncodingError> {
-    let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
-        message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
-        execution: Execution::NotExecuted,
-    })?;
+    let mut bytes =
+        encode_message(value, Vec::new(), SetEncoding::Tagged).map_err(|error| EncodingError {
+            message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
+            execution: Execution::NotExecuted,
+        })?;
     bytes.extend_from_slice(INPUT_SUFFIX);
     Ok(bytes)
 }
@@ -116,9 +121,12 @@ pub fn decode_output<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T,
 /// Decodes a committed request, for example one from a subscription. It accepts what any release has
 /// admitted, without limits on memory, so do not pass it bytes from an untrusted source.
 pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    let result = match bytes.strip_suffix(INPUT_SUFFIX) {
-        Some(bytes) => decode_value(bytes).map_err(|error| error.to_string()),
-        None => first_format::decode_input(bytes),
+    let result = if let Some(bytes) = bytes.strip_suffix(INPUT_SUFFIX) {
+        decode_value(bytes).map_err(|error| error.to_string())
+    } else if let Some(bytes) = bytes.strip_suffix(SECOND_FORMAT_SUFFIX) {
+        decode_second_format(bytes).map_err(|error| error.to_string())
+    } else {
+        first_format::decode_input(bytes)
     };
     result.map_err(create_input_error::<T>)
 }
@@ -126,7 +134,8 @@ pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, 
 /// Decodes a request or a query as a client has sent it. The encoding of release 0.1.0 is refused,
 /// because its decoder bounds neither the depth nor the number of elements.
 fn decode_new_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    let result = match bytes.strip_suffix(INPUT_SUFFIX) {
+    let result = match bytes.strip_suffix(INPUT_SUFFIX).or(bytes.strip_suffix(SECOND_FORMAT_SUFFIX))
+    {
         Some(bytes) => decode_untrusted(bytes).map_err(|error| error.to_string()),
         None => Err("they lack the suffix that `encode_input` appends".to_owned()),
     };
@@ -155,19 +164,23 @@ fn validate_request<S: TypedStateMachine>(
 /// a new version of a library could change, such as the name of a type.
 fn process_input<I, O: Serialize + DeserializeOwned>(
     bytes: &[u8],
-    decode: fn(&[u8]) -> Result<I, EncodingError>,
+    input: Result<I, EncodingError>,
     process: impl FnOnce(I) -> O,
 ) -> Vec<u8> {
-    let Ok(input) = decode(bytes) else {
+    let Ok(input) = input else {
         let message =
             "the replica cannot decode the call as its Request or Query type in the active version";
         return Outcome::InvalidInput(message.to_owned()).encode();
     };
     let output = process(input);
-    if !bytes.ends_with(INPUT_SUFFIX) {
+    let set_encoding = if bytes.ends_with(INPUT_SUFFIX) {
+        SetEncoding::Tagged
+    } else if bytes.ends_with(SECOND_FORMAT_SUFFIX) {
+        SetEncoding::Sequence
+    } else {
         return first_format::encode_output(output);
-    }
-    encode_message(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
+    };
+    encode_message(&output, Outcome::Encoded.encode(), set_encoding).unwrap_or_else(|_| {
         Outcome::InvalidOutput(
             "the replica cannot encode its Reply or Answer so that it decodes to the same value"
                 .to_owned(),
@@ -189,16 +202,30 @@ impl<S: TypedStateMachine> StateMachine for S {
         Some(|request, version| validate_request::<S>(decode_new_input(request), version))
     }
 
+    // `apply` compares the address of the result, which inlining could duplicate.
+    #[inline(never)]
     fn get_replay_validator(&self) -> Option<RequestValidator> {
         Some(|request, version| validate_request::<S>(decode_input(request), version))
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        process_input(request, decode_input, |request| self.apply_request(context, request))
+        let input = decode_input(request);
+        // Other replicas may apply a request that this type's validator has accepted, so it must not be
+        // skipped. A wrapper with another validator may pass malformed bytes, which get an error reply.
+        if let Err(error) = &input
+            && !request.is_empty()
+            && context.validator_address == self.get_replay_validator().map(|it| it as usize)
+        {
+            panic!(
+                "the request of op {} passed validation, and then failed to decode: {}",
+                context.op, error.message
+            );
+        }
+        process_input(request, input, |request| self.apply_request(context, request))
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
-        process_input(query, decode_new_input, |query| self.answer_query(query))
+        process_input(query, decode_new_input(query), |query| self.answer_query(query))
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
@@ -207,5 +234,35 @@ impl<S: TypedStateMachine> StateMachine for S {
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         checkpoint.read_value().map(|state| *self = state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Serialize, serde::Deserialize)]
+    struct EmptyState;
+
+    impl TypedStateMachine for EmptyState {
+        const NAME: &'static str = "test";
+
+        type Request = ();
+        type Reply = ();
+        type Query = ();
+        type Answer = ();
+
+        fn apply_request(&mut self, _: &ApplyContext, (): ()) {}
+
+        fn answer_query(&self, (): ()) {}
+    }
+
+    #[test]
+    fn validated_request_that_fails_to_decode_is_not_skipped() {
+        let mut context = ApplyContext::new(Default::default(), Default::default());
+        assert!(decode_output::<()>(&EmptyState.apply(&context, b"malformed")).is_err());
+        context.validator_address = EmptyState.get_replay_validator().map(|it| it as usize);
+        assert!(decode_output::<()>(&EmptyState.apply(&context, b"")).is_err());
+        assert!(std::panic::catch_unwind(|| EmptyState.apply(&context, b"malformed")).is_err());
     }
 }

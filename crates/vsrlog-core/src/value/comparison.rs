@@ -29,11 +29,10 @@ pub(super) struct Comparison<'a> {
 impl<'a> Comparison<'a> {
     /// Fails unless `restored` has all the data of `stored`.
     pub(super) fn check_encodings(
-        (stored, decoding): (&'a [u8], &'a DecodingTrace),
-        (restored, encoding): (&'a [u8], &'a EncodingTrace),
+        (stored, decoding): (Document<'a>, &'a DecodingTrace),
+        (restored, encoding): (Document<'a>, &'a EncodingTrace),
         order_check: OrderCheck,
     ) -> Result {
-        let (stored, restored) = (Document::new(stored), Document::new(restored));
         let mut this = Self { stored, decoding, restored, encoding, order_check, path: Vec::new() };
         match this.check_value(Position::Offset(0), Position::Offset(0)) {
             Err(error) if !this.path.is_empty() => {
@@ -54,21 +53,20 @@ impl<'a> Comparison<'a> {
             (Node::Some(stored), Node::Some(restored)) => self.check_value(stored, restored),
             (_, Node::Some(restored)) => self.check_value(stored, restored),
             (Node::Variant(name, content), Node::Variant(restored_name, restored_content))
-                if content.is_some() == restored_content.is_some()
-                    && (name == restored_name || self.decoding.has_matched_names(stored)) =>
+                if content.is_some() == restored_content.is_some() && name == restored_name =>
             {
                 let contents = content.zip(restored_content);
                 contents.map_or(Ok(()), |contents| self.check_child(Some(name), contents))
             }
             (Node::Sequence(elements), Node::Sequence(restored_elements)) => {
                 check_count(elements.len(), restored_elements.len())?;
-                let indexes = self.match_keys(&elements, &restored_elements, restored)?;
+                let indexes = self.match_keys(&elements, &restored_elements, (stored, restored))?;
                 elements.into_iter().zip(indexes).try_for_each(|(element, index)| {
                     self.check_value(element, restored_elements[index.ok_or_else(create_error)?])
                 })
             }
             (Node::Map(keys, values), Node::Map(restored_keys, restored_values)) => {
-                let indexes = self.match_keys(&keys, &restored_keys, restored)?;
+                let indexes = self.match_keys(&keys, &restored_keys, (stored, restored))?;
                 let mut added_values: Vec<_> = restored_values.iter().copied().map(Some).collect();
                 indexes.iter().flatten().for_each(|&index| added_values[index] = None);
                 for ((key, value), index) in keys.into_iter().zip(values).zip(indexes) {
@@ -123,32 +121,49 @@ impl<'a> Comparison<'a> {
         is_found
     }
 
-    /// Returns for each of `keys` a distinct index in `restored_keys`, which belong to `collection`.
+    /// Returns for each of `keys` a distinct index in `restored_keys`. They belong to the collections
+    /// at `stored` and `restored`.
     fn match_keys(
         &mut self,
         keys: &[Position<'a>],
         restored_keys: &[Position<'a>],
-        collection: Position<'a>,
+        (stored, restored): (Position<'a>, Position<'a>),
     ) -> Result<Vec<Option<usize>>> {
-        if self.order_check == OrderCheck::Strict && !self.encoding.is_unordered(collection) {
+        let is_unordered = self.order_check == OrderCheck::Disabled
+            || self.encoding.is_unordered(restored)
+            || self.stored.is_set(stored) && self.restored.is_set(restored);
+        if !is_unordered {
             return Ok((0..keys.len())
                 .map(|it| (it < restored_keys.len()).then_some(it))
                 .collect());
         }
-        let mut hasher = KeyHasher { field_paths: BTreeSet::new(), is_stored: true };
-        let hashes = keys.iter().map(|&key| hasher.hash_key(&mut self.stored, key, 0));
-        let hashes = hashes.collect::<Result<Vec<_>>>()?;
-        hasher.is_stored = false;
-        let mut candidates = BTreeMap::<_, Vec<_>>::new();
-        for (index, &key) in restored_keys.iter().enumerate().rev() {
-            candidates.entry(hasher.hash_key(&mut self.restored, key, 0)?).or_default().push(index);
-        }
-        let mut indexes: Vec<_> = hashes.iter().map(|it| candidates.get_mut(it)?.pop()).collect();
-        // A key with an alias in it has another hash, and usually the same index.
-        let unmatched: BTreeSet<_> = candidates.into_values().flatten().collect();
-        for &index in unmatched.range(..keys.len()) {
-            if indexes[index].is_none() && self.decoding.has_matched_names(keys[index]) {
-                indexes[index] = Some(index);
+        let mut indexes = vec![None; keys.len()];
+        let mut is_matched = vec![false; restored_keys.len()];
+        for is_exact in [true, false] {
+            let mut hasher = KeyHasher {
+                encoding: self.encoding,
+                field_paths: BTreeSet::new(),
+                is_stored: true,
+                is_exact,
+            };
+            let mut unmatched = Vec::new();
+            for (index, &key) in indexes.iter_mut().zip(keys).filter(|(it, _)| it.is_none()) {
+                unmatched.push((index, hasher.hash_key(&mut self.stored, key, 0)?));
+            }
+            if unmatched.is_empty() {
+                break;
+            }
+            hasher.is_stored = false;
+            let mut candidates = BTreeMap::<_, Vec<_>>::new();
+            for index in (0..restored_keys.len()).rev().filter(|&index| !is_matched[index]) {
+                let hash = hasher.hash_key(&mut self.restored, restored_keys[index], 0)?;
+                candidates.entry(hash).or_default().push(index);
+            }
+            for (index, hash) in unmatched {
+                *index = candidates
+                    .get_mut(&hash)
+                    .and_then(Vec::pop)
+                    .inspect(|&it| is_matched[it] = true);
             }
         }
         Ok(indexes)
@@ -156,12 +171,16 @@ impl<'a> Comparison<'a> {
 }
 
 /// Hashes the keys of a collection, without the fields that no stored key has.
-struct KeyHasher {
+struct KeyHasher<'a> {
+    encoding: &'a EncodingTrace,
     field_paths: BTreeSet<u64>,
     is_stored: bool,
+    /// If false, the hash omits what may differ between equal keys: the order of nested elements,
+    /// `Some`, and the fields that `skip_serializing_if` omits.
+    is_exact: bool,
 }
 
-impl KeyHasher {
+impl KeyHasher<'_> {
     fn hash_key<'a>(
         &mut self,
         document: &mut Document<'a>,
@@ -172,16 +191,23 @@ impl KeyHasher {
             Node::Scalar(tag, bits) => Ok(mix_hashes(tag.into(), hash_bytes(bits.to_le_bytes()))),
             Node::String(text) | Node::Variant(text, None) => Ok(hash_bytes(text)),
             Node::Bytes(bytes) => Ok(hash_bytes(bytes)),
+            Node::Some(content) if !self.is_exact => self.hash_key(document, content, path),
             Node::Some(content) => Ok(mix_hashes(0, self.hash_key(document, content, path)?)),
             Node::Variant(name, Some(content)) => {
                 let path = mix_hashes(path, hash_bytes(name));
                 Ok(mix_hashes(path, self.hash_key(document, content, path)?))
             }
             Node::Sequence(elements) => elements.into_iter().try_fold(1, |hash, element| {
-                Ok(mix_hashes(hash, self.hash_key(document, element, path)?))
+                let part = self.hash_key(document, element, path)?;
+                Ok(if self.is_exact { mix_hashes(hash, part) } else { mix_hashes(1, part).wrapping_add(hash) })
             }),
             Node::Map(names, values) => {
                 names.into_iter().zip(values).try_fold(0_u64, |sum, (name, value)| {
+                    if !self.is_exact
+                        && matches!(name, Position::Name(name) if self.encoding.is_skipped_anywhere(name))
+                    {
+                        return Ok(sum);
+                    }
                     let path = mix_hashes(path, self.hash_key(document, name, path)?);
                     if self.is_stored {
                         self.field_paths.insert(path);

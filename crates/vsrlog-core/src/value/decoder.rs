@@ -4,6 +4,7 @@ use serde::de::value::{BorrowedStrDeserializer, SeqDeserializer};
 use serde::de::{self, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor};
 use serde::{Deserialize, forward_to_deserialize_any};
 
+use super::aliases::NameTrace;
 use super::document::Position;
 use super::tuple::TupleVisitor;
 use super::{Limits, NEW_NAME, ValueError, find_name, tag};
@@ -16,13 +17,19 @@ type Result<T> = std::result::Result<T, ValueError>;
 pub(super) struct DecodingTrace {
     matched_offsets: Vec<usize>,
     ignored_offsets: Vec<usize>,
+    /// Whether the type has read a value without naming its kind, as `serde` does to buffer it.
+    pub(super) is_buffered: bool,
 }
 
 impl DecodingTrace {
-    /// Returns whether a struct or an enum has read the names at `position` without a buffer. A name
+    /// Returns whether a struct has read the names at `position` without a buffer. A name
     /// that it has neither ignored nor written again is then an alias.
     pub(super) fn has_matched_names(&self, position: Position<'_>) -> bool {
         position.is_among(&self.matched_offsets)
+    }
+
+    pub(super) fn has_ignored_values(&self) -> bool {
+        !self.ignored_offsets.is_empty()
     }
 
     pub(super) fn is_ignored(&self, position: Position<'_>) -> bool {
@@ -40,7 +47,10 @@ pub(super) struct Decoder<'de> {
     decoded_bytes: usize,
     /// The name of the field or variant whose value is being decoded.
     last_name: &'de str,
+    /// The declared fields of the next value, if it is a struct.
+    next_fields: &'static [Name],
     pub(super) trace: DecodingTrace,
+    name_trace: Option<NameTrace>,
 }
 
 impl<'de> Decoder<'de> {
@@ -59,7 +69,16 @@ impl<'de> Decoder<'de> {
             decoded_bytes,
             last_name,
             trace,
+            name_trace: None,
+            next_fields: &[],
         }
+    }
+
+    /// Decodes a `T`, and returns the names that it has read.
+    pub(super) fn trace_names<T: Deserialize<'de>>(mut self) -> Option<NameTrace> {
+        self.name_trace = Some(NameTrace::default());
+        self.decode_exactly::<T>().ok()?;
+        self.name_trace
     }
 
     pub(super) fn count_remaining_bytes(&self) -> usize {
@@ -148,6 +167,20 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
+    fn decode_name<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+        declared_names: &'static [Name],
+    ) -> Result<S::Value> {
+        let offset = self.get_offset();
+        let identifier = seed.deserialize(self.take_name()?)?;
+        if let Some(trace) = &mut self.name_trace {
+            trace.record_name(&identifier, declared_names, self.last_name, offset);
+        }
+        Ok(identifier)
+    }
+
+    #[inline]
     fn decode_nested<T>(&mut self, decode: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         if self.depth == self.limits.max_depth {
             return Err(ValueError::new("the value is nested too deeply"));
@@ -169,6 +202,7 @@ impl<'de> Decoder<'de> {
 
     #[inline]
     fn decode_any<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value> {
+        let fields = std::mem::take(&mut self.next_fields);
         self.add_decoded_bytes(size_of::<V::Value>())?;
         let [tag] = self.take_array()?;
         match tag {
@@ -190,13 +224,13 @@ impl<'de> Decoder<'de> {
             tag::BYTE_STRING => visitor.visit_borrowed_bytes(self.take_sized()?),
             tag::NONE => visitor.visit_none(),
             tag::SOME => self.decode_nested(|decoder| visitor.visit_some(decoder)),
-            tag::SEQUENCE => self.decode_compound(|decoder| visitor.visit_seq(decoder)),
+            tag::SEQUENCE | tag::SET => self.decode_compound(|decoder| visitor.visit_seq(decoder)),
             tag::BYTE_SEQUENCE => {
                 let bytes = self.take_sized()?.iter().copied().map(ByteDecoder);
                 SeqDeserializer::new(bytes).deserialize_any(visitor)
             }
             tag::MAP | tag::STRUCT => self.decode_compound(|decoder| {
-                visitor.visit_map(Entries { decoder, has_names: tag == tag::STRUCT })
+                visitor.visit_map(Entries { decoder, fields, has_names: tag == tag::STRUCT })
             }),
             // As in JSON, which is what `serde` expects when it buffers an enum.
             tag::UNIT_VARIANT => self.take_name()?.deserialize_any(visitor),
@@ -232,17 +266,25 @@ macro_rules! forward_to_decode_any {
 impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     type Error = ValueError;
 
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.trace.is_buffered = true;
+        self.decode_any(visitor)
+    }
+
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: Name,
-        _: &'static [Name],
+        variants: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
         self.add_decoded_bytes(size_of::<V::Value>())?;
-        self.trace.matched_offsets.push(self.get_offset());
         match self.take_array()? {
-            [tag::UNIT_VARIANT] => visitor.visit_enum(self.take_name()?),
-            [tag::VARIANT] => self.decode_nested(|decoder| visitor.visit_enum(decoder)),
+            [tag::UNIT_VARIANT] => {
+                visitor.visit_enum(Variant { decoder: self, variants, has_content: false })
+            }
+            [tag::VARIANT] => self.decode_nested(|decoder| {
+                visitor.visit_enum(Variant { decoder, variants, has_content: true })
+            }),
             _ => Err(de::Error::invalid_type(de::Unexpected::Other("no variant"), &visitor)),
         }
     }
@@ -254,9 +296,10 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     fn deserialize_struct<V: Visitor<'de>>(
         self,
         _: Name,
-        _: &'static [Name],
+        fields: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
+        self.next_fields = fields;
         self.trace.matched_offsets.push(self.get_offset());
         self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
     }
@@ -301,7 +344,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_bytes() deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(Name)
-        deserialize_seq() deserialize_map() deserialize_identifier() deserialize_any()
+        deserialize_seq() deserialize_map() deserialize_identifier()
     }
 }
 
@@ -314,28 +357,44 @@ impl<'de> de::SeqAccess<'de> for Decoder<'de> {
     }
 }
 
-impl<'de> de::EnumAccess<'de> for &mut Decoder<'de> {
+/// A variant of an enum that declares `variants`.
+struct Variant<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    variants: &'static [Name],
+    has_content: bool,
+}
+
+impl<'a, 'de> Variant<'a, 'de> {
+    fn into_content(self) -> Result<&'a mut Decoder<'de>> {
+        if self.has_content {
+            return Ok(self.decoder);
+        }
+        Err(de::Error::invalid_type(de::Unexpected::UnitVariant, &"a variant with content"))
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for Variant<'_, 'de> {
     type Error = ValueError;
     type Variant = Self;
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self)> {
-        Ok((seed.deserialize(self.take_name()?)?, self))
+        Ok((self.decoder.decode_name(seed, self.variants)?, self))
     }
 }
 
-impl<'de> de::VariantAccess<'de> for &mut Decoder<'de> {
+impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     type Error = ValueError;
 
     fn unit_variant(self) -> Result<()> {
-        Deserialize::deserialize(self)
+        if self.has_content { Deserialize::deserialize(self.decoder) } else { Ok(()) }
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {
-        seed.deserialize(self)
+        seed.deserialize(self.into_content()?)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {
-        self.deserialize_tuple(length, visitor)
+        self.into_content()?.deserialize_tuple(length, visitor)
     }
 
     fn struct_variant<V: Visitor<'de>>(
@@ -343,13 +402,14 @@ impl<'de> de::VariantAccess<'de> for &mut Decoder<'de> {
         fields: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
-        self.deserialize_struct("", fields, visitor)
+        self.into_content()?.deserialize_struct("", fields, visitor)
     }
 }
 
 /// The entries of a map, or the fields of a struct.
 struct Entries<'a, 'de> {
     decoder: &'a mut Decoder<'de>,
+    fields: &'static [Name],
     has_names: bool,
 }
 
@@ -359,7 +419,7 @@ impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
         if self.has_names && self.decoder.peek_tag()? != tag::END {
-            return seed.deserialize(self.decoder.take_name()?).map(Some);
+            return self.decoder.decode_name(seed, self.fields).map(Some);
         }
         de::SeqAccess::next_element_seed(self.decoder, seed)
     }

@@ -46,11 +46,24 @@ pub(super) struct Document<'a> {
     names: Vec<(usize, &'a str)>,
     /// By start offset. Without it, a value would be scanned once for each level above it.
     end_offsets: BTreeMap<usize, usize>,
+    /// By offset, the names that replace aliases.
+    resolved_names: &'a BTreeMap<usize, &'static str>,
 }
 
 impl<'a> Document<'a> {
     pub(super) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: Vec::new(), end_offsets: BTreeMap::new() }
+        Self::with_resolved_names(bytes, const { &BTreeMap::new() })
+    }
+
+    pub(super) fn with_resolved_names(
+        bytes: &'a [u8],
+        resolved_names: &'a BTreeMap<usize, &'static str>,
+    ) -> Self {
+        Self { bytes, names: Vec::new(), end_offsets: BTreeMap::new(), resolved_names }
+    }
+
+    pub(super) fn is_set(&self, position: Position<'_>) -> bool {
+        matches!(position, Position::Offset(offset) if self.bytes[offset] == tag::SET)
     }
 
     /// `position` is offset 0, or comes from an earlier result.
@@ -78,7 +91,7 @@ impl<'a> Document<'a> {
             tag::VARIANT => {
                 Node::Variant(self.take_name(decoder)?, Some(self.skip_value(decoder)?))
             }
-            tag::SEQUENCE | tag::MAP | tag::STRUCT => {
+            tag::SEQUENCE | tag::SET | tag::MAP | tag::STRUCT => {
                 let (mut keys, mut values) = (Vec::new(), Vec::new());
                 while decoder.peek_tag()? != tag::END {
                     match tag {
@@ -89,7 +102,11 @@ impl<'a> Document<'a> {
                     values.push(self.skip_value(decoder)?);
                 }
                 decoder.take_array::<1>()?;
-                if tag == tag::SEQUENCE { Node::Sequence(values) } else { Node::Map(keys, values) }
+                if matches!(tag, tag::SEQUENCE | tag::SET) {
+                    Node::Sequence(values)
+                } else {
+                    Node::Map(keys, values)
+                }
             }
             _ => return Err(ValueError::new(format_args!("tag {tag} does not begin a value"))),
         })
@@ -110,6 +127,12 @@ impl<'a> Document<'a> {
     }
 
     fn take_name(&mut self, decoder: &mut Decoder<'a>) -> Result<&'a str, ValueError> {
+        let offset = self.bytes.len() - decoder.count_remaining_bytes();
+        let name = self.take_stored_name(decoder)?;
+        Ok(self.resolved_names.get(&offset).copied().unwrap_or(name))
+    }
+
+    fn take_stored_name(&mut self, decoder: &mut Decoder<'a>) -> Result<&'a str, ValueError> {
         let number = decoder.take_varint()?;
         if number != NEW_NAME {
             return super::find_name(&self.names, number).map(|(_, name)| name);

@@ -6,7 +6,7 @@ use serde::ser::{self, Serialize};
 
 use super::document::Position;
 use super::order::{get_base_name, is_hashed};
-use super::{MAX_ENCODED_DEPTH, NEW_NAME, ValueError, tag};
+use super::{MAX_ENCODED_DEPTH, NEW_NAME, SetEncoding, ValueError, tag};
 
 type Name = &'static str;
 type Result<T = ()> = std::result::Result<T, ValueError>;
@@ -18,12 +18,17 @@ pub(super) struct EncodingTrace {
     unordered_offsets: Vec<usize>,
     /// The offset of a struct, and a field that `skip_serializing_if` has omitted from it.
     skipped_fields: BTreeSet<(usize, Name)>,
+    skipped_names: BTreeSet<Name>,
 }
 
 impl EncodingTrace {
     /// Returns whether the parts of the value at `position` are identified by key, and not by index.
     pub(super) fn is_unordered(&self, position: Position<'_>) -> bool {
         position.is_among(&self.unordered_offsets)
+    }
+
+    pub(super) fn is_skipped_anywhere(&self, name: &str) -> bool {
+        self.skipped_names.contains(name)
     }
 
     pub(super) fn has_skipped_field(&self, position: Position<'_>, name: &str) -> bool {
@@ -35,17 +40,23 @@ pub(super) struct Encoder {
     bytes: Vec<u8>,
     /// The position of each name that has been written.
     names: BTreeMap<Name, u32>,
+    /// The number of occurrences of names so far.
+    name_count: usize,
+    set_encoding: SetEncoding,
     depth: usize,
     trace: Option<EncodingTrace>,
 }
 
 impl Encoder {
-    pub(super) fn new(bytes: Vec<u8>) -> Self {
-        Self { bytes, names: BTreeMap::new(), depth: 0, trace: None }
+    pub(super) fn new(bytes: Vec<u8>, set_encoding: SetEncoding) -> Self {
+        Self { bytes, names: BTreeMap::new(), name_count: 0, set_encoding, depth: 0, trace: None }
     }
 
     pub(super) fn encode_with_trace(value: &impl Serialize) -> Result<(Vec<u8>, EncodingTrace)> {
-        let mut encoder = Self { trace: Some(EncodingTrace::default()), ..Self::new(Vec::new()) };
+        let mut encoder = Self {
+            trace: Some(EncodingTrace::default()),
+            ..Self::new(Vec::new(), SetEncoding::Tagged)
+        };
         value.serialize(&mut encoder)?;
         Ok((encoder.bytes, encoder.trace.unwrap_or_default()))
     }
@@ -79,6 +90,7 @@ impl Encoder {
     }
 
     fn write_name(&mut self, name: Name) -> Result {
+        self.name_count += 1;
         if let Some(&position) = self.names.get(name) {
             self.write_varint(NEW_NAME + u128::from(position));
             return Ok(());
@@ -271,7 +283,14 @@ impl<'a> ser::Serializer for &'a mut Encoder {
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
         let compound = self.begin_collection(tag::SEQUENCE, is_hashed::<I>)?;
+        let name_count = compound.encoder.name_count;
         elements.into_iter().try_for_each(|element| element.serialize(&mut *compound.encoder))?;
+        if compound.encoder.name_count > name_count
+            && compound.encoder.set_encoding == SetEncoding::Tagged
+            && matches!(get_base_name::<I>(), "BTreeSet" | "HashSet")
+        {
+            compound.encoder.bytes[compound.start] = tag::SET;
+        }
         compound.finish_compound()
     }
 
@@ -348,6 +367,7 @@ macro_rules! implement_compounds {
             $(fn skip_field(&mut self, $field: Name) -> Result {
                 if let Some(trace) = &mut self.encoder.trace {
                     trace.skipped_fields.insert((self.start, $field));
+                    trace.skipped_names.insert($field);
                 }
                 Ok(())
             })?)*

@@ -77,7 +77,7 @@ impl Fingerprinter {
 #[inline]
 fn append_hash(hash: u64, part: u64, order_check: OrderCheck) -> u64 {
     match order_check {
-        OrderCheck::Strict => mix_hashes(hash, part),
+        OrderCheck::Strict | OrderCheck::ExceptMergedMaps => mix_hashes(hash, part),
         OrderCheck::Disabled => hash.wrapping_add(part),
     }
 }
@@ -194,8 +194,9 @@ impl ser::Serializer for Fingerprinter {
         Ok(Compound::new(self, hash_variant(name, variant)))
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Result<Compound> {
-        Ok(Compound::new(self, Method::Map as u64))
+    fn serialize_map(self, length: Option<usize>) -> Result<Compound> {
+        // A struct with a flattened field has no `length`.
+        Ok(Compound { is_merged_map: length.is_none(), ..Compound::new(self, Method::Map as u64) })
     }
 
     fn serialize_struct(self, name: Name, _: usize) -> Result<Compound> {
@@ -237,17 +238,22 @@ struct Compound {
     hash: u64,
     /// What identifies the next part: its index in a tuple, or the hash of its name or key.
     key: u64,
+    is_merged_map: bool,
     order_check: OrderCheck,
 }
 
 impl Compound {
     fn new(Fingerprinter(order_check): Fingerprinter, hash: u64) -> Self {
-        Self { hash, key: 0, order_check }
+        Self { hash, key: 0, is_merged_map: false, order_check }
     }
 
     fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
         let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
-        self.hash = append_hash(self.hash, part, self.order_check);
+        let order_check = match self.order_check {
+            OrderCheck::ExceptMergedMaps if self.is_merged_map => OrderCheck::Disabled,
+            order_check => order_check,
+        };
+        self.hash = append_hash(self.hash, part, order_check);
         self.key = key;
         Ok(())
     }
@@ -289,6 +295,8 @@ impl ser::SerializeMap for Compound {
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
+        // The key of an internal tag is a `str`, and that of a collection is a reference.
+        self.is_merged_map |= type_name::<T>() == type_name::<str>();
         self.key = compute_fingerprint(key, self.order_check)?;
         Ok(())
     }

@@ -5,16 +5,19 @@
 //! back as `None`. Fields and variants are stored by name, and a stored field that the type lacks is
 //! an error. `docs/disk-format.md` has the bytes, and `journal/value-encoding.md` the alternatives.
 
+mod aliases;
 mod comparison;
 mod decoder;
 mod document;
 mod encoder;
 mod fingerprint;
 mod order;
+mod second_format;
 #[cfg(test)]
 mod tests;
 mod tuple;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::mem::discriminant;
 
@@ -22,10 +25,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::comparison::Comparison;
-use self::decoder::Decoder;
+use self::decoder::{Decoder, DecodingTrace};
+use self::document::Document;
 use self::encoder::Encoder;
 use self::fingerprint::compute_fingerprint;
-use self::order::compare_in_order;
+use self::order::{OrderCheck, compare_in_order, get_base_name};
+pub(crate) use self::second_format::decode_second_format;
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;
@@ -81,6 +86,16 @@ mod tag {
     pub(super) const VARIANT: u8 = 17;
     /// Ends a sequence, a map or a struct.
     pub(super) const END: u8 = 18;
+    /// A set whose elements have fields or variants. Their declaration order determines its order.
+    pub(super) const SET: u8 = 19;
+}
+
+/// How a set whose elements have fields or variants is written.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum SetEncoding {
+    Tagged,
+    /// As in the second format.
+    Sequence,
 }
 
 /// Introduces a name, which later occurrences give as this number plus its position, from 1. It
@@ -123,7 +138,15 @@ pub fn encode_value<T: Serialize + ?Sized>(
     value: &T,
     prefix: Vec<u8>,
 ) -> Result<Vec<u8>, ValueError> {
-    let mut encoder = Encoder::new(prefix);
+    encode_with_sets(value, prefix, SetEncoding::Tagged)
+}
+
+fn encode_with_sets<T: Serialize + ?Sized>(
+    value: &T,
+    prefix: Vec<u8>,
+    set_encoding: SetEncoding,
+) -> Result<Vec<u8>, ValueError> {
+    let mut encoder = Encoder::new(prefix, set_encoding);
     value.serialize(&mut encoder)?;
     Ok(encoder.into_bytes())
 }
@@ -134,12 +157,21 @@ pub fn encode_value<T: Serialize + ?Sized>(
 pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
     value: &T,
     prefix: Vec<u8>,
+    set_encoding: SetEncoding,
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
-    let bytes = encode_value(value, prefix)?;
-    let decode = || Decoder::with_limits(&bytes[start..], Limits::MESSAGE).decode_exactly();
-    if let Ok(decoded) = decode() {
-        check_equivalence(value, &decoded, decode)?;
+    let bytes = encode_with_sets(value, prefix, set_encoding)?;
+    let create_decoder = || Decoder::with_limits(&bytes[start..], Limits::MESSAGE);
+    let mut decoder = create_decoder();
+    if let Ok(decoded) = decoder.decode_exactly() {
+        let trace = &decoder.trace;
+        // Unlike a state, a message may have a `HashMap`. Repeated decoding does not reveal one with a fixed hasher.
+        if !trace.is_buffered
+            || check_equivalence(value, &decoded, trace, OrderCheck::ExceptMergedMaps).is_err()
+        {
+            let compare = |order_check| check_equivalence(value, &decoded, trace, order_check);
+            compare_in_order(&decoded, || create_decoder().decode_exactly(), compare)?;
+        }
     }
     Ok(bytes)
 }
@@ -149,60 +181,79 @@ pub(crate) fn verify_state<T: Serialize + DeserializeOwned>(
     state: &T,
     bytes: &[u8],
 ) -> Result<(), ValueError> {
-    check_equivalence(state, &decode_state(bytes)?, || Decoder::new(bytes).decode_exactly())
+    let (decoded, trace) = decode_losslessly(bytes, Limits::NONE)?;
+    let compare = |order_check| check_equivalence(state, &decoded, &trace, order_check);
+    compare_in_order(&decoded, || Decoder::new(bytes).decode_exactly(), compare)
 }
 
-/// Fails if `decoded` is another variant than `original`, or if a `Serializer` can tell them apart.
+/// Fails if `decoded` is another `untagged` variant than `original`, or if a `Serializer` can tell them apart.
 fn check_equivalence<T: Serialize>(
     original: &T,
     decoded: &T,
-    decode_again: impl Fn() -> Result<T, ValueError>,
+    trace: &DecodingTrace,
+    order_check: OrderCheck,
 ) -> Result<(), ValueError> {
-    compare_in_order(decoded, decode_again, |order_check| {
-        if discriminant(original) == discriminant(decoded)
-            && compute_fingerprint(original, order_check)?
-                == compute_fingerprint(decoded, order_check)?
-        {
-            return Ok(());
-        }
-        Err(ValueError::new(
-            "the value is decoded as another value, for example as an earlier variant of an `untagged` \
-             enum, in another order, or with the default in an omitted field",
-        ))
-    })
+    // Other enums that write no variant, such as `Cow`, have several representations of one value.
+    let may_be_untagged = trace.is_buffered && get_base_name::<T>() != "Cow";
+    if (!may_be_untagged || discriminant(original) == discriminant(decoded))
+        && compute_fingerprint(original, order_check)? == compute_fingerprint(decoded, order_check)?
+    {
+        return Ok(());
+    }
+    Err(ValueError::new(
+        "the value is decoded as another value, for example as an earlier variant of an `untagged` \
+         enum, in another order, or with the default in an omitted field",
+    ))
 }
 
 /// Decodes all of `bytes`, which a replica has sent or admitted to the log.
 pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits::MESSAGE)
+    decode_losslessly(bytes, Limits::MESSAGE).map(|(value, _)| value)
 }
 
 /// Decodes all of `bytes`, which come from a client, in bounded memory.
 pub(crate) fn decode_untrusted<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits::compute_for_input(bytes))
+    decode_losslessly(bytes, Limits::compute_for_input(bytes)).map(|(value, _)| value)
 }
 
 /// Decodes all of `bytes`, which a replica has encoded from its own state, at any depth.
 pub(crate) fn decode_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits::NONE)
+    decode_losslessly(bytes, Limits::NONE).map(|(value, _)| value)
 }
 
 fn decode_losslessly<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     limits: Limits,
-) -> Result<T, ValueError> {
+) -> Result<(T, DecodingTrace), ValueError> {
     let mut decoder = Decoder::with_limits(bytes, limits);
     let value: T = decoder.decode_exactly()?;
     if encode_value(&value, Vec::with_capacity(bytes.len()))? != bytes {
         let (restored, trace) = Encoder::encode_with_trace(&value)?;
         let decode_again = || Decoder::with_limits(bytes, limits).decode_exactly();
-        compare_in_order(&value, decode_again, |order_check| {
-            Comparison::check_encodings((bytes, &decoder.trace), (&restored, &trace), order_check)
+        let compare = |resolved_names: &BTreeMap<_, _>| {
+            compare_in_order(&value, decode_again, |order_check| {
+                let stored = (Document::with_resolved_names(bytes, resolved_names), &decoder.trace);
+                Comparison::check_encodings(stored, (Document::new(&restored), &trace), order_check)
+            })
+        };
+        compare(&BTreeMap::new()).or_else(|error| {
+            resolve_aliases::<T>(bytes, &restored).map_or(Err(error), |names| compare(&names))
         })?;
     }
-    Ok(value)
+    Ok((value, decoder.trace))
+}
+
+/// Returns by offset the names that `T` writes for the aliases in `stored`, if it has any.
+///
+/// `stored` has already been decoded within its limits, and `restored` is the encoding of the result.
+fn resolve_aliases<T: DeserializeOwned>(
+    stored: &[u8],
+    restored: &[u8],
+) -> Option<BTreeMap<usize, &'static str>> {
+    let trace_names = |bytes| Decoder::new(bytes).trace_names::<T>();
+    Some(trace_names(stored)?.resolve_aliases(&trace_names(restored)?)).filter(|it| !it.is_empty())
 }
 
 /// Decodes all of `bytes`, which are in the encoding of the first format.

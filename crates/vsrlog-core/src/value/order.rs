@@ -14,6 +14,8 @@ const DECODING_COUNT: usize = 32;
 pub(super) enum OrderCheck {
     /// Only a collection for which [`is_hashed`] holds may have another order.
     Strict,
+    /// So may the entries of a map that `flatten` or `tag` merges with fields, which hides its type.
+    ExceptMergedMaps,
     /// Every collection may have another order.
     Disabled,
 }

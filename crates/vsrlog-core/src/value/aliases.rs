@@ -1,0 +1,48 @@
+//! Finds the names that a type writes for the aliases in a stored value.
+//!
+//! A derived `Deserialize` reads each name as a variant of an identifier enum. Two names are aliases
+//! of each other if they yield the same variant.
+
+use std::any::type_name;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::discriminant;
+
+type Name = &'static str;
+
+/// The type of an identifier, the hash of its discriminant, and the names that its struct or enum declares.
+type Identifier = (Name, u64, &'static [Name]);
+
+/// The offsets of the declared names that a type has read.
+#[derive(Default)]
+pub(super) struct NameTrace(BTreeMap<Identifier, BTreeMap<Name, Vec<usize>>>);
+
+impl NameTrace {
+    pub(super) fn record_name<T>(
+        &mut self,
+        identifier: &T,
+        declared_names: &'static [Name],
+        name: &str,
+        offset: usize,
+    ) {
+        // An undeclared name is no alias: it is ignored, or selects a `#[serde(other)]` variant.
+        let Some(name) = declared_names.iter().find(|&&it| it == name) else { return };
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(discriminant(identifier));
+        let names = self.0.entry((type_name::<T>(), hash, declared_names)).or_default();
+        names.entry(name).or_default().push(offset);
+    }
+
+    /// Returns by offset the name that `restored` has instead of an alias.
+    pub(super) fn resolve_aliases(&self, restored: &Self) -> BTreeMap<usize, Name> {
+        let mut resolved_names = BTreeMap::new();
+        for (identifier, names) in &self.0 {
+            let restored_names = restored.0.get(identifier).filter(|names| names.len() == 1);
+            for &name in restored_names.into_iter().flat_map(BTreeMap::keys) {
+                for (_, offsets) in names.iter().filter(|&(&alias, _)| alias != name) {
+                    resolved_names.extend(offsets.iter().map(|&offset| (offset, name)));
+                }
+            }
+        }
+        resolved_names
+    }
+}

@@ -1,0 +1,55 @@
+//! The rules by which requests of the second format were admitted to a log.
+//!
+//! They allowed a type to convert, reorder and deduplicate values, so a replay must do the same.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::decoder::Decoder;
+use super::document::{Document, Node, Position};
+use super::{Limits, ValueError, decode_value, encode_value};
+
+/// Decodes all of `bytes`, which are a committed request of the second format.
+pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, ValueError> {
+    let mut decoder = Decoder::with_limits(bytes, Limits::MESSAGE);
+    let value: T = decoder.decode_exactly()?;
+    if decoder.trace.has_ignored_values()
+        || decoder.trace.is_buffered && has_dropped_key(bytes, &encode_value(&value, Vec::new())?)?
+    {
+        return decode_value(bytes);
+    }
+    Ok(value)
+}
+
+/// Returns whether a field name or a string key is more frequent in `stored` than in `restored`.
+fn has_dropped_key(stored: &[u8], restored: &[u8]) -> Result<bool, ValueError> {
+    let restored_counts = count_keys(restored)?;
+    Ok(count_keys(stored)?.iter().any(|(key, count)| restored_counts.get(key) < Some(count)))
+}
+
+fn count_keys(bytes: &[u8]) -> Result<BTreeMap<&str, u64>, ValueError> {
+    let (mut document, mut counts) = (Document::new(bytes), BTreeMap::new());
+    let mut pending = vec![(Position::Offset(0), false)];
+    while let Some((position, is_key)) = pending.pop() {
+        match document.read_node(position)? {
+            Node::String(name) | Node::Variant(name, None) if is_key => {
+                *counts.entry(name).or_default() += 1;
+            }
+            Node::Variant(name, Some(content)) => {
+                pending.extend([(Position::Name(name), true), (content, false)]);
+            }
+            Node::Some(content) => pending.push((content, is_key)),
+            Node::Sequence(elements) => pending.extend(elements.into_iter().map(|it| (it, false))),
+            Node::Map(keys, values) => {
+                pending.extend(keys.into_iter().map(|key| (key, true)));
+                pending.extend(values.into_iter().map(|value| (value, false)));
+            }
+            _ => {}
+        }
+    }
+    Ok(counts)
+}
