@@ -81,3 +81,15 @@ fn object_with_further_bytes_is_backed_up() {
     store.write_object(&name, &[store.read_object(&name).unwrap(), vec![b'\n']].concat());
     expect_success(&mut cluster.build_backup_command(0, &cluster.get_directory().join("backups")));
 }
+
+#[test]
+fn every_replica_records_the_marker_before_the_first_segment() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(3, &store.url);
+    let _processes = cluster.start_replicas();
+    wait_until("every replica has saved its holdings", || {
+        (0..3).all(|replica| cluster.measure_local_history(replica) > 0).then_some(())
+    });
+    let names: Vec<_> = cluster.list_archived_objects(&store).into_keys().collect();
+    assert_eq!(names, [format!("{}/marker", cluster.config.cluster_id)]);
+}

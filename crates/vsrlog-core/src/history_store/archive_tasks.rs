@@ -90,7 +90,7 @@ impl HistoryWorker {
         let may_be_empty = {
             let holdings = &self.store.lock_state().holdings;
             let (start, hint) = (holdings.start.number, step.command.archive_hint);
-            if holdings.archive.is_marked || !step.command.is_primary && hint.archived_end == 0 {
+            if holdings.archive.is_marked {
                 return Ok(StepOutcome::Idle);
             }
             holdings.archive.archived_end.number.max(hint.archived_end) <= start
@@ -98,10 +98,20 @@ impl HistoryWorker {
         };
         match step.command.is_primary {
             true => self.get_archive().create_marker(may_be_empty)?,
-            false => self.get_archive().check_marker()?,
+            false => match self.get_archive().check_marker() {
+                // The primary may not have written it yet.
+                Err(_) if step.command.archive_hint.archived_end == 0 => {
+                    return Ok(StepOutcome::Idle);
+                }
+                result => result?,
+            },
         }
         step.has_reached_archive = true;
         self.store.lock_state().holdings.archive.is_marked = true;
+        // The local lane, which saves the holdings, runs only once there is a segment.
+        if step.command.root.count_segments() == 0 {
+            self.store.save_holdings()?;
+        }
         Ok(StepOutcome::Idle)
     }
 

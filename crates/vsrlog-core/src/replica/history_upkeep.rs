@@ -137,6 +137,9 @@ impl Replica {
             let has_archive = self.history.status.archived_bytes.is_some();
             let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
             lanes.iter().for_each(|&lane| self.advance_lane(lane));
+        } else if self.config.history_budget_bytes.is_some() && !self.history.is_restoring {
+            // The archive is marked at once, because its mount may be gone by the first segment.
+            self.advance_lane(HistoryLane::Archive);
         }
     }
 
