@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Run the reproductions of open bugs, which are expected to fail. It needs root and `prepare`.
+
+Each runs in its own network, mount and process namespaces. It exits with 1 if its bug shows, with 0
+if it does not, and with 2 if its setup failed. This program fails if a bug does not show in any
+attempt, unless list.tsv marks it as a race: then the bug is fixed, or its script is broken.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent
+TARGET_DIRECTORY = PROJECT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target")
+OUTPUT_DIRECTORY = TARGET_DIRECTORY / "known-issues"
+EXAMPLE_DIRECTORY = TARGET_DIRECTORY / "release/examples"
+TIMEOUT_S = 300
+MAX_ATTEMPT_COUNT = 4
+OUTCOMES = {0: "passed", 1: "failed"}
+ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+SCRIPT_ENVIRONMENT = {name: value for name, value in os.environ.items() if name != "CONTROL"} | {
+    "BIN_DIR": f"{TARGET_DIRECTORY}/release",
+    "EXAMPLE_DIR": str(EXAMPLE_DIRECTORY),
+    "MANY": f"{EXAMPLE_DIRECTORY}/many_clients",
+    "SIZED_REPLIES": f"{EXAMPLE_DIRECTORY}/sized_replies",
+    "OLD_BIN_DIR": os.environ.get("OLD_BIN_DIR", f"{OUTPUT_DIRECTORY}/a1dde4d"),
+    "PYTHON": f"{OUTPUT_DIRECTORY}/venv/bin/python",
+    "PYTHONDONTWRITEBYTECODE": "1",
+    "PYTHONUNBUFFERED": "1",
+}
+
+
+class Reproduction(NamedTuple):
+    """A row of list.tsv."""
+
+    bug_id: str
+    bug_class: str
+    script: str
+    frequency: str
+
+
+def run_script(reproduction: Reproduction, is_control: bool) -> str:
+    """Run one script, print its outcome and its last line, and return the outcome."""
+    bug_id, _, script, _ = reproduction
+    environment = SCRIPT_ENVIRONMENT | ({"CONTROL": "1"} if is_control else {})
+    interpreter = environment["PYTHON"] if script.endswith(".py") else "bash"
+    # Process 1 ignores signals without a handler, so the shell keeps that role.
+    command = [*ISOLATION, "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
+    log_path = OUTPUT_DIRECTORY / f"{bug_id}{'-control' * is_control}.log"
+    start_time = time.monotonic()
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as data_directory,
+        log_path.open("w") as log_file,
+    ):
+        try:
+            exit_code = subprocess.run(
+                [*command, interpreter, SCRIPT_DIRECTORY / script],
+                cwd=PROJECT_DIRECTORY,
+                env=environment | {"TMPDIR": data_directory},
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                timeout=TIMEOUT_S,
+            ).returncode
+            outcome = OUTCOMES.get(exit_code, "error")
+        except subprocess.TimeoutExpired:
+            outcome = "timeout"
+    last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+    duration_s = time.monotonic() - start_time
+    print(f"{bug_id:12} {outcome:7} {duration_s:4.0f} s  {last_line[:160]}", flush=True)
+    return outcome
+
+
+def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
+    """Return whether the bug shows, or with `is_control`, whether the script passes."""
+    if is_control:
+        return run_script(reproduction, is_control) == "passed"
+    if reproduction.frequency == "race":
+        run_script(reproduction, is_control)
+        return True
+    return any(run_script(reproduction, is_control) == "failed" for _ in range(MAX_ATTEMPT_COUNT))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ids", nargs="*", help="ids of list.tsv; default: all")
+    parser.add_argument("--control", action="store_true", help="omit each trigger; expect a pass")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
+    arguments = parser.parse_args()
+    lines = (SCRIPT_DIRECTORY / "list.tsv").read_text().splitlines()
+    rows = [Reproduction(*line.split("\t")) for line in lines]
+    if unknown_ids := set(arguments.ids) - {row.bug_id for row in rows}:
+        parser.error(f"list.tsv has no id {sorted(unknown_ids)}")
+    rows = [row for row in rows if not arguments.ids or row.bug_id in arguments.ids]
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        results = pool.map(lambda row: has_expected_outcome(row, arguments.control), rows)
+    unexpected_ids = [row.bug_id for row, result in zip(rows, results, strict=True) if not result]
+    print(f"{len(rows)} reproductions ran; unexpected outcomes: {unexpected_ids or 'none'}")
+    return 1 if unexpected_ids else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
