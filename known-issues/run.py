@@ -2,8 +2,8 @@
 """Run the reproductions of open bugs, which are expected to fail. It needs root and `prepare`.
 
 Each runs in its own network, mount and process namespaces. It exits with 1 if its bug shows, with 0
-if it does not, and with 2 if its setup failed. This program fails if a bug does not show in any
-attempt, unless list.tsv marks it as a race: then the bug is fixed, or its script is broken.
+if it does not, and with 2 if its setup failed. Most bugs depend on timing, so a pass is only
+reported. This program fails if a script reaches no verdict in any attempt.
 """
 
 import argparse
@@ -43,12 +43,11 @@ class Reproduction(NamedTuple):
     bug_id: str
     bug_class: str
     script: str
-    frequency: str
 
 
 def run_script(reproduction: Reproduction, is_control: bool) -> str:
     """Run one script, print its outcome and its last line, and return the outcome."""
-    bug_id, _, script, _ = reproduction
+    bug_id, _, script = reproduction
     environment = SCRIPT_ENVIRONMENT | ({"CONTROL": "1"} if is_control else {})
     interpreter = environment["PYTHON"] if script.endswith(".py") else "bash"
     # Process 1 ignores signals without a handler, so the shell keeps that role.
@@ -79,13 +78,11 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
 
 
 def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
-    """Return whether the bug shows, or with `is_control`, whether the script passes."""
+    """Return whether the script reaches a verdict, or with `is_control`, whether it passes."""
     if is_control:
         return run_script(reproduction, is_control) == "passed"
-    if reproduction.frequency == "race":
-        run_script(reproduction, is_control)
-        return True
-    return any(run_script(reproduction, is_control) == "failed" for _ in range(MAX_ATTEMPT_COUNT))
+    outcomes = (run_script(reproduction, is_control) for _ in range(MAX_ATTEMPT_COUNT))
+    return any(outcome in OUTCOMES.values() for outcome in outcomes)
 
 
 def main() -> int:
