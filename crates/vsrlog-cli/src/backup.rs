@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use vsrlog::backup::{
-    BackupOptions, BackupVerification, Repository, create_backup, prune_backups,
+    BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
     restore_backup_with_archive,
 };
-use vsrlog::{Client, Config, OpNumber, Role, View};
+use vsrlog::{Client, Config, OpNumber, Role, StateMachine, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
@@ -90,22 +90,22 @@ pub struct RestoreArguments {
     no_archive: bool,
 }
 
-pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
+pub(crate) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<()> {
     let report = match command {
-        Command::Create(arguments) => run_create(&arguments)?,
+        Command::Create(arguments) => run_create::<S>(&arguments)?,
         Command::List(arguments) => format_ranges(&Repository::open(arguments.location)?),
         Command::Verify(arguments) => run_verify(&Repository::open(arguments.location)?)?,
         Command::Prune { repository, keep } => {
-            format_ranges(&prune_backups(repository.location, keep)?)
+            format_ranges(&prune_backups_for::<S>(repository.location, keep)?)
         }
     };
     Ok(std::io::stdout().write_all(report.as_bytes())?)
 }
 
-pub(crate) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<()> {
+pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyhow::Result<()> {
     install_progress_logger();
     let RestoreArguments { repository, directory, to_op, layout, archive, no_archive } = arguments;
-    let repository = Repository::open(&repository.location)?;
+    let repository = Repository::open(&repository.location)?.with_state_machine::<S>();
     let previous = repository.load_config()?;
     let (locations, last_op) =
         (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
@@ -124,11 +124,11 @@ fn install_progress_logger() {
     install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
 }
 
-fn run_create(arguments: &CreateArguments) -> anyhow::Result<String> {
+fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<String> {
     install_progress_logger();
     let (config, data_directory) =
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
-    let mut options = BackupOptions::default();
+    let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;

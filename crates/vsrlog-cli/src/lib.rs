@@ -149,8 +149,8 @@ impl OperatorCommand {
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments),
-            Self::Backup(command) => backup::run_command(command),
-            Self::Restore(arguments) => backup::run_restore(&arguments),
+            Self::Backup(command) => backup::run_command::<S>(command),
+            Self::Restore(arguments) => backup::run_restore::<S>(&arguments),
             Self::ForceNewCluster(arguments) => lost_quorum::run_command(&arguments),
         }
     }

@@ -183,6 +183,15 @@ pub trait StateMachine {
         OpNumber(0)
     }
 
+    /// Returns what [`get_last_required_op`](Self::get_last_required_op) would after a restore of `checkpoint`.
+    /// Backups keep a log that contains an op up to this one.
+    fn read_last_required_op(_checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError>
+    where
+        Self: Sized,
+    {
+        Ok(OpNumber(0))
+    }
+
     /// Returns the highest version of the behavior that this binary implements.
     ///
     /// A cluster starts in version 1, and activates a higher one through its log once every replica

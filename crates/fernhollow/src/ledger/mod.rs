@@ -239,6 +239,10 @@ impl StateMachine for Ledger {
         OpNumber(self.journal.get_last_required_op())
     }
 
+    fn read_last_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+        checkpoint::read_last_required_op(checkpoint).map(OpNumber)
+    }
+
     fn frees_space(request: &[u8]) -> bool {
         match Write::decode_supported(request, true) {
             Ok(Write::History(HistoryWrite::Import(Import { ops, transfers }))) => {

@@ -135,6 +135,13 @@ impl Catalog {
         &self.log_pieces[self.log_pieces.partition_point(|piece| piece.head.op <= op)..]
     }
 
+    /// Returns the lowest op after which the pieces have every op up to `last_op`.
+    pub(super) fn find_log_start(&self, last_op: OpNumber) -> OpNumber {
+        self.log_pieces.iter().rev().fold(last_op, |op, piece| {
+            if (piece.first_op..=piece.head.op).contains(&op) { piece.first_op - 1 } else { op }
+        })
+    }
+
     /// Removes and returns the pieces that are not known to be committed.
     pub(super) fn take_unconfirmed_pieces(&mut self) -> Vec<LogPiece> {
         let Some(op) = self.first_unconfirmed_op.take() else { return Vec::new() };

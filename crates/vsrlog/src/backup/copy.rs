@@ -20,8 +20,9 @@ use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 
-use super::catalog::LogPiece;
+use super::catalog::{Catalog, LogPiece};
 use super::parallel::run_in_parallel;
+use super::required_log::RequiredOpReader;
 use super::sources::{iter_segments_after, open_checkpoint, read_directories};
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
@@ -45,6 +46,7 @@ pub struct BackupOptions {
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
     /// then fails if any damage remains. Otherwise the cost follows only what is new.
     pub repairs: bool,
+    pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
 impl Default for BackupOptions {
@@ -53,6 +55,7 @@ impl Default for BackupOptions {
             rate_mib_s: NonZeroU32::new(128).expect("it is not zero"),
             commit: None,
             repairs: false,
+            required_op_reader: None,
         }
     }
 }
@@ -86,13 +89,14 @@ pub fn create_backup(
     let membership = identity.map(|identity| identity.membership);
     let stored_config =
         membership.as_ref().map_or(config.clone(), |it| config.with_stored_values(it));
-    let repository = Repository::open_for_backup(
+    let mut repository = Repository::open_for_backup(
         location.as_ref(),
         &stored_config,
         state_machine,
         membership,
         options.repairs,
     )?;
+    repository.required_op_reader = options.required_op_reader;
     let previous = repository.catalog.checkpoints.last();
     let last_segment = repository.find_last_segment(&previous.copied().unwrap_or_default())?;
     let (summary, progress) = (BackupSummary::default(), Progress::new());
@@ -216,6 +220,7 @@ impl Backup<'_> {
                 committed.op
             )));
         }
+        self.copy_required_log(&mut log, &mut catalog, checkpoint.head.op)?;
         let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
         catalog.log_pieces.extend(suffix);
@@ -227,6 +232,37 @@ impl Backup<'_> {
         self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
+        Ok(())
+    }
+
+    /// If the last checkpoint of `catalog` requires `log`, adds the entries up to `last_op` that it lacks.
+    fn copy_required_log(
+        &self,
+        log: &mut LogIterator,
+        catalog: &mut Catalog,
+        last_op: OpNumber,
+    ) -> Result<(), BackupError> {
+        let trimmed_op = log.get_stored_state().trimmed_op;
+        let checkpoint = catalog.checkpoints.last().copied().unwrap_or_default();
+        let mut missing_op = catalog.find_log_start(last_op);
+        while missing_op > trimmed_op && self.repository.requires_log(&checkpoint, trimmed_op)? {
+            let index = catalog.log_pieces.partition_point(|piece| piece.head.op < missing_op);
+            let previous = catalog.log_pieces[..index].last();
+            let op = previous.map_or(trimmed_op, |piece| piece.head.op.max(trimmed_op));
+            let create_error =
+                || self.source.report_unavailable(format!("its log ends before op {missing_op}"));
+            log.seek_to_op(op + 1);
+            let first = log.next().ok_or_else(create_error)?;
+            let first = first.map_err(|error| self.source.convert_error(error))?;
+            let parent =
+                LogHead { op, checksum: first.get_header().parent_checksum, ..LogHead::default() };
+            let pieces = self.copy_log(log, parent, missing_op)?;
+            if pieces.last().is_none_or(|piece| piece.head.op != missing_op) {
+                return Err(create_error());
+            }
+            catalog.log_pieces.splice(index..index, pieces);
+            missing_op = catalog.find_log_start(op);
+        }
         Ok(())
     }
 

@@ -127,7 +127,10 @@ impl MergedLog {
 
     /// Adds the op of `header` to the chain of `parents` that it continues, or else to an empty one.
     fn extend_parent(parents: &[Self], header: &EntryHeader, source_index: usize) -> Self {
-        let parent = parents.iter().find(|chain| chain.head.checksum == header.parent_checksum);
+        // The first entry of a restored log has the checksum of its original parent, at another op.
+        let parent = parents.iter().find(|chain| {
+            chain.head.op + 1 == header.op && chain.head.checksum == header.parent_checksum
+        });
         let mut chain = parent.cloned().unwrap_or_default();
         match chain.extents.last_mut() {
             Some((ops, index)) if *index == source_index => *ops = *ops.start()..=header.op,

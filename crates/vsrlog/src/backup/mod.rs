@@ -18,6 +18,7 @@ mod parallel;
 mod prune;
 mod repair;
 mod repository;
+mod required_log;
 mod restore;
 mod sources;
 mod survivors;
@@ -34,7 +35,7 @@ use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
 pub use self::copy::{BackupOptions, BackupSummary, create_backup};
-pub use self::prune::prune_backups;
+pub use self::prune::{prune_backups, prune_backups_for};
 pub use self::repository::Repository;
 pub use self::restore::{restore_backup, restore_backup_with_archive};
 pub use self::survivors::{Survivor, Survivors};

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
+use vsrlog_core::state_machine::StateMachine;
 
 use super::catalog::LogPiece;
 use super::contents::{CHUNK_PREFIX, parse_generation};
@@ -22,14 +23,29 @@ pub fn prune_backups(
     location: impl AsRef<Path>,
     checkpoint_count: NonZeroUsize,
 ) -> Result<Repository, BackupError> {
-    let mut repository = Repository::open_locked(location.as_ref())?;
-    repository.catalog.keep_checkpoints(checkpoint_count.get());
+    prune_repository(Repository::open_locked(location.as_ref())?, checkpoint_count)
+}
+
+/// Like [`prune_backups`], but also keeps the log that `S` [requires](StateMachine::read_last_required_op).
+pub fn prune_backups_for<S: StateMachine>(
+    location: impl AsRef<Path>,
+    checkpoint_count: NonZeroUsize,
+) -> Result<Repository, BackupError> {
+    let repository = Repository::open_locked(location.as_ref())?.with_state_machine::<S>();
+    prune_repository(repository, checkpoint_count)
+}
+
+fn prune_repository(
+    mut repository: Repository,
+    checkpoint_count: NonZeroUsize,
+) -> Result<Repository, BackupError> {
+    let has_required_log = repository.keep_checkpoints(checkpoint_count.get())?;
     let ContentCheck { ids: mut retained, damaged, first_segment_number, .. } =
         repository.check_contents(&BTreeSet::new())?;
     if let Some(&id) = damaged.first() {
         return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }
-    if let Some(piece) = trim_first_piece(&repository)? {
+    if !has_required_log && let Some(piece) = trim_first_piece(&repository)? {
         retained.remove(&repository.catalog.log_pieces[0].id);
         retained.insert(piece.id);
         repository.catalog.log_pieces[0] = piece;

@@ -80,7 +80,8 @@ impl Backup<'_> {
         }
         let catalog = &mut self.repository.catalog;
         catalog.log_pieces.splice(index..=index, pieces);
-        catalog.keep_checkpoints(catalog.checkpoints.len());
+        let checkpoint_count = catalog.checkpoints.len();
+        self.repository.keep_checkpoints(checkpoint_count)?;
         Ok(copied.iter().map(|piece| piece.id).collect())
     }
 }

@@ -17,6 +17,7 @@ use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
 use super::contents::{CHUNK_PREFIX, ChunkGenerations, Contents};
+use super::required_log::RequiredOpReader;
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
 use crate::objects::{Location, ObjectStorage, WriterLock};
@@ -34,6 +35,7 @@ pub struct Repository {
     pub(super) contents: Contents,
     /// Held by a writer. A reader needs none, so that it works without the right to write.
     pub(super) lock: Option<WriterLock>,
+    pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
 impl Repository {
@@ -262,7 +264,7 @@ impl Repository {
         lock: Option<WriterLock>,
     ) -> Self {
         let contents = Contents::new(&storage, catalog.chunk_generations.clone());
-        Self { storage, catalog, catalog_copies, contents, lock }
+        Self { storage, catalog, catalog_copies, contents, lock, required_op_reader: None }
     }
 }
 

@@ -15,7 +15,7 @@ use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
-use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage};
+use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
 
 use super::parallel::run_in_parallel;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
@@ -62,13 +62,35 @@ pub fn restore_backup_with_archive(
     let roles = repository.load_layout()?.select_roles(locations);
     let mut usable = ranges.clone();
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
-    let result = use_last_intact(repository, &usable, |&checkpoint| {
-        let trimmed_op = find_trimmed_op(repository, checkpoint.head, retained_bytes)?;
+    let create_cluster = |checkpoint, trimmed_op: OpNumber| {
         let pieces = repository.catalog.get_pieces_after(trimmed_op).iter();
         let ops = trimmed_op + 1..=op;
         let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
         let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
         state.create_cluster(&previous, directory.as_ref(), locations, &roles)
+    };
+    let result = use_last_intact(repository, &usable, |&checkpoint| {
+        let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
+        let start_op = repository.catalog.find_log_start(checkpoint.head.op);
+        if repository.requires_log(&checkpoint, start_op)? {
+            return create_cluster(checkpoint, select_log(u64::MAX)?);
+        }
+        let mut trimmed_op = select_log(retained_bytes)?;
+        let mut result = create_cluster(checkpoint, trimmed_op);
+        // Like a replica, a restore retains less of the optional log if space is short.
+        for size in [retained_bytes / 8, 0] {
+            if matches!(
+                result,
+                Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. })
+            ) {
+                let previous_op = std::mem::replace(&mut trimmed_op, select_log(size)?);
+                if trimmed_op != previous_op {
+                    tracing::warn!("the disk is full, so the new log starts after op {trimmed_op}");
+                    result = create_cluster(checkpoint, trimmed_op);
+                }
+            }
+        }
+        result
     });
     if let Some(Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) = result
         && let Some(current) = repository.reopen_if_pruned()?
@@ -191,11 +213,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(first.as_ref())))?;
         let mut head = checkpoint.head;
         if let Some(first) = first.filter(|first| first.op <= head.op) {
-            head.checksum = first.parent_checksum;
+            (head.op, head.checksum) = (first.op - 1, first.parent_checksum);
         }
         for entries in log {
             let entries = entries?;
-            if entries[0].get_header().parent_checksum != head.checksum {
+            if entries.get_first_op() != head.op + 1
+                || entries[0].get_header().parent_checksum != head.checksum
+            {
                 return Err(BackupError::BrokenChain(entries.get_first_op()));
             }
             head = entries.get_head();

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
+use vsrlog::backup::{
+    BackupOptions, Repository, Survivors, create_backup, prune_backups_for, restore_backup,
+};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, OpNumber, Replica, ReplicaId, Snapshot,
@@ -201,6 +203,10 @@ impl StateMachine for LogUser {
     fn get_last_required_op(&self) -> OpNumber {
         self.0
     }
+
+    fn read_last_required_op(_: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+        Ok(OpNumber(2))
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -219,4 +225,46 @@ async fn new_cluster_without_log_retention_keeps_the_ops_that_its_state_machine_
     client.request_checkpoint().await.unwrap();
     wait_until("the checkpoint is saved", || replica.get_status().checkpoint.head.op >= op).await;
     assert_eq!(read_requests(&client, OpNumber(1).into(), 3).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_prune_and_restore_keep_the_ops_that_the_state_machine_requires() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let expected = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    take_checkpoint(&cluster, expected[2].0).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    let (mut config, directory) = (cluster.get_config().clone(), create_directory());
+    let options = BackupOptions::default().with_state_machine::<LogUser>();
+    // The second generation has an op gap.
+    for generation in 0..2 {
+        let join_path = |name| directory.path().join(format!("{name}-{generation}"));
+        let backup = join_path("backup");
+        create_backup(&config, &config.replicas[0].data_directory, &backup, &options).unwrap();
+        let repository = prune_backups_for::<LogUser>(backup, 1.try_into().unwrap()).unwrap();
+        (config, _) =
+            restore_backup(&repository, None, join_path("restored"), &create_locations(1)).unwrap();
+        let ops = list_logged_ops(&config.replicas[0].data_directory);
+        assert!(expected.iter().all(|(op, _)| ops.contains(op)), "{ops:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_log_does_not_continue_the_initial_checkpoint_of_an_empty_directory() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    cluster.stop_all_replicas().unwrap();
+    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
+    let config = survivors.create_cluster(directory.path(), &create_locations(3)).unwrap();
+    let paths = [0, 1].map(|index| config.replicas[index].data_directory.clone());
+    flip_bit(&paths[0].join(CHUNK_FILE_NAME), 40);
+    let identity = read_log(&paths[1]).unwrap().get_identity().unwrap().clone();
+    std::fs::remove_dir_all(&paths[1]).unwrap();
+    std::fs::create_dir(&paths[1]).unwrap();
+    let disk = Arc::new(FileDisk::open(&paths[1]).unwrap());
+    drop(Storage::open(disk, &identity, &Default::default()).unwrap());
+
+    let survivors = Survivors::read_directories(&config, &paths).unwrap();
+    assert_eq!(survivors.get_selected().1.op, OpNumber(0));
+    assert!(survivors.get_survivors().iter().all(|survivor| !survivor.is_complete));
 }

@@ -268,6 +268,17 @@ impl Ledger {
     }
 }
 
+/// Returns the last op that an import after a restore of `checkpoint` needs from the log, or 0.
+pub(super) fn read_last_required_op(checkpoint: &Checkpoint) -> Result<u64, CheckpointError> {
+    if !checkpoint.has_state() {
+        return Ok(0);
+    }
+    if checkpoint.has_first_format_value() {
+        return Ok(u64::MAX);
+    }
+    Ok(read_value(checkpoint)?.journal.get_last_required_op())
+}
+
 /// Fails unless `checkpoint` has the value of a ledger.
 pub(super) fn check_value(checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
     read_value(checkpoint).map(drop)
