@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** "no disk space to allocate wal-N".
 - **Cause:** The log before the checkpoint ignored the free space.
-- **Fix:** After ENOSPC the restore is repeated with 1/8 of the retention, and then with none.
+- **Fix:** After ENOSPC the restore is repeated with 1/8 of the retention, and then with none. `force-new-cluster` is repeated with none. A required log is never omitted.
 - **Test:** None in the repository, because a small file system needs root.
-- **Cost:** Up to two more attempts. `force-new-cluster` still copies the whole retained log.
+- **Cost:** Up to two more attempts.

@@ -151,7 +151,7 @@ impl OperatorCommand {
             Self::Verify(arguments) => inspect::run_verify(&arguments),
             Self::Backup(command) => backup::run_command::<S>(command),
             Self::Restore(arguments) => backup::run_restore::<S>(&arguments),
-            Self::ForceNewCluster(arguments) => lost_quorum::run_command(&arguments),
+            Self::ForceNewCluster(arguments) => lost_quorum::run_command::<S>(&arguments),
         }
     }
 }

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use vsrlog::ReplicaId;
 use vsrlog::backup::Survivors;
+use vsrlog::{ReplicaId, StateMachine};
 
 use crate::address_probe::probe_address;
 use crate::arguments::ConfigArguments;
@@ -38,12 +38,13 @@ pub struct Arguments {
     layout: LayoutArguments,
 }
 
-pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
+pub(crate) fn run_command<S: StateMachine>(arguments: &Arguments) -> anyhow::Result<()> {
     let config = arguments.config.load_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
-    let survivors = Survivors::read_directories(&config, &arguments.data_directories)?;
+    let survivors = Survivors::read_directories(&config, &arguments.data_directories)?
+        .with_state_machine::<S>();
     check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
     let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
     std::io::stdout().write_all(format_report(&survivors).as_bytes())?;

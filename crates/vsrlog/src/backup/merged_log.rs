@@ -109,14 +109,22 @@ impl MergedLog {
         }
     }
 
-    /// Reads the whole chain from the `sources` in which it was found.
+    /// Returns the op before the first entry.
+    pub(super) fn get_trimmed_op(&self) -> OpNumber {
+        self.extents.first().map_or(self.head.op, |(ops, _)| *ops.start() - 1)
+    }
+
+    /// Reads the chain after `trimmed_op` from the `sources` in which it was found.
     pub(super) fn read_entries(
         &self,
         sources: &mut [SourceLog],
+        trimmed_op: OpNumber,
     ) -> impl Iterator<Item = Result<EntryRange, BackupError>> {
         let mut extents: Vec<_> = self.extents.iter().rev().cloned().collect();
+        extents.retain(|(ops, _)| *ops.end() > trimmed_op);
         std::iter::from_fn(move || {
             let (ops, index) = extents.pop()?;
+            let ops = (trimmed_op + 1).max(*ops.start())..=*ops.end();
             Some(sources[index].read_range(ops.clone()).inspect(|entries| {
                 if entries.get_last_op() < *ops.end() {
                     extents.push((entries.get_last_op() + 1..=*ops.end(), index));

@@ -1,10 +1,13 @@
 //! The log before a checkpoint that the state machine still requires, because the checkpoint lacks its data.
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::OpNumber;
 
+use super::sources::open_checkpoint;
 use super::{BackupError, BackupOptions, Repository};
 
 /// [`StateMachine::read_last_required_op`].
@@ -30,18 +33,7 @@ impl Repository {
         trimmed_op: OpNumber,
     ) -> Result<bool, BackupError> {
         let Some(read_required_op) = self.required_op_reader else { return Ok(false) };
-        if trimmed_op >= checkpoint.head.op {
-            return Ok(false);
-        }
-        let result = self.open_checkpoint(checkpoint).and_then(|opened| {
-            let gaps = OpGaps::load_from(self.contents.to_reader(), checkpoint)?;
-            let op = read_required_op(&opened)?;
-            Ok(op != OpNumber(0) && trimmed_op < gaps.to_stored_op(op))
-        });
-        match result {
-            Err(CheckpointError::Unavailable(_)) => Ok(true),
-            result => Ok(result?),
-        }
+        is_log_required(read_required_op, self.contents.to_reader(), checkpoint, trimmed_op)
     }
 
     /// Keeps the last `count` checkpoints in the catalog, and the log that they need. Returns whether
@@ -57,5 +49,26 @@ impl Repository {
         }
         self.catalog = catalog;
         Ok(is_required)
+    }
+}
+
+/// [`Repository::requires_log`] for a checkpoint in `chunks`.
+pub(super) fn is_log_required(
+    read_required_op: RequiredOpReader,
+    chunks: Arc<dyn ChunkStore>,
+    checkpoint: &CheckpointDescriptor,
+    trimmed_op: OpNumber,
+) -> Result<bool, BackupError> {
+    if trimmed_op >= checkpoint.head.op {
+        return Ok(false);
+    }
+    let result = open_checkpoint(Arc::clone(&chunks), checkpoint).and_then(|opened| {
+        let gaps = OpGaps::load_from(chunks, checkpoint)?;
+        let op = read_required_op(&opened)?;
+        Ok(op != OpNumber(0) && trimmed_op < gaps.to_stored_op(op))
+    });
+    match result {
+        Err(CheckpointError::Unavailable(_)) => Ok(true),
+        result => Ok(result?),
     }
 }

@@ -12,11 +12,13 @@ use std::path::{Path, PathBuf};
 
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::quorum::Membership;
+use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
 
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
+use super::required_log::{RequiredOpReader, is_log_required};
 use super::restore::State;
 use super::sources::read_directories;
 use super::{BackupError, check_cluster, create_storage_error};
@@ -48,6 +50,7 @@ pub struct Survivors {
     membership: Membership,
     /// Those of later epochs that the logs propose. They may have been committed.
     proposed_memberships: Vec<Membership>,
+    required_op_reader: Option<RequiredOpReader>,
 }
 
 impl Survivors {
@@ -112,7 +115,14 @@ impl Survivors {
             log,
             membership,
             proposed_memberships,
+            required_op_reader: None,
         })
+    }
+
+    /// Lets a new cluster omit the log before its checkpoint if the disk is too small for it, unless `S`
+    /// [requires](StateMachine::read_last_required_op) it.
+    pub fn with_state_machine<S: StateMachine>(self) -> Self {
+        Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
     /// Returns what each directory holds.
@@ -173,9 +183,25 @@ impl Survivors {
         let mut result = Err(BackupError::NoUsableSurvivor);
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
         for &checkpoint in self.log.checkpoints.iter().rev() {
-            let log = self.log.read_entries(&mut sources);
-            let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
-            result = state.create_cluster(&self.config, directory.as_ref(), locations, &roles);
+            let mut create_cluster = |trimmed_op| {
+                let log = self.log.read_entries(&mut sources, trimmed_op);
+                let state =
+                    State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
+                state.create_cluster(&self.config, directory.as_ref(), locations, &roles)
+            };
+            let trimmed_op = self.log.get_trimmed_op();
+            result = create_cluster(trimmed_op);
+            if let Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }) = result
+                && let Some(reader) = self.required_op_reader
+                && trimmed_op < checkpoint.head.op
+                && !is_log_required(reader, chunks.clone(), &checkpoint, trimmed_op)?
+            {
+                tracing::warn!(
+                    "the disk is full, so the new log starts after op {}",
+                    checkpoint.head.op
+                );
+                result = create_cluster(checkpoint.head.op);
+            }
             if !matches!(result, Err(BackupError::DamagedSegment { .. })) {
                 break;
             }
