@@ -3,7 +3,7 @@
 - **Found by:** repeated runs of `full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim` on an overloaded machine.
 - **Symptom:** the history was too small, the trim had no quorum, or the disks stayed full after the trim.
 - **Cause:** the test took the first refusal for full disks, although it can be transient. It also filled the disk of a
-  replica in a state transfer, which then stayed unverified, and paused one of the other two. The cause of the third
-  symptom is still open: in 1 of 16 later runs, a full backup never completed its checkpoint, so it did not apply the trim.
+  replica in a state transfer, which then stayed unverified, and paused one of the other two. The third
+  symptom was [a bug of the replica](blocked-checkpoint-before-a-trim.md).
 - **Fix:** the test appends until every replica has a large history and no transfer is active.
 - **Cost:** none.

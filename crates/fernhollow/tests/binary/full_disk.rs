@@ -26,13 +26,17 @@ async fn deletion_of_the_history_frees_full_disks() {
             (0..8_000).map(|_| Transfer { id: generate_transfer_id(), ..transfer }).collect();
         match ledger.create_transfers(&transfers).await {
             Ok(_) => transfer_count += 8_000,
-            Err(error) if error.to_string().contains(DISK_FULL_ERROR) => break,
+            Err(error) if error.to_string().contains(DISK_FULL_ERROR) => {
+                disks.iter().for_each(|disk| disk.fill().unwrap());
+                // A refusal is transient if a running checkpoint frees enough of the log.
+                if cluster.find_full_replica().is_some() {
+                    break;
+                }
+            }
             Err(_) => {}
         }
     }
     assert!(transfer_count > 500_000, "the disks are full after {transfer_count} transfers");
-    disks.iter().for_each(|disk| disk.fill().unwrap());
-    cluster.wait_until_any_full();
     drop((ledger, processes));
     let processes = cluster.launch_replicas();
     let balance = cluster.get_balance("2");

@@ -2,7 +2,7 @@
 
 use vsrlog_harness::SmallFileSystem;
 
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::TestCluster;
 
 /// The end of the error of a call that full disks have refused.
 pub(crate) const DISK_FULL_ERROR: &str = "the cluster's disks are full";
@@ -29,12 +29,10 @@ impl TestCluster {
         (cluster, disks)
     }
 
-    /// Waits until a replica reports a full disk, and returns the first that does.
-    pub(crate) fn wait_until_any_full(&self) -> usize {
-        wait_until("a replica is full", || {
-            let status = self.get_status();
-            let mut replicas = status["replicas"].as_array()?.iter();
-            replicas.position(|it| it["status"]["wait_reason"]["kind"] == "disk_full")
-        })
+    /// Returns the first replica that reports a full disk.
+    pub(crate) fn find_full_replica(&self) -> Option<usize> {
+        let status = self.get_status();
+        let mut replicas = status["replicas"].as_array()?.iter();
+        replicas.position(|it| it["status"]["wait_reason"]["kind"] == "disk_full")
     }
 }

@@ -11,6 +11,11 @@ use crate::member::add_replica;
 const DISK_SIZE_MIB: u64 = 96;
 
 impl TestCluster {
+    /// Waits until a replica reports a full disk, and returns the first that does.
+    fn wait_until_any_full(&self) -> usize {
+        wait_until("a replica is full", || self.find_full_replica())
+    }
+
     /// Appends more than the disks hold, and expects the error that says so.
     fn append_until_refused(&self) {
         let path = self.get_directory().join("lines");
@@ -66,6 +71,45 @@ fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
 
     send_signal(process_id, Signal::CONT);
     cluster.wait_until_ready(&processes, 3);
+}
+
+#[test]
+fn trim_frees_a_replica_whose_checkpoint_does_not_fit_while_another_is_paused() {
+    let (mut cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB; 3]);
+    cluster.edit_config(|config| config.storage.log_retention_mib = 0);
+    let processes = cluster.start_replicas();
+    let process_id = processes.get_process_id(0).unwrap();
+    send_signal(process_id, Signal::STOP);
+    let first_op = cluster.append_record("first");
+    cluster.append_lines("a", 20 << 10);
+    // A trim starts a checkpoint.
+    cluster.run_client(&format!("trim --before-op {}", first_op + 1));
+    let get_history_bytes =
+        || cluster.get_status()["replicas"][2]["status"]["history"]["total_bytes"].as_u64();
+    wait_until("replica 2 has a checkpoint with all records", || {
+        (get_history_bytes()? >= 1023 * (20 << 10)).then_some(())
+    });
+    let first_kept_op = cluster.append_record("kept");
+    let lines = cluster.append_lines("b", 6 << 10);
+    // Empty files simulate a reserve that the log has consumed.
+    for entry in disks[2].get_path().join("data/reserve").read_dir().unwrap() {
+        fs::File::create(entry.unwrap().path()).unwrap();
+    }
+    wait_until("replica 2 has no free space", || {
+        disks[2].fill().unwrap();
+        (cluster.get_status()["replicas"][2]["status"]["disk"]["available_bytes"] == 0)
+            .then_some(())
+    });
+
+    cluster.run_client(&format!("trim --before-op {first_kept_op}"));
+
+    wait_until("replica 2 has a checkpoint with the trim", || {
+        (get_history_bytes()? < 16 << 20).then_some(())
+    });
+    cluster.append_record("last");
+    send_signal(process_id, Signal::CONT);
+    cluster.wait_until_ready(&processes, 3);
+    assert!(cluster.read_output("tail --replica 2") == format!("kept\n{lines}last\n").as_bytes());
 }
 
 #[test]

@@ -76,9 +76,10 @@ impl HistoryWorker {
     }
 
     /// A full replica may be unable to reach the checkpoint that frees its disk. So it also deletes those of its
-    /// released segments that a quorum has deleted.
+    /// released segments that a quorum has deleted, or that are below `unapplied_deleted_end`.
     fn apply_deletion(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let (root, deleted_end) = (&step.command.root, step.command.deleted_end);
+        let root = &step.command.root;
+        let deleted_end = step.command.deleted_end.max(step.command.unapplied_deleted_end);
         let (mut start, deleted_stamp) = {
             let holdings = &self.store.lock_state().holdings;
             (holdings.start, holdings.deleted_stamp)

@@ -101,6 +101,8 @@ pub struct HistoryCommand {
     pub(crate) peer_damaged_object_end: u64,
     /// A replication quorum has deleted the segments below this number.
     pub(crate) deleted_end: u64,
+    /// Committed entries that wait behind a blocked checkpoint delete the segments below this number.
+    pub(crate) unapplied_deleted_end: u64,
     /// The lowest number of a segment that a linked peer reports on its disk.
     pub(crate) first_peer_number: Option<u64>,
     pub(crate) is_disk_full: bool,

@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Replica};
+use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, RejectionReason};
 use crate::storage::{DiskState, LogSpace};
 use crate::types::{Instant, OpNumber};
@@ -171,6 +172,25 @@ impl Replica {
             && !self.has_disk_room()
             && !self.may_have_only_required_log())
         .then_some(head_op + 1)
+    }
+
+    /// Returns the highest `deleted_end` of a peer's history if full disks stop the cluster and this replica cannot
+    /// write its checkpoint, and otherwise 0.
+    ///
+    /// A replication quorum may then be unable to save the deletion before this replica has freed its segments. The
+    /// peer's checkpoint must be in the committed part of this log, so the executor will apply the same deletion.
+    pub(super) fn get_unapplied_deleted_end(&self) -> u64 {
+        let is_blocked = self.disk_space.is_quorum_full
+            && self.disk_space.own.disk == DiskState::Exhausted
+            && self.checkpoints.is_job_blocked();
+        if !is_blocked || self.determinism.find_divergence().is_some() {
+            return 0;
+        }
+        let unsaved_ops = self.log.get_checkpoint().head.op + 1..=self.log.get_commit();
+        (self.peers.iter_linked())
+            .filter(|(_, it)| unsaved_ops.contains(&it.checkpoint.head.op))
+            .map(|(_, it)| HistorySummary::from(it.history).deleted_end)
+            .fold(0, u64::max)
     }
 
     /// Returns whether the state machine requires ops of this log that the primary may lack. A primary that has

@@ -211,6 +211,7 @@ impl Replica {
                 .fold(0, u64::max),
             deleted_end: (self.membership)
                 .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+            unapplied_deleted_end: self.get_unapplied_deleted_end(),
             first_peer_number: (self.iter_peer_histories())
                 .filter(|(_, it)| it.complete_end > it.get_dropped_end())
                 .map(|(_, it)| it.get_dropped_end())
