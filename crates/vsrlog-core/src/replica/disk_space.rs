@@ -158,7 +158,8 @@ impl Replica {
     }
 
     /// Returns the op after the log of a backup that has been full for long. The next `Checkpoint` entry may be
-    /// further away than its disk has room for, so only a peer's checkpoint can free that log.
+    /// further away than its disk has room for, so only a peer's checkpoint can free that log, or the resident
+    /// segments that the primary has deleted.
     pub(super) fn find_op_after_full_log(&self) -> Option<OpNumber> {
         let delay = match self.disk_space.own.disk {
             // Its own checkpoint may never fit.
@@ -168,10 +169,17 @@ impl Replica {
         let head_op = self.log.get_head().op;
         (self.disk_space.full_since.is_some_and(|time| self.get_now() - time >= delay)
             && matches!(self.phase, Phase::Backup(_))
-            && head_op > self.log.get_checkpoint().head.op
+            && (head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion())
             && !self.has_disk_room()
             && !self.may_have_only_required_log())
         .then_some(head_op + 1)
+    }
+
+    /// Returns whether the primary has deleted segments that this replica has not.
+    fn has_missed_deletion(&self) -> bool {
+        let own_end = HistorySummary::from(self.describe_self().history).deleted_end;
+        self.find_primary_heartbeat()
+            .is_some_and(|it| HistorySummary::from(it.history).deleted_end > own_end)
     }
 
     /// Returns the highest `deleted_end` of a peer's history if full disks stop the cluster and this replica cannot
