@@ -420,3 +420,20 @@ fn converted_request_of_the_second_format_replays_with_its_old_reply() {
     let request = encode_old_input(Tagged::Account(create_terms()));
     assert!(decode_input::<Tagged<Empty>>(&request).is_err());
 }
+
+#[test]
+fn alias_of_an_omitted_field_is_accepted() {
+    #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    struct Renamed {
+        #[serde(alias = "limit", skip_serializing_if = "Option::is_none")]
+        maximum: Option<BTreeSet<u8>>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        comment: Option<String>,
+    }
+    let create_expected = || Renamed { maximum: None, comment: None };
+    assert_eq!(convert_value(Terms { limit: None::<u8> }), Ok(create_expected()));
+    let stored: HashSet<_> = (0..20).map(|key| (key, Terms { limit: None::<u8> })).collect();
+    let expected: HashSet<_> = (0..20).map(|key| (key, create_expected())).collect();
+    assert_eq!(convert_value(stored), Ok(expected));
+    assert!(convert_value::<Renamed>(Terms { limit: Some([1, 1]) }).is_err());
+}

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::discriminant;
 
+use super::encoder::EncodingTrace;
+
 type Name = &'static str;
 
 /// The type of an identifier, the hash of its discriminant, and the names that its struct or enum declares.
@@ -32,12 +34,28 @@ impl NameTrace {
         names.entry(name).or_default().push(offset);
     }
 
-    /// Returns by offset the name that `restored` has instead of an alias.
-    pub(super) fn resolve_aliases(&self, restored: &Self) -> BTreeMap<usize, Name> {
+    /// Returns by offset the name that `restored` has, or `encoding` has skipped, instead of an alias.
+    ///
+    /// `trace_replacement` returns the trace of a name that is read instead of the one at an offset.
+    pub(super) fn resolve_aliases(
+        &self,
+        (restored, encoding): (&Self, &EncodingTrace),
+        trace_replacement: impl Fn(usize, Name) -> Option<Self>,
+    ) -> BTreeMap<usize, Name> {
         let mut resolved_names = BTreeMap::new();
         for (identifier, names) in &self.0 {
             let restored_names = restored.0.get(identifier).filter(|names| names.len() == 1);
-            for &name in restored_names.into_iter().flat_map(BTreeMap::keys) {
+            let find_skipped_name = || {
+                let &offset = names.values().flatten().next()?;
+                identifier.2.iter().find(|&&name| {
+                    encoding.is_skipped_anywhere(name)
+                        && trace_replacement(offset, name)
+                            .is_some_and(|it| it.0.contains_key(identifier))
+                })
+            };
+            if let Some(&name) =
+                restored_names.and_then(|it| it.keys().next()).or_else(find_skipped_name)
+            {
                 for (_, offsets) in names.iter().filter(|&(&alias, _)| alias != name) {
                     resolved_names.extend(offsets.iter().map(|&offset| (offset, name)));
                 }

@@ -51,6 +51,8 @@ pub(super) struct Decoder<'de> {
     next_fields: &'static [Name],
     pub(super) trace: DecodingTrace,
     name_trace: Option<NameTrace>,
+    /// An offset, and the name that is read instead of the one there.
+    replacement: Option<(usize, Name)>,
 }
 
 impl<'de> Decoder<'de> {
@@ -70,6 +72,7 @@ impl<'de> Decoder<'de> {
             last_name,
             trace,
             name_trace: None,
+            replacement: None,
             next_fields: &[],
         }
     }
@@ -79,6 +82,16 @@ impl<'de> Decoder<'de> {
         self.name_trace = Some(NameTrace::default());
         self.decode_exactly::<T>().ok()?;
         self.name_trace
+    }
+
+    /// Decodes a `T` up to the name at `offset`, and returns only how it reads `name` there.
+    pub(super) fn trace_replacement<T: Deserialize<'de>>(
+        mut self,
+        offset: usize,
+        name: Name,
+    ) -> Option<NameTrace> {
+        self.replacement = Some((offset, name));
+        self.decode_exactly::<T>().err().and(self.name_trace)
     }
 
     pub(super) fn count_remaining_bytes(&self) -> usize {
@@ -173,6 +186,16 @@ impl<'de> Decoder<'de> {
         declared_names: &'static [Name],
     ) -> Result<S::Value> {
         let offset = self.get_offset();
+        if let Some((_, name)) = self.replacement.filter(|it| it.0 == offset) {
+            let identifier = seed.deserialize(BorrowedStrDeserializer::<ValueError>::new(name))?;
+            self.name_trace.get_or_insert_default().record_name(
+                &identifier,
+                declared_names,
+                name,
+                offset,
+            );
+            return Err(ValueError::new("decoding ends at the replaced name"));
+        }
         let identifier = seed.deserialize(self.take_name()?)?;
         if let Some(trace) = &mut self.name_trace {
             trace.record_name(&identifier, declared_names, self.last_name, offset);

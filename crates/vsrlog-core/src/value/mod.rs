@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 use self::comparison::Comparison;
 use self::decoder::{Decoder, DecodingTrace};
 use self::document::Document;
-use self::encoder::Encoder;
+use self::encoder::{Encoder, EncodingTrace};
 use self::fingerprint::compute_fingerprint;
 use self::order::{OrderCheck, compare_in_order, get_base_name};
 pub(crate) use self::second_format::decode_second_format;
@@ -239,7 +239,8 @@ fn decode_losslessly<T: Serialize + DeserializeOwned>(
             })
         };
         compare(&BTreeMap::new()).or_else(|error| {
-            resolve_aliases::<T>(bytes, &restored).map_or(Err(error), |names| compare(&names))
+            resolve_aliases::<T>(bytes, &restored, &trace)
+                .map_or(Err(error), |names| compare(&names))
         })?;
     }
     Ok((value, decoder.trace))
@@ -251,9 +252,14 @@ fn decode_losslessly<T: Serialize + DeserializeOwned>(
 fn resolve_aliases<T: DeserializeOwned>(
     stored: &[u8],
     restored: &[u8],
+    encoding: &EncodingTrace,
 ) -> Option<BTreeMap<usize, &'static str>> {
     let trace_names = |bytes| Decoder::new(bytes).trace_names::<T>();
-    Some(trace_names(stored)?.resolve_aliases(&trace_names(restored)?)).filter(|it| !it.is_empty())
+    let trace_replacement =
+        |offset, name| Decoder::new(stored).trace_replacement::<T>(offset, name);
+    let restored = (&trace_names(restored)?, encoding);
+    Some(trace_names(stored)?.resolve_aliases(restored, trace_replacement))
+        .filter(|it| !it.is_empty())
 }
 
 /// Decodes all of `bytes`, which are in the encoding of the first format.
