@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use vsrlog_core::checkpoint::MemoryChunkStore;
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, MemoryChunkStore};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
 use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
@@ -436,4 +436,42 @@ fn alias_of_an_omitted_field_is_accepted() {
     let expected: HashSet<_> = (0..20).map(|key| (key, create_expected())).collect();
     assert_eq!(convert_value(stored), Ok(expected));
     assert!(convert_value::<Renamed>(Terms { limit: Some([1, 1]) }).is_err());
+}
+
+fn write_checkpoint(state: &impl Value, format: u32) -> Result<Checkpoint, CheckpointError> {
+    let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+    let mut writer = CheckpointWriter::new(&initial);
+    writer.set_format(format);
+    writer.write_value(state)?;
+    Ok(writer.finish_checkpoint()?.0)
+}
+
+#[test]
+fn flattened_map_in_a_state_may_be_rehashed_but_not_sorted() {
+    type Balances = HashMap<String, u64, BuildHasherDefault<DefaultHasher>>;
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flattened<T> {
+        total: u64,
+        #[serde(flatten)]
+        entries: T,
+    }
+    #[derive(Deserialize)]
+    #[serde(from = "BTreeMap<String, u64>")]
+    struct Queue(Vec<(String, u64)>);
+    impl From<BTreeMap<String, u64>> for Queue {
+        fn from(entries: BTreeMap<String, u64>) -> Self {
+            Self(entries.into_iter().collect())
+        }
+    }
+    impl Serialize for Queue {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.iter().cloned())
+        }
+    }
+    let mut entries = Balances::with_capacity_and_hasher(1000, Default::default());
+    entries.extend((0..20).map(|index| (format!("account-{index}"), index)));
+    let queue = Flattened { total: 0, entries: Queue(entries.clone().into_iter().collect()) };
+    assert!(write_checkpoint(&queue, CURRENT_FORMAT).is_err());
+    let state = Flattened { total: 0, entries };
+    assert_eq!(write_checkpoint(&state, CURRENT_FORMAT).unwrap().read_value(), Ok(state));
 }

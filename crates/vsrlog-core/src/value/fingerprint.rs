@@ -9,7 +9,7 @@ use std::any::type_name;
 use serde::ser::{self, Serialize};
 
 use super::ValueError;
-use super::order::{OrderCheck, is_hashed};
+use super::order::{KeyOrder, OrderCheck, is_hashed};
 use crate::types::Checksum;
 
 type Name = &'static str;
@@ -77,7 +77,9 @@ impl Fingerprinter {
 #[inline]
 fn append_hash(hash: u64, part: u64, order_check: OrderCheck) -> u64 {
     match order_check {
-        OrderCheck::Strict | OrderCheck::ExceptMergedMaps => mix_hashes(hash, part),
+        OrderCheck::Strict
+        | OrderCheck::ExceptMergedMaps
+        | OrderCheck::ExceptUnsortedMergedMaps => mix_hashes(hash, part),
         OrderCheck::Disabled => hash.wrapping_add(part),
     }
 }
@@ -97,7 +99,7 @@ impl ser::Serializer for Fingerprinter {
     type SerializeTuple = Compound;
     type SerializeTupleStruct = Compound;
     type SerializeTupleVariant = Compound;
-    type SerializeMap = Compound;
+    type SerializeMap = MapCompound;
     type SerializeStruct = Compound;
     type SerializeStructVariant = Compound;
 
@@ -194,9 +196,11 @@ impl ser::Serializer for Fingerprinter {
         Ok(Compound::new(self, hash_variant(name, variant)))
     }
 
-    fn serialize_map(self, length: Option<usize>) -> Result<Compound> {
+    fn serialize_map(self, length: Option<usize>) -> Result<MapCompound> {
         // A struct with a flattened field has no `length`.
-        Ok(Compound { is_merged_map: length.is_none(), ..Compound::new(self, Method::Map as u64) })
+        let compound =
+            Compound { is_merged_map: length.is_none(), ..Compound::new(self, Method::Map as u64) };
+        Ok(MapCompound { unordered_hash: compound.hash, compound, key_order: KeyOrder::default() })
     }
 
     fn serialize_struct(self, name: Name, _: usize) -> Result<Compound> {
@@ -247,7 +251,8 @@ impl Compound {
         Self { hash, key: 0, is_merged_map: false, order_check }
     }
 
-    fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
+    /// Returns the hash of the part.
+    fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result {
         let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
         let order_check = match self.order_check {
             OrderCheck::ExceptMergedMaps if self.is_merged_map => OrderCheck::Disabled,
@@ -255,7 +260,7 @@ impl Compound {
         };
         self.hash = append_hash(self.hash, part, order_check);
         self.key = key;
-        Ok(())
+        Ok(part)
     }
 }
 
@@ -267,11 +272,11 @@ macro_rules! implement_compounds {
 
             fn $method<T: Serialize + ?Sized>(&mut self, $($field: Name,)? value: &T) -> Result<()> {
                 let $compound = self;
-                $compound.add_part($key, value)
+                $compound.add_part($key, value).map(drop)
             }
 
             $(fn skip_field(&mut self, $field: Name) -> Result<()> {
-                self.add_part(hash_bytes($field), &())
+                self.add_part(hash_bytes($field), &()).map(drop)
             })?
 
             fn end(self) -> Result {
@@ -290,22 +295,38 @@ implement_compounds! {
     SerializeStructVariant::serialize_field(compound, field) => hash_bytes(field),
 }
 
-impl ser::SerializeMap for Compound {
+struct MapCompound {
+    compound: Compound,
+    unordered_hash: u64,
+    /// That of the entries of a merged map, under [`OrderCheck::ExceptUnsortedMergedMaps`].
+    key_order: KeyOrder,
+}
+
+impl ser::SerializeMap for MapCompound {
     type Ok = u64;
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        // The key of an internal tag is a `str`, and that of a collection is a reference.
-        self.is_merged_map |= type_name::<T>() == type_name::<str>();
-        self.key = compute_fingerprint(key, self.order_check)?;
+        let compound = &mut self.compound;
+        // The key of a field or an internal tag is a `str`, and that of a collection is a reference.
+        if type_name::<T>() == type_name::<str>() {
+            compound.is_merged_map = true;
+        } else if compound.is_merged_map
+            && compound.order_check == OrderCheck::ExceptUnsortedMergedMaps
+        {
+            self.key_order.add_key(key)?;
+        }
+        compound.key = compute_fingerprint(key, compound.order_check)?;
         Ok(())
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-        self.add_part(self.key, value)
+        let part = self.compound.add_part(self.compound.key, value)?;
+        self.unordered_hash = append_hash(self.unordered_hash, part, OrderCheck::Disabled);
+        Ok(())
     }
 
     fn end(self) -> Result {
-        Ok(self.hash)
+        Ok(if self.key_order.is_unsorted() { self.unordered_hash } else { self.compound.hash })
     }
 }

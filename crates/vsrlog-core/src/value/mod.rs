@@ -183,6 +183,10 @@ pub(crate) fn verify_state<T: Serialize + DeserializeOwned>(
 ) -> Result<(), ValueError> {
     let (decoded, trace) = decode_losslessly(bytes, Limits::NONE)?;
     let compare = |order_check| check_equivalence(state, &decoded, &trace, order_check);
+    // Repeated decoding does not reveal a flattened `HashMap` with a fixed hasher.
+    if trace.is_buffered && compare(OrderCheck::ExceptUnsortedMergedMaps).is_ok() {
+        return Ok(());
+    }
     compare_in_order(&decoded, || Decoder::new(bytes).decode_exactly(), compare)
 }
 

@@ -4,8 +4,9 @@ use std::any::type_name;
 
 use serde::Serialize;
 
-use super::ValueError;
+use super::document::{Document, Node, Position};
 use super::fingerprint::compute_fingerprint;
+use super::{ValueError, encode_value};
 
 /// A hashed collection of two elements has one order in all these decodings with a probability near 2^-32.
 const DECODING_COUNT: usize = 32;
@@ -16,8 +17,37 @@ pub(super) enum OrderCheck {
     Strict,
     /// So may the entries of a map that `flatten` or `tag` merges with fields, which hides its type.
     ExceptMergedMaps,
+    /// Like `ExceptMergedMaps`, but only if the keys are strings in neither ascending nor descending order.
+    /// A `Deserialize` that sorts the entries thus still makes a difference.
+    ExceptUnsortedMergedMaps,
     /// Every collection may have another order.
     Disabled,
+}
+
+/// How the successive keys of a map compare.
+#[derive(Default)]
+pub(super) struct KeyOrder {
+    previous_key: Option<String>,
+    has_ascent: bool,
+    has_descent: bool,
+}
+
+impl KeyOrder {
+    /// Ignores a `key` that is not encoded as a string.
+    pub(super) fn add_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), ValueError> {
+        let bytes = encode_value(key, Vec::new())?;
+        if let Node::String(key) = Document::new(&bytes).read_node(Position::Offset(0))?
+            && let Some(previous_key) = self.previous_key.replace(key.to_owned())
+        {
+            self.has_ascent |= previous_key.as_str() < key;
+            self.has_descent |= previous_key.as_str() > key;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_unsorted(&self) -> bool {
+        self.has_ascent && self.has_descent
+    }
 }
 
 /// Returns the name of `T` without its path and its parameters.
