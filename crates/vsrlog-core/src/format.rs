@@ -11,8 +11,10 @@ use crate::value::{decode_value, encode_value};
 
 /// The format of release 0.1.0, in which values are encoded with `postcard`.
 pub const FIRST_FORMAT: u32 = 1;
+/// The format in which values have names, and a set is encoded as a sequence.
+pub(crate) const SECOND_FORMAT: u32 = 2;
 /// The format in which this binary starts views.
-pub const CURRENT_FORMAT: u32 = 2;
+pub const CURRENT_FORMAT: u32 = 3;
 
 /// The body of a `ViewStart` entry: the primary's settings that affect replicated state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,9 @@ impl ViewParameters {
             let max_retained_reply_bytes = u64::from_le_bytes(bytes);
             return Ok(Self { format: FIRST_FORMAT, max_retained_reply_bytes, ..Self::default() });
         }
-        let parameters = decode_value(body).ok().filter(|it: &Self| it.format == CURRENT_FORMAT);
+        let parameters = decode_value(body)
+            .ok()
+            .filter(|it: &Self| (SECOND_FORMAT..=CURRENT_FORMAT).contains(&it.format));
         parameters.ok_or(DecodeError::InvalidField("view parameters"))
     }
 }

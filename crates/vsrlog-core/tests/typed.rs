@@ -475,3 +475,15 @@ fn flattened_map_in_a_state_may_be_rehashed_but_not_sorted() {
     let state = Flattened { total: 0, entries };
     assert_eq!(write_checkpoint(&state, CURRENT_FORMAT).unwrap().read_value(), Ok(state));
 }
+
+#[test]
+fn set_is_checkpointed_in_the_format_of_the_log() {
+    let parameters = ViewParameters { format: 2, ..Default::default() };
+    assert_eq!(ViewParameters::decode(&parameters.encode()).unwrap(), parameters);
+    let routes = [Route::Card, Route::Wire];
+    for (format, is_sequence) in [(parameters.format, true), (CURRENT_FORMAT, false)] {
+        let sequence = write_checkpoint(&routes, format).unwrap();
+        let set = write_checkpoint(&BTreeSet::from(routes.clone()), format).unwrap();
+        assert_eq!(set.get_manifest() == sequence.get_manifest(), is_sequence, "format {format}");
+    }
+}

@@ -13,8 +13,10 @@ use super::manifest::{Section, read_pinned_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
 use super::writer::CheckpointWriter;
-use crate::format::FIRST_FORMAT;
-use crate::value::{decode_postcard, decode_state, encode_value, verify_state};
+use crate::format::{FIRST_FORMAT, SECOND_FORMAT};
+use crate::value::{
+    SetEncoding, decode_postcard, decode_state, encode_value, encode_with_sets, verify_state,
+};
 
 const FIRST_KEY: u128 = 1 << 32;
 
@@ -27,7 +29,7 @@ impl CheckpointWriter<'_> {
     ) -> Result<(), CheckpointError> {
         let (first_key, bytes) = match self.encode_in_first_format(value) {
             Some(bytes) => (0, bytes),
-            None => (FIRST_KEY, encode_verified(value)?),
+            None => (FIRST_KEY, encode_verified(value, self.get_format())?),
         };
         self.manifest.entries.retain(|&(other, _), _| other != section);
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
@@ -50,9 +52,14 @@ impl CheckpointWriter<'_> {
     }
 }
 
-fn encode_verified<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, CheckpointError> {
+fn encode_verified<T: Serialize + DeserializeOwned>(
+    value: &T,
+    format: u32,
+) -> Result<Vec<u8>, CheckpointError> {
     let type_name = type_name::<T>();
-    let bytes = encode_value(value, Vec::new()).map_err(|error| {
+    let set_encoding =
+        if format > SECOND_FORMAT { SetEncoding::Tagged } else { SetEncoding::Sequence };
+    let bytes = encode_with_sets(value, Vec::new(), set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
     verify_state(value, &bytes).map_err(|error| {

@@ -141,7 +141,7 @@ pub fn encode_value<T: Serialize + ?Sized>(
     encode_with_sets(value, prefix, SetEncoding::Tagged)
 }
 
-fn encode_with_sets<T: Serialize + ?Sized>(
+pub(crate) fn encode_with_sets<T: Serialize + ?Sized>(
     value: &T,
     prefix: Vec<u8>,
     set_encoding: SetEncoding,
