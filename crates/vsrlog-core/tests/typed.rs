@@ -487,3 +487,25 @@ fn set_is_checkpointed_in_the_format_of_the_log() {
         assert_eq!(set.get_manifest() == sequence.get_manifest(), is_sequence, "format {format}");
     }
 }
+
+/// An open bug: these pairs cannot be told from a `Vec` that its `Deserialize` reorders.
+#[test]
+#[should_panic(expected = "the order of stored elements")]
+fn pairs_of_a_hash_map_with_a_fixed_hasher_are_checkpointed() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+    struct Balances(HashMap<u64, u64, BuildHasherDefault<DefaultHasher>>);
+    impl From<Vec<(u64, u64)>> for Balances {
+        fn from(pairs: Vec<(u64, u64)>) -> Self {
+            Self(pairs.into_iter().collect())
+        }
+    }
+    impl From<Balances> for Vec<(u64, u64)> {
+        fn from(balances: Balances) -> Self {
+            balances.0.into_iter().collect()
+        }
+    }
+    let mut balances = Balances((0..20).map(|key| (key, key)).collect());
+    balances.0.reserve(1000);
+    write_checkpoint(&balances, CURRENT_FORMAT).unwrap();
+}
