@@ -89,7 +89,7 @@ pub enum LedgerError {
     Replay(Arc<io::Error>),
     /// [`LedgerClient::import_log`] stopped before an op that only a member which does not answer may retain.
     #[error(
-        "replica {replica} may retain op {op} of the log of release 0.1.0, and does not return it; start, replace or remove that replica, and repeat the import: {cause}"
+        "replica {replica} may retain op {op} of the log of release 0.1.0, and does not return it; start that replica or remove it with --allow-history-loss, and repeat the import: {cause}"
     )]
     LogUnavailable {
         /// The member.

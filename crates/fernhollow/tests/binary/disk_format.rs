@@ -244,7 +244,9 @@ fn import_skips_no_op_that_a_stopped_member_may_retain() {
         "{result:?}"
     );
 
-    operator.remove_standby(ReplicaId(1)).wait().unwrap();
+    let refusal = operator.with_timeout(Duration::from_secs(5)).remove_standby(ReplicaId(1)).wait();
+    assert!(format!("{refusal:?}").contains("LogNotImported"), "{refusal:?}");
+    operator.with_history_loss_allowed().remove_standby(ReplicaId(1)).wait().unwrap();
     cluster.run_client("import-log");
     assert_eq!(
         parse_lines(&cluster.run_client("export"))[2 * ROUND_SIZE..],

@@ -30,10 +30,12 @@ fn wait_for_result(child: Child) -> Result<String, String> {
 
 /// Starts a command that adds `replica`, and waits until the configuration file lists that replica.
 fn begin_addition(cluster: &TestCluster, arguments: &str, replica: usize) -> Child {
-    let child = spawn_command(cluster.build_client_command(arguments));
+    let mut child = spawn_command(cluster.build_client_command(arguments));
+    let is_listed = || load_config(cluster).replicas.len() > replica;
     wait_until("the file lists the replica", || {
-        (load_config(cluster).replicas.len() > replica).then_some(())
+        (is_listed() || child.try_wait().unwrap().is_some()).then_some(())
     });
+    assert!(is_listed(), "the command has ended: {:?}", wait_for_result(child));
     child
 }
 
